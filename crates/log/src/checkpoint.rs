@@ -24,13 +24,13 @@ const SALT: u64 = 0;
 /// The file as it was found.
 pub struct FoundCheckpoint {
     bytes: [u8; FILE_BYTES],
-    /// The newest intact one.
+    /// The newest slot that is intact.
     newest: Option<CheckpointSlot>,
 }
 
 struct CheckpointSlot {
     block: usize,
-    /// How many were saved before it.
+    /// How many checkpoints were saved before this one.
     serial: u64,
     checkpoint: Checkpoint,
 }

@@ -7,7 +7,7 @@ use crate::record::FORMAT_VERSION;
 pub enum Error {
     #[error("the log's disk failed: {0}")]
     Disk(io::Error),
-    /// Unlike any other failure of the disk, it leaves the call to be made again.
+    /// Unlike any other failure of the disk, this one allows the call to be made again.
     #[error("the disk is full, and the log has nothing more that it can delete")]
     Full,
     #[error("cannot use {} as the log's folder: {cause}", path.display())]

@@ -14,7 +14,7 @@ pub const MIN_SEGMENTS: u32 = 8;
 pub struct LogOptions {
     /// The intake's place among the intakes.
     pub index: u8,
-    /// How many the network began with. A log that has a later roster goes by that.
+    /// How many intakes the network began with. A log that has a later roster goes by that.
     pub intakes: usize,
     /// The config gives only the intake's index, so `intakes` is the least that there can be.
     pub may_be_more: bool,
@@ -27,7 +27,7 @@ pub struct LogOptions {
 }
 
 impl LogOptions {
-    /// A day away, and time to read it.
+    /// Allows a server to be away for a day, and then to read what it missed.
     pub const DEFAULT_RETENTION: Duration = Duration::from_secs(26 * 3600);
     pub const DEFAULT_MAX_DISK_BYTES: u64 = 16 << 30;
 

@@ -30,7 +30,7 @@ pub struct Recovered {
     /// A number of intakes that a record has, and the options do not.
     other_size: Option<usize>,
     expects_checkpoint: bool,
-    /// It counts once its state has been read intact.
+    /// When the next state's marks were written. It is used only if that state is read intact.
     next_marks_written_ms: Option<u64>,
 }
 
@@ -142,7 +142,8 @@ fn segment_names(storage: &dyn Storage) -> Result<Vec<SegmentName>, Error> {
 }
 
 impl Recovered {
-    /// Only a roster may change the number. If every config were given one more, majorities would no longer meet.
+    /// The number of intakes. Only a roster may change it: if every config were given one more, majorities need not
+    /// overlap.
     fn intakes(&self, options: &LogOptions) -> Result<usize, Error> {
         let roster = self.stored.marks.roster.as_ref().filter(|it| it.version > 0 || options.may_be_more);
         match (roster, self.other_size) {

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Storage;
 use crate::segment::{Segment, SegmentName};
 
-/// A smaller segment is of a small log, or a slow one, which is soon read.
+/// Smaller segments get no summary. They belong to a small or slow log, which is quick to read.
 const LEAST_SEGMENT_BYTES: u64 = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -25,7 +25,7 @@ fn file_name(segment: SegmentName) -> String {
     format!("{segment}.summary")
 }
 
-/// It is not synced, and a failure is of no account.
+/// Writes a segment's summary. It is not synced, and a failure is ignored.
 pub fn write(storage: &dyn Storage, segment: &Segment, previous_segment_end: u64) {
     let Segment { name, began, end, ref index, .. } = *segment;
     if end >= LEAST_SEGMENT_BYTES {

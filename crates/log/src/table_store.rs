@@ -128,7 +128,7 @@ impl TableStore {
     }
 }
 
-/// Syncs it too, and returns where it ends.
+/// Writes and syncs one record, and returns where it ends.
 fn write_record(file: &dyn StorageFile, start: u64, batch: &TableBatch) -> Result<u64, Error> {
     let mut checksum = Xxh3::with_seed(start);
     let mut end = start + HEADER_BYTES as u64;

@@ -13,7 +13,7 @@ use larkspur_protocol::VoteRecord;
 use rustix::fs::OFlags;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// A service's private `/tmp` and its runtime folder are emptied when it stops. This is not.
+/// Unlike a service's private `/tmp` and its runtime folder, this is not emptied when the service stops.
 const SHARED_MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Within one page, so that a process which is killed has written all of it or none.
@@ -49,7 +49,8 @@ impl VoteFile {
         Ok((Self { path, file, boot }, record))
     }
 
-    /// If that fails the file is deleted, since an old record could prove an old disk.
+    /// Replaces the record. On a failure the file is deleted, since an outdated record could vouch for an outdated
+    /// disk.
     pub fn write(&self, record: Option<&VoteRecord>) -> io::Result<()> {
         let mut bytes = [0; FILE_BYTES];
         if let Some(record) = record {

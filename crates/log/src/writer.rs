@@ -22,11 +22,16 @@ const MAX_BATCH_BYTES: u64 = MAX_FILE_BYTES / 2;
 /// How often the uptime is saved, if the marks do not change.
 const STATE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A full disk never takes these. One of the two holds the newest marks, even if the other has only just begun.
+/// A full disk never deletes this many newest segments. One of them has the latest marks, even if the other is new.
 const KEPT_SEGMENTS: usize = 2;
 
-/// The writing side. On a full disk it deletes its oldest segments, if they are spare. After any other failed write or
-/// sync it refuses all further ones.
+/// The writing side of the log.
+///
+/// [`Self::append`] and [`Self::sync`] alternate. A commit's records are synced first, then the checkpoint is saved,
+/// and only then are expired segments deleted. Readers see only frames that have been synced.
+///
+/// On a full disk the log deletes its oldest segments, if they are spare. After any other failed write or sync it
+/// refuses all further ones.
 pub struct Log {
     options: LogOptions,
     shared: Arc<LogShared>,
@@ -52,15 +57,15 @@ enum WriterPhase {
     Poisoned,
 }
 
-/// What takes effect once it is synced.
+/// A commit that has been appended, and takes effect once it is synced.
 struct PendingCommit {
     frames: Vec<(Frame, Extent)>,
     records: RecordEncoder,
     /// Whether the records have reached the file since the last failure.
     is_written: bool,
-    /// The last of the oldest segments, which then go.
+    /// The segments up to this number are deleted after the sync.
     expires_through: Option<u64>,
-    /// How many of those go early.
+    /// How many of those are deleted before their retention is up.
     early: u64,
 }
 
@@ -121,14 +126,14 @@ impl Log {
         }
         log.with_room(|log| found.settle(&log.checkpoint_file))?;
         log.with_room(|log| log.save_checkpoint(None))?;
-        // A log that could be made to delete something is left to do so at its first commit.
+        // With more segments, a full disk could make this delete one, so it is left to the first commit.
         if log.shared.segments.read().len() <= KEPT_SEGMENTS {
             log.pay_owed().or_else(unless_full)?;
         }
         stored.marks.discarded.raise_to(&log.state.marks.discarded);
         stored.held.clone_from(&log.held);
         stored.ends = log.ends();
-        // Last, since the syncs above can be slow.
+        // The marks' age is measured last, since the syncs above can be slow.
         let now_ms = wall_ms(&*log.shared.storage);
         stored.marks_age =
             Duration::from_millis(marks_written_ms.map_or(0, |then| now_ms.saturating_sub(then)));
@@ -265,8 +270,10 @@ impl Log {
         self.note(result)
     }
 
-    /// The discard mark goes first, into the checkpoint, which is overwritten in place. A copy-on-write file system
-    /// may refuse even that. A crash before the next commit then looks like damage, and is mended as such.
+    /// Deletes the oldest segment, if it is spare.
+    ///
+    /// The discard mark is saved first, in the checkpoint, which is overwritten in place. A full copy-on-write file
+    /// system may refuse even that. A crash before the next commit then looks like damage, and is mended as such.
     fn drop_oldest(&mut self) -> Result<(), Error> {
         if self.shared.segments.read().len() <= KEPT_SEGMENTS || !self.is_oldest_spare() {
             return Err(Error::Full);
@@ -279,7 +286,8 @@ impl Log {
         self.delete_through(oldest)
     }
 
-    /// Frames above a gap are no vote, and peers may never report them.
+    /// Whether every vote in the oldest segment is spare. Frames above a gap are no vote, and peers may never report
+    /// them.
     fn is_oldest_spare(&self) -> bool {
         let oldest = &self.shared.segments.read()[0].index;
         let votes =

@@ -1,4 +1,5 @@
-//! This edge as a shield serves a child only once it has applied all that the child has.
+//! As a shield, this edge serves a child only once it has applied every purge that the child has, which is its
+//! *demand*.
 
 use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode};
@@ -10,8 +11,7 @@ use crate::Proxy;
 use crate::children::AdmittedChild;
 use crate::reply::ErrorReply;
 
-/// Waits until the demand is met. No refusal has a label, so the child
-/// then asks the origin.
+/// Waits until the demand is met. A refusal has no label, which tells the child to ask the origin itself.
 pub async fn admit(
     proxy: &Proxy,
     demand: &HeaderValue,

@@ -20,7 +20,7 @@ use crate::rules::vary::Variant;
 use crate::rules::{conditional, fields, freshness, tags};
 use crate::shields::PassedOver;
 
-/// It holds no copy while it waits, since nothing would count one that was evicted meanwhile.
+/// Sends one fetch's requests. It holds no copy while it waits, since an evicted copy's memory would go uncounted.
 #[derive(Clone, Copy)]
 pub struct OriginRequester<'a> {
     pub proxy: &'a Arc<Proxy>,
@@ -32,19 +32,19 @@ pub struct OriginRequester<'a> {
 pub struct WholeReply {
     pub reply: OriginReply,
     pub origin_status: StatusCode,
-    /// With its body, which may still be arriving.
+    /// The copy that a 304 renewed, with its body, which may still be arriving.
     pub renewed: Option<(Arc<Object>, ProxyBody)>,
     /// The headers of the 304, if it answers a child's own question.
     pub not_modified: Option<HeaderMap>,
 }
 
 impl OriginRequester<'_> {
-    /// The reader's own range and conditions go with it.
+    /// Fetches with the reader's own range and conditions.
     pub async fn as_sent(self) -> Result<WholeReply, OriginFailure> {
         self.get(self.read.headers.clone()).await
     }
 
-    /// A child's request goes as it came, and once. A 304 to it may renew this edge's copy as well.
+    /// Sends a child's request once, unchanged. A 304 to it may renew this edge's copy as well.
     pub async fn for_child(self) -> Result<WholeReply, OriginFailure> {
         let asked_about = || {
             let is_asked = |held: &Arc<Object>| {
@@ -67,7 +67,8 @@ impl OriginRequester<'_> {
         Ok(answer)
     }
 
-    /// `None` if the origin has confirmed a copy that was purged or evicted meanwhile.
+    /// Fetches the whole page, conditionally if a copy allows. `None` if a 304 is for a copy that has been lost
+    /// meanwhile.
     pub async fn whole(self) -> Result<Option<WholeReply>, OriginFailure> {
         let mut headers = self.read.headers.clone();
         for name in [RANGE, IF_RANGE, IF_NONE_MATCH, IF_MODIFIED_SINCE] {
@@ -98,7 +99,8 @@ impl OriginRequester<'_> {
         conditional::question(&held.headers).filter(|_| self.usable(held) != Usable::None)
     }
 
-    /// Makes a whole reply of a 304. `None` if it cannot renew the copy, and is left as it was.
+    /// Turns a 304 into a whole reply. If it cannot renew the copy, the reply is left unchanged and the result is
+    /// `None`.
     fn renew(self, held: Arc<Object>, WholeReply { reply, renewed, .. }: &mut WholeReply) -> Option<()> {
         // The origin answers for every key, but a shield only for those that its own copy carries.
         if let Some(copy) = &reply.shields_copy {
@@ -112,8 +114,8 @@ impl OriginRequester<'_> {
         Some(())
     }
 
-    /// Origins often answer 304 before the code that adds tags or `Vary` has run, and believing it would hide
-    /// the copy from purges, or show it to other readers.
+    /// The copy's headers as a 304 updates them, or `None` if that would drop a tag or widen `Vary`. Origins often
+    /// answer 304 before the code that adds those has run.
     fn renewed_headers(self, held: &Object, not_modified: HeaderMap) -> Option<HeaderMap> {
         if !conditional::is_about(&not_modified, &held.headers) {
             return None;
@@ -171,7 +173,7 @@ impl OriginRequester<'_> {
         Ok(reply)
     }
 
-    /// With the outcome comes whether the shield is the page's usual one.
+    /// Returns the shield's answer, and whether that shield is the page's usual one.
     async fn ask_shield(
         self,
         headers: HeaderMap,
@@ -192,7 +194,8 @@ impl OriginRequester<'_> {
         }
     }
 
-    /// This edge sends the very URL that it was asked for, and its key holds nothing that the headers do not show.
+    /// Which of a shield's copies will do. This edge needs few terms, since it sends the very URL that it was asked
+    /// for, and its cache key holds nothing that the headers do not show.
     fn terms(self) -> CopyTerms {
         let Self { proxy, read, flight } = self;
         // A copy that is in doubt only because this edge is unconfirmed is one that a shield can vouch for.

@@ -23,18 +23,20 @@ use crate::rules::partition::Partition;
 pub struct AdmittedChild {
     pub demand: Demand,
     pub partition: Partition,
-    /// The one in which the child would ask the origin.
+    /// The HTTP version in which the child would ask the origin.
     pub version: Version,
     /// See [`larkspur_tier::Holdings::written_off`].
     written_off: Time,
     reads_trailers: bool,
 }
 
-/// Marks a reply as the origin's to this very request, or as standing in for that. It turns true if tags or caching headers follow the body.
+/// Marks a reply as the origin's answer to this very request, or as standing in for that. The flag turns true if tags
+/// or caching headers follow the body.
 #[derive(Clone, Default)]
 pub struct Own(pub Arc<AtomicBool>);
 
-/// Keeps a child from going round this refusal. It takes it as the origin's, and the header stops its config's retries.
+/// Has a child take this refusal as the origin's, so that it does not go to the origin itself. The header stops any
+/// retries by the child's config.
 pub fn sparing_origin(mut refusal: Response) -> Response {
     refusal.extensions_mut().insert(Own::default());
     refusal.headers_mut().insert("larkspur-overload", HeaderValue::from_static("1"));
@@ -42,7 +44,7 @@ pub fn sparing_origin(mut refusal: Response) -> Response {
 }
 
 impl AdmittedChild {
-    /// It leaves the request's headers as the origin is to get them.
+    /// Also strips the request's hop-by-hop headers, leaving what the origin is to get.
     pub fn new(
         demand: Demand,
         written_off: Time,
@@ -58,7 +60,8 @@ impl AdmittedChild {
         Self { demand, partition, version, written_off, reads_trailers }
     }
 
-    /// Otherwise the child could not use the reply, and its own request to the origin would be the second.
+    /// Refuses a request whose host is not the demanded publisher's. The child could not use the reply, and would fetch
+    /// again.
     pub fn check_publisher(&self, publisher: PublisherKeys) -> Result<(), ErrorReply> {
         let is_same = self.demand.terms().owners.iter().all(|&owner| owner == publisher.everything());
         let message = "the Host is not that of the publisher whose page the edge has asked for";

@@ -1,7 +1,7 @@
-//! When each page was last had from elsewhere than its usual shield, which may hold an earlier version of it.
+//! When each page was last fetched from somewhere other than its usual shield, which may hold an earlier version.
 //!
-//! This outlives the copy, so the page cannot go back after an eviction. Pages share the entries, which costs a shield
-//! one needless check at most for each detour.
+//! The record outlives the copy, so the page cannot go back in time after an eviction. Pages may share an entry, which
+//! costs a shield at most one needless check for each detour.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

@@ -41,7 +41,7 @@ pub struct FetchJob {
     pub listed: Option<FlightKey>,
     /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
     pub as_sent: bool,
-    /// If not, readers who come later cannot have the reply.
+    /// Whether the cache was confirmed when the first reader came. If not, later readers cannot have the reply.
     pub is_confirmed: bool,
 }
 
@@ -97,7 +97,7 @@ impl FetchJob {
         }
         let Self { proxy, read, flight, listed, is_confirmed, .. } = self;
         match listed {
-            // While it stays listed, readers gather for the next fetch.
+            // The finished flight stays listed for a moment, so that unconfirmed readers gather for the next fetch.
             Some(key) if !is_confirmed && outcome.serves_others() => {
                 let (proxy, flight) = (Arc::clone(&proxy), Arc::clone(&flight));
                 tokio::spawn(async move {
@@ -123,7 +123,8 @@ impl FetchJob {
         FlightOutcome::Failed { failure, had_credentials: credentials::are_in(&self.read.headers) }
     }
 
-    /// Besides its tags, a copy answers to what purges it at the child that it is fetched for.
+    /// The keys to add to the reply's stamp: its tags, and those of a renewed copy or of the child that it is fetched
+    /// for. `None` if there are too many.
     fn keys(&self, WholeReply { reply, renewed, .. }: &WholeReply) -> Option<Vec<Fingerprint>> {
         let mut keys = tags::fingerprints(&reply.headers, &self.read.publisher)?;
         match renewed {

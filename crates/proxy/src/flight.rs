@@ -1,4 +1,6 @@
-//! Fetches in progress, where other readers can find them.
+//! Fetches in progress, listed so that other readers of the page can join them.
+//!
+//! A flight's gate fetch always begins before its request is sent. Its outcome is set once, after any copy is stored.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -46,15 +48,16 @@ pub struct Flight {
 #[derive(Clone, Copy, PartialEq)]
 enum FlightStage {
     Begun,
-    /// Its fetch will begin anew, after every reader who joins meanwhile has come. So unconfirmed ones may join too.
+    /// Waiting for the throttle. The gate fetch will begin anew when it leaves, so even unconfirmed readers may join.
     Held,
     AtOrigin,
-    /// It may never be answered, so no further reader joins it.
+    /// The origin may never answer, so no further reader joins.
     GivenUp,
 }
 
 pub enum FlightOutcome {
-    /// Each reader must still ask the gate. The fill is held so that they can open it.
+    /// A reply that others may have, once each has asked the gate. The fill is kept alive so that they can open the
+    /// body.
     Shared {
         object: Arc<Object>,
         origin_status: StatusCode,
@@ -66,7 +69,7 @@ pub enum FlightOutcome {
         origin_status: StatusCode,
         had_credentials: bool,
     },
-    /// The origin is failing or shedding load. Its reply may name the reader, so others learn only this of it.
+    /// The origin is failing or shedding load. Its reply may name the first reader, so others get only these fields.
     Declined {
         origin_status: StatusCode,
         retry_after: Option<HeaderValue>,
@@ -99,7 +102,7 @@ impl Flight {
         Arc::clone(&self.progress.lock().1)
     }
 
-    /// It must wait for a turn. Returns what counts its readers.
+    /// Marks the flight as waiting for the throttle, and returns a handle that counts its readers.
     pub fn hold(&self) -> Weak<()> {
         self.progress.lock().0 = FlightStage::Held;
         Arc::downgrade(&self.readers)

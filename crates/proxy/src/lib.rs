@@ -1,6 +1,11 @@
-//! The built-in edge: a caching reverse proxy that obeys purges.
+//! The built-in edge: a caching reverse proxy that obeys purges. Every decision about purges is the gate's.
 //!
-//! `rules` is HTTP caching with no state, `cache` and `disk` hold copies, and every decision about purges is the gate's.
+//! `proxy` takes each request, and answers a hit itself. On a miss, `miss` joins a fetch in progress, called a
+//! `flight`, or begins a `fetch`. That gets a reply through `ask`, from a shield or the origin, and stamps and stores
+//! it. Requests that cannot be cached go through `pass`.
+//!
+//! `rules` is HTTP caching with no state, and `cache` and `disk` hold the copies. `shields` is this edge as a shield's
+//! child, while `admission` and `children` are this edge as a shield.
 
 mod admission;
 mod ask;

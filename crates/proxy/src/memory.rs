@@ -80,8 +80,8 @@ fn release_free_pages(workers: &[Handle]) {
 }
 
 impl Proxy {
-    /// Gives the store what is left of `memory_mib` by a process of this size. Once it has nothing more to
-    /// give up, new work gets a quarter of its shares.
+    /// Fits the store into what a process of this size leaves of `memory_mib`. Once the store has nothing more to give
+    /// up, new work gets a quarter of its usual shares.
     pub fn fit(&self, resident_bytes: usize) {
         let Shares { process, copies, least_copies, .. } = self.shares;
         let room = (self.store.bytes() + process).saturating_sub(resident_bytes);

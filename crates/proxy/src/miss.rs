@@ -24,7 +24,7 @@ use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
 use crate::waiting::WaitingPlace;
 
-/// A reader who has waited less for a fetch that seems lost starts over.
+/// If a fetch seems lost, a reader who has waited less than this starts over. Others get an error.
 const TIME_FOR_ANOTHER_TRY: Duration = Duration::from_secs(1);
 
 enum MissStep {
@@ -41,7 +41,7 @@ struct Miss {
     came: Time,
     /// Set when the reader first has to wait.
     reason: Option<Reason>,
-    /// Taken before it waits for a fetch, or for a body that is still arriving.
+    /// The reader's share of the room for waiting, which it needs for a fetch or for a body that is still arriving.
     place: Option<WaitingPlace>,
     /// Learned from a reply that turned out to be another variant.
     variant: Option<Variant>,
@@ -76,7 +76,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>) -> Response {
 }
 
 impl Miss {
-    /// `None` means to start over, here and in what it calls.
+    /// Waits for a flight's outcome. `None` tells the caller to start over, here and in the functions that this calls.
     async fn follow(
         &mut self,
         flight: &Flight,
@@ -100,7 +100,7 @@ impl Miss {
         }
     }
 
-    /// It needs neither the lock on the flights nor a place to wait in.
+    /// Answers from a copy just read from the disk, which needs neither the lock on the flights nor a place to wait.
     fn hit_from_disk(&mut self, resource: &Resource) -> Option<Response> {
         let (proxy, now) = (Arc::clone(&self.proxy), self.proxy.clock.now());
         let held = resource
@@ -197,7 +197,8 @@ impl Miss {
         (flight, own)
     }
 
-    /// Answers from the held copy. For a reader who has waited on the origin, that is no hit.
+    /// Answers from the held copy. If the reader has already waited for the origin, it counts as collapsed and not as a
+    /// hit.
     fn unchecked(
         &mut self,
         held: Option<&Arc<Object>>,
@@ -214,7 +215,7 @@ impl Miss {
         self.reply_from(held, now, Some(cache_status)).inspect(|_| _ = count.inc())
     }
 
-    /// Without a place, it can have only what needs no wait.
+    /// A reader with no place to wait can have only a body that is whole.
     fn may_open(&self, object: &Object) -> bool {
         self.place.is_some() || object.content().is_some()
     }

@@ -66,8 +66,8 @@ fn fail(failure: OriginFailure) -> Response {
     reply::label(ErrorReply::of(failure, Reason::Bypass).response(), Forward::new(Reason::Bypass, None))
 }
 
-/// RFC 9111, section 4.4, and RFC 9875. It reaches this edge alone, since a reader must not be able to purge the world.
-/// This edge's next fetch takes no earlier copy from a shield either.
+/// Purges what an unsafe request has changed (RFC 9111, section 4.4, and RFC 9875). Only this edge is purged, since a
+/// reader must not be able to purge the world. Its next fetch takes no earlier copy from a shield either.
 async fn invalidate(proxy: &Proxy, read: &ReaderRequest, status: StatusCode, reply: &HeaderMap) {
     let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());
     let base = url::Url::parse(&format!("http://{}{target}", read.url.host())).ok();

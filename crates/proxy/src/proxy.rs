@@ -23,8 +23,8 @@ use crate::reply::{self, ErrorReply, Response};
 use crate::rules::fields::{self, DEMAND};
 use crate::{Proxy, admission, miss, pass, relay};
 
-/// A child gives up on a silent shield within seconds. Once it has heard from it, it waits as long as for its origin, even
-/// if the shield then freezes. So only a slow fetch is acknowledged.
+/// How long a child's miss lasts before this shield says that it is alive. A child gives up on a silent shield within
+/// seconds, but once it has heard from the shield it waits as long as for an origin. So only slow fetches say so.
 const ACKNOWLEDGE_DELAY: Duration = Duration::from_millis(500);
 
 static EDGE: HeaderName = HeaderName::from_static("larkspur-edge");
@@ -129,7 +129,7 @@ impl Proxy {
             return Err(ErrorReply(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
         }
         let aim = Aim::of(request)?;
-        // Before the table is read, which is then no older than the lease or the confirmation.
+        // The leases are checked before the table is read, so that the table is no older than they are.
         let now = self.clock.now();
         if !self.origin_lease.is_valid(now) && !self.gate.is_confirmed(now) {
             let message = "this edge cannot confirm that its origins are current";

@@ -42,9 +42,9 @@ impl<'a> Aim<'a> {
         Ok(Self { host, authority, target, authorised: credentials::is_authorised(&request.headers) })
     }
 
-    /// Holds all that the origin is told about the URL, so that one spelling cannot poison another.
-    /// Readers with credentials have their own copies: those that the origin marked as shared.
-    /// Children have theirs too, since the origin gets their requests unchanged.
+    /// The cache key. It holds all that the origin is told about the URL, so that one spelling cannot poison another.
+    /// Readers with credentials have their own copies: those that the origin marked as shared. Children have theirs
+    /// too, since the origin gets their requests unchanged.
     pub fn key(
         &self,
         site: Site<'_>,
@@ -83,12 +83,12 @@ pub struct ReaderRequest {
     pub key: CacheKey,
     pub url: Url,
     pub origin_uri: Uri,
-    /// As the origin is to see them.
+    /// The headers that the origin is to get.
     pub headers: HeaderMap,
     pub publisher: PublisherKeys,
-    /// If this edge is the sender's shield.
+    /// Present if the request is from a child, whose shield this edge is.
     pub child: Option<Arc<AdmittedChild>>,
-    /// What it keeps of the readers' memory while it waits.
+    /// How much of the readers' memory the request holds while it waits.
     pub held_bytes: usize,
 }
 
@@ -127,12 +127,12 @@ impl ReaderRequest {
         crate::disk::name(&self.key, &self.publisher, &self.origin_uri)
     }
 
-    /// Whether it may have the copy's body. Any reader but a child has the very URL that the copy was fetched for.
+    /// Whether the request may have the copy's body. Only a child can be refused, by its demand.
     pub fn allows_body(&self, object: &Object) -> bool {
         self.child.as_ref().is_none_or(|child| child.allows_body(object))
     }
 
-    /// Whether it may have that unchecked, if the copy is fresh and no purge matches it.
+    /// Whether a copy that is fresh and unpurged is recent enough. Only a child can demand more.
     pub fn allows_age(&self, object: &Object) -> bool {
         self.child.as_ref().is_none_or(|child| child.allows_age(object))
     }

@@ -43,7 +43,7 @@ pub async fn answer(proxy: Arc<Proxy>, mut read: ReaderRequest, body: Incoming) 
     };
     let body = body.to_bytes();
     read.headers.insert(CONTENT_LENGTH, body.len().into());
-    // A share of its own, since a hung origin may have used up the publisher's.
+    // Relays are charged to an account of their own, since a hung origin may have used up the publisher's.
     let account = Fingerprint::from_hash(!read.publisher.everything().to_bits());
     for intake in &proxy.purge_intakes {
         let target = read.origin_uri.path_and_query().map_or("/", |target| target.as_str());

@@ -12,9 +12,9 @@ pub const RECONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 /// The lowest bound that a publisher may choose instead.
 pub const LEAST_STALENESS_BOUND: Duration = Duration::from_secs(2);
 
-/// How long a confirmation lets an edge serve unchecked, on its own clock, under a staleness bound.
+/// How long a lease lets a server serve from cache, on its own clock, under a staleness bound.
 ///
-/// It falls short of the bound so that [`lease_wait`] fits inside it too, with time to hear from a peer.
+/// The term falls short of the bound so that [`lease_wait`] fits inside the bound too, with time to hear from a peer.
 /// The bound is also a deadline for receipts, so the wait must fit even on a slow clock.
 pub const fn lease_term(bound: Duration) -> Duration {
     Duration::from_millis((bound.as_millis() as u64 * 73 / 100).saturating_sub(170))

@@ -15,7 +15,7 @@ const SMALL_BYTES: usize = 64 << 10;
 const LENDING_POLL: Duration = Duration::from_millis(5);
 const LENDING_POLLS: u32 = 100;
 
-/// Each pool is shared out by publisher, so that one's slow downloads leave room for another's.
+/// Each pool is shared out by publisher, so that one publisher's slow downloads leave room for another's.
 pub struct MemoryBudget {
     max_object_bytes: usize,
     pub arriving: FairPool<Fingerprint>,
@@ -31,7 +31,8 @@ impl MemoryBudget {
         }
     }
 
-    /// `None` if there is no room. A body of known `length` is granted all of it now, and is never moved.
+    /// Grants memory for a body that is about to arrive, or `None` if there is no room. A known `length` is granted in
+    /// full.
     pub fn admit(&self, publisher: Fingerprint, length: Option<u64>) -> Option<PartialBody> {
         let mut partial = PartialBody {
             bytes: Vec::new(),
@@ -41,7 +42,7 @@ impl MemoryBudget {
         partial.reserve(length.unwrap_or(0).try_into().ok()?).then_some(partial)
     }
 
-    /// For a body that is whole already.
+    /// Takes a body that is whole already, such as one from the disk.
     pub fn adopt(&self, publisher: Fingerprint, bytes: Vec<u8>) -> WholeBody {
         WholeBody::new(bytes, || Some(self.lingering.open(publisher)))
     }
@@ -87,7 +88,7 @@ impl PartialBody {
         size > SMALL_BYTES && self.leases.as_ref().is_some_and(|(arriving, _)| !arriving.has_room(size))
     }
 
-    /// Returns the grant, since from now on the store counts the body.
+    /// Gives back the memory granted for arriving, since from now on the store counts the body.
     pub fn finish(&mut self) -> WholeBody {
         let mut bytes = std::mem::take(&mut self.bytes);
         // An allocator may shrink in place, and keep the spare room where nothing counts it.
@@ -130,7 +131,7 @@ impl WholeBody {
         Self { bytes: Bytes::from_owner(Lent(allocation)), keeper: Some(keeper) }
     }
 
-    /// `bytes` lie within its own.
+    /// A slice of this body, which shares its allocation.
     pub fn part(&self, bytes: &[u8]) -> Self {
         Self { bytes: self.bytes.slice_ref(bytes), keeper: self.keeper.clone() }
     }
@@ -144,7 +145,7 @@ struct BodyAllocation {
 /// The cache's hold on an allocation.
 struct CacheHold(Arc<BodyAllocation>);
 
-/// The readers' hold on it.
+/// The readers' hold on an allocation.
 struct Lent(Arc<BodyAllocation>);
 
 impl AsRef<[u8]> for Lent {

@@ -25,7 +25,7 @@ pub struct Fifo<V> {
     entries: DashMap<CacheKey, FifoEntry<V>, RandomState>,
     /// Writers hold it throughout. Readers never take it.
     order: Mutex<EvictionOrder>,
-    /// Which keys [`Self::listed_under`] finds. Keeping all in order would slow every fill.
+    /// Picks the keys that [`Self::listed_under`] can find. Keeping every key in order would slow every fill.
     is_listed: fn(&[u8]) -> bool,
     /// Which values are passed over while others can be evicted.
     is_busy: fn(&V) -> bool,
@@ -51,8 +51,8 @@ struct EvictionOrder {
     capacity: usize,
     queues: [FifoQueue; 2],
     last_number: u64,
-    /// An entry has joined the main queue since an unread one last left the short queue. Only then does the main
-    /// queue make room for the short one, or a scan would take that room after each cut in capacity.
+    /// Whether an entry has joined the main queue since an unread one last left the short queue. Only then does the
+    /// main queue make room for the short one. Otherwise a scan would take that room after each cut in capacity.
     is_main_growing: bool,
     /// The hashes of keys that left the short queue unread, oldest first.
     ghost_order: VecDeque<u64>,
@@ -134,12 +134,13 @@ impl<V> Fifo<V> {
         self.entries.get(key).map(|entry| Arc::clone(&entry.value))
     }
 
-    /// Replaces a value in one step, with one of so many bytes or with none. It does not count as a read.
+    /// Replaces a value in one step. `change` gives the new value and its size, or `None` to remove it. This is not a
+    /// read.
     pub fn update(&self, key: &CacheKey, change: impl FnOnce(Option<&Arc<V>>) -> Option<(Arc<V>, usize)>) {
         self.replace(self.order.lock(), key, change);
     }
 
-    /// The same, but only if the key has no value.
+    /// Returns the key's value, and inserts what `make` gives if there is none. This is not a read.
     pub fn get_or_insert(
         &self,
         key: &CacheKey,

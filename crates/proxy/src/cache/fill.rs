@@ -61,7 +61,7 @@ enum FillEnd {
 
 pub enum Filled {
     Complete(WholeBody),
-    /// It is whole, but what came after it forbids keeping it.
+    /// The body is whole, but its trailers forbid keeping it.
     LateHeaders,
     /// The origin failed, or nobody wanted the rest.
     Broken,
@@ -136,7 +136,7 @@ impl Fill {
         self.chunks().map(|chunks| ProxyBody::stream(chunks.chain(verdict)))
     }
 
-    /// For the reader for whom it was made.
+    /// The body for the reader who began the fetch, who may have it whatever its trailers say.
     pub fn open_for_leader(self: Arc<Self>) -> Option<ProxyBody> {
         self.chunks().map(ProxyBody::stream)
     }
@@ -161,7 +161,7 @@ impl Fill {
 }
 
 struct FillCursor {
-    /// Let go after an overflow, so that a long download does not hold the budget.
+    /// Dropped after an overflow, so that a long download does not hold on to the budget.
     shared: Option<(watch::Receiver<FillProgress>, Arc<Fill>)>,
     sent_bytes: Arc<AtomicUsize>,
     tail: mpsc::Receiver<Option<Bytes>>,

@@ -16,19 +16,19 @@ use crate::rules::vary::Variant;
 /// One version of one variant. Its headers and body never change.
 pub struct Object {
     pub stamp: Stamp,
-    /// When its last request began, or if that was another process's, when it was read from the disk.
+    /// When the copy's last request began. For a copy from an earlier process, it is when the disk was read.
     pub dated: Time,
-    /// For how long a shield or the disk had it before that.
+    /// How long a shield or the disk had held the copy before `dated`.
     pub held_before: Duration,
     pub trust: Trust,
     pub freshness: Freshness,
     pub variant: Variant,
     pub status: StatusCode,
-    /// As readers get them.
+    /// The headers that readers get.
     pub headers: HeaderMap,
     /// The tags and other headers that readers do not get. A 304 need not repeat them.
     pub hidden: HeaderMap,
-    /// Set once all of it has arrived, or to `None` once it is known that it cannot be kept. A 304 passes it on.
+    /// Set once the whole body has arrived, or to `None` if it cannot be kept. A copy that a 304 renews shares it.
     pub body: Arc<SetOnce<Option<WholeBody>>>,
     pub fill: Weak<Fill>,
 }
@@ -50,7 +50,7 @@ impl Object {
         whole().or_else(|| self.fill.upgrade()?.open()).or_else(whole)
     }
 
-    /// Since the origin last sent or confirmed it.
+    /// The time since the origin last sent or confirmed the copy.
     pub fn elapsed(&self, now: Time) -> Duration {
         now - self.dated + self.held_before
     }

@@ -39,7 +39,7 @@ impl Resource {
         self.displaced.iter().find(|(new, _)| Arc::ptr_eq(new, object)).map(|(_, old)| old)
     }
 
-    /// Readers who have had a purged copy must not go back to one that it hid.
+    /// Drops older variants that a purged one overlaps, so that its readers cannot go back to them.
     pub(super) fn drop_hidden(&mut self) {
         let mut purged = Objects::new();
         self.objects.retain(|object| {
@@ -49,7 +49,8 @@ impl Resource {
         });
     }
 
-    /// Nor must they when the new copy is for other readers than one that it replaces.
+    /// Puts `new` in place of the copies that `request` selects. Older variants that those hid go too, if `new` is for
+    /// other readers and so would not hide them.
     pub(super) fn replace(&mut self, request: &HeaderMap, new: &Arc<Object>) {
         let mut unlike = Objects::new();
         self.objects.retain(|held| {

@@ -14,7 +14,7 @@ const MAX_VARIANTS: usize = 32;
 /// The store's own tables, for each URL.
 const ENTRY_BYTES: usize = 256;
 
-/// A 304 is worth writing the body again only if it spares checks for this long, and only this often.
+/// A renewed copy is written to disk again only if it stays fresh for this long, and at most this often.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Resource {
@@ -23,7 +23,7 @@ impl Resource {
         let (now, earlier) = (disk.clock.now(), before.map_or(&[][..], Self::objects));
         let added = || self.objects.iter().filter(|new| !earlier.iter().any(|old| Arc::ptr_eq(old, new)));
         let life_left = |object: &Object| object.freshness.seconds_of_use(object.elapsed(now));
-        // If the old one came back in the new one's place, it would be served to nobody whom the new one is not.
+        // Whether `new` only renews `old`. If `old` came back from the disk, it would then reach no other readers.
         let renews = |new: &Object, old: &Object| {
             Arc::ptr_eq(&new.body, &old.body)
                 && new.variant == old.variant

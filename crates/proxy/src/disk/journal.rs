@@ -36,7 +36,7 @@ pub struct PurgeJournal {
 #[derive(Clone, Default)]
 struct Unsynced {
     purges: HashMap<Fingerprint, Time>,
-    /// For lack of room.
+    /// How many purges were left out for lack of room.
     dropped: usize,
     /// A reader has waited in vain, so no other does until a write ends.
     is_stalled: bool,

@@ -35,7 +35,7 @@ use crate::EdgeSettings;
 use crate::cache::{CacheKey, MemoryBudget, Objects, Resource};
 use crate::rules::partition::Partition;
 
-/// How long the edge waits for it as it starts and stops.
+/// How long the edge waits for the disk when it starts and stops.
 const START_PATIENCE: Duration = Duration::from_secs(7);
 /// Enough reads at once to keep a solid-state disk busy.
 const READ_THREADS: usize = 64;
@@ -56,7 +56,7 @@ pub struct DiskCache {
     write_room: Arc<Semaphore>,
     read_room: Semaphore,
     read_turns: Arc<Semaphore>,
-    /// It is never dropped, since that would wait for a read that hangs.
+    /// This runtime is never dropped, since dropping would wait for any read that hangs.
     read_threads: &'static Runtime,
     /// A reader has waited in vain, so no other does until a read from the disk itself ends.
     is_stalled: AtomicBool,
@@ -81,7 +81,8 @@ enum DiskTransfer {
     Writing(Arc<DiskRecord>),
 }
 
-/// A key of the store as it holds in every process: with the host's owner and origin, and without the table's lineage.
+/// A copy's name on disk. Unlike its key in memory, it is the same in every process: it has the host's owner and origin
+/// in place of the table's lineage.
 pub fn name(key: &[u8], publisher: &PublisherKeys, origin: &http::Uri) -> CacheKey {
     let mut source = publisher.digest();
     source.add(origin.scheme_str().unwrap_or_default().as_bytes());
@@ -232,7 +233,7 @@ impl DiskCache {
         self.end_transfer(name, |it| matches!(it, DiskTransfer::Writing(it) if Arc::ptr_eq(it, record)));
     }
 
-    /// False if a write has taken its place.
+    /// Removes a finished transfer. Returns false if a later write has taken its place.
     fn end_transfer(&self, name: &[u8], is_own: impl Fn(&DiskTransfer) -> bool) -> bool {
         let mut transfers = self.transfers.lock();
         transfers.get(name).is_some_and(is_own) && transfers.remove(name).is_some()
@@ -248,8 +249,8 @@ impl DiskCache {
         self.counted(outcome)
     }
 
-    /// A live record under this name whose own name is `wanted`, and whether it is to be written again if it is to stay.
-    /// `None` if the disk cannot say whether there is one.
+    /// Reads the live record under this name, if `is_wanted` accepts the name that it was written under. The flag says
+    /// that the ring will soon overwrite it. The outer `None` means that the disk could not tell.
     async fn read(
         &self,
         name: &[u8],

@@ -1,4 +1,4 @@
-//! A read's part in the disk.
+//! Brings copies back from the disk for reads that miss in memory.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -47,7 +47,7 @@ impl Proxy {
         }
     }
 
-    /// It has its own task, so it goes on for the others if this reader hangs up.
+    /// The disk is read in a task of its own, which goes on for other readers if this one hangs up.
     fn begin_recall(
         self: &Arc<Self>,
         read: &ReaderRequest,

@@ -23,7 +23,7 @@ pub const SEALED_BYTES: usize = 32;
 
 pub struct DiskRing {
     file: File,
-    /// Drawn when the file is begun.
+    /// A random number, drawn when the file is begun. It seeds the checksums.
     pub id: u64,
     buckets: u64,
     capacity: u64,
@@ -79,7 +79,7 @@ impl DiskRing {
         if id == 0 { ring.emptied() } else { Ok(ring) }
     }
 
-    /// No record of the former id can be read again, even if a copy of the file comes back.
+    /// Begins the file afresh under a new `id`, so that no old record can be read again even if its bytes come back.
     pub fn emptied(self) -> io::Result<Self> {
         let ring = Self { id: larkspur_gate::raw::random(), head: 0.into(), ..self };
         ring.file.set_len(0)?;
@@ -172,7 +172,7 @@ impl DiskRing {
         parts.iter().for_each(|part| sum.update(part));
         for part in parts.iter().chain([&&sum.digest().to_le_bytes()[..]]) {
             self.file.write_all_at(part, offset).inspect_err(|error| {
-                // The lap ends where the room does.
+                // On a full disk, the ring wraps round here.
                 if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
                     self.head.store((position + 1).next_multiple_of(self.capacity), Relaxed);
                 }

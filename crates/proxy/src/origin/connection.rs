@@ -28,7 +28,7 @@ use crate::body::ProxyBody;
 use crate::rules::fields;
 use crate::shares::Shares;
 
-/// For the name, and then for the connection with its TLS handshake.
+/// The time allowed for resolving the name, and again for connecting with the TLS handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// When the next address is tried as well (RFC 8305).
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);

@@ -42,7 +42,7 @@ impl IdleConnections {
         Arc::new(Self { state: Mutex::default(), memory: FairPool::new(bytes) })
     }
 
-    /// Closes any that it finds to an address which the origin no longer has.
+    /// Takes an idle connection. Any that lead to an address which the origin no longer has are closed on the way.
     pub fn take(&self, route: &OriginRoute, addresses: &[IpAddr]) -> Option<OriginConnection> {
         let mut state = self.state.lock();
         let parked = state.by_route.get_mut(route)?;

@@ -48,7 +48,7 @@ pub struct OriginReply {
     /// Tags or caching headers follow the body, too late to be checked. It turns true as the body ends
     /// if the origin did not announce them.
     pub has_late_headers: Arc<AtomicBool>,
-    /// If it is a copy that a shield had.
+    /// Present if the reply is a copy that a shield had.
     pub shields_copy: Option<CopyProvenance>,
 }
 
@@ -165,7 +165,7 @@ impl OriginClient {
         let length = body.size_hint().exact();
         let late = Arc::clone(&has_late_headers);
         let body = body.map_frame(move |frame| {
-            // A shield announces the second in any case, and sends it in place of the origin's.
+            // A shield always announces `HIDDEN_TAGS_HEADER` as a trailer, and sends it in place of the origin's.
             let is_late = |name| fields::governs_caching(name) || name == HIDDEN_TAGS_HEADER;
             if frame.trailers_ref().is_some_and(|trailers| trailers.keys().any(is_late)) {
                 late.store(true, Ordering::Relaxed);

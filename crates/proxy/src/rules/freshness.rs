@@ -115,7 +115,7 @@ pub fn is_failure(status: StatusCode) -> bool {
     larkspur_policy::is_failure(status.into())
 }
 
-/// The others answer one reader's conditions, range, headers, address or rate, none of which is in the key.
+/// Whether a status describes the page. Others answer one reader's conditions, range, headers, address or rate.
 fn is_about_the_url(status: StatusCode) -> bool {
     !matches!(status.as_u16(), ..200 | 206 | 226 | 304 | 400..=403 | 406..=409 | 411..=413 | 415..=451 | 511)
 }
