@@ -86,11 +86,11 @@ typedef enum {
   LARKSPUR_SERVED_RENEWED_AND_STORED,
 } larkspur_served;
 
-// Follows whichever agent has the path. It has no threads, so it may be made before a fork.
-typedef struct larkspur_gate larkspur_gate;
-
 // The reader who began it may always have its reply. A retry belongs to the same one, and so keeps the first date.
 typedef struct larkspur_refill larkspur_refill;
+
+// Follows whichever agent has the path. It has no threads, so it may be made before a fork.
+typedef struct larkspur_gate larkspur_gate;
 
 // Bytes, with no terminator. `data` may be NULL if `length` is 0.
 typedef struct {

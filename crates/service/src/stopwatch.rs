@@ -86,7 +86,7 @@ impl Collector for Stopwatch {
 
 /// An intake answers at once and keeps nothing, so a whole fleet can ask. Times are in microseconds.
 #[derive(Serialize, Deserialize)]
-enum Exchange {
+enum StopwatchExchange {
     Question { from: SocketAddr, stream: u8, asked: i64 },
     Answer { stream: u8, asked: i64, epoch: u32, came: i64, left: i64 },
 }
@@ -130,17 +130,23 @@ impl ClockReader {
         network: &mut impl Network,
     ) -> Option<()> {
         match postcard::from_bytes(&message[1..]).ok()? {
-            Exchange::Question { from, stream, asked } => {
+            StopwatchExchange::Question { from, stream, asked } => {
                 let offset = self.stopwatch.offsets.get(usize::from(stream))?;
                 let [came, left] =
                     [arrived, now].map(|it| micros(it).saturating_sub(offset.micros.load(Relaxed)));
                 send(
                     from,
-                    &Exchange::Answer { stream, asked, epoch: offset.epoch.load(Relaxed), came, left },
+                    &StopwatchExchange::Answer {
+                        stream,
+                        asked,
+                        epoch: offset.epoch.load(Relaxed),
+                        came,
+                        left,
+                    },
                     network,
                 );
             }
-            Exchange::Answer { stream, asked, epoch, came, left } => {
+            StopwatchExchange::Answer { stream, asked, epoch, came, left } => {
                 let known =
                     self.estimates.get_mut(usize::from(stream)).filter(|it| micros(it.asked) == asked)?;
                 let new = (asked.saturating_sub(came), micros(arrived).saturating_sub(left));
@@ -166,13 +172,17 @@ impl ClockReader {
             let is_wanted = offset.wanted_epoch.swap(0, Relaxed) > offset.epoch.load(Relaxed);
             if now - known.asked >= if is_wanted { INTERVALS[0] } else { known.interval } {
                 (known.asked, known.interval) = (now, (2 * known.interval).clamp(INTERVALS[0], INTERVALS[1]));
-                send(intake, &Exchange::Question { from: self.address, stream, asked: micros(now) }, network);
+                send(
+                    intake,
+                    &StopwatchExchange::Question { from: self.address, stream, asked: micros(now) },
+                    network,
+                );
             }
         }
     }
 }
 
-fn send(to: SocketAddr, exchange: &Exchange, network: &mut impl Network) {
+fn send(to: SocketAddr, exchange: &StopwatchExchange, network: &mut impl Network) {
     network.send(&[to], &postcard::to_extend(exchange, vec![MARK]).expect("a Vec takes any write"));
 }
 
