@@ -227,7 +227,8 @@ def no_over_purge(history: History) -> Finding:
         if not excused and "fwd=stale" in read.cache_status:
             # A copy that was fetched while a purge was kept away keeps its body, and may be checked once.
             late = (purge for purge, _ in dates if was_kept_away(history, purge, read.edge, fetch.asked))
-            unused = {(read.edge, held.body_fetch, purge.number) for purge in late} - checks
+            causes = [*(purge.number for purge in late), *late_sweeps(history, read, fetch.asked)]
+            unused = {(read.edge, held.body_fetch, cause) for cause in causes} - checks
             checks.update(sorted(unused)[:1])
             excused = bool(unused)
         if not excused and any(
@@ -241,6 +242,20 @@ def no_over_purge(history: History) -> Finding:
         f"and {len(checks)} copies checked once"
     )
     return finding
+
+
+def late_sweeps(history: History, read: Read, fetched: float) -> list[int]:
+    """Each intake of a bare majority sweeps once, and an edge can give hits on an older lease until it has them all.
+
+    This numbers those that may have come after the fetch, below zero to keep them apart from purges.
+    """
+    cuts = (fault for fault in history.faults if fault.kind == "power_cut")
+    sweeps = (cut for cut in cuts for node in cut.nodes if node in history.reach.intakes)
+    return [
+        -number
+        for number, cut in enumerate(sweeps, 1)
+        if cut.start <= read.end and fetched <= history.first_hit(read.edge, cut.start + STALENESS_BOUND_S)
+    ]
 
 
 def had_by(history: History, edge: str, change: Command) -> float:

@@ -312,6 +312,22 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(each.__name__, index=index):
                 self.assertTrue(each(story.history()).violations)
 
+    def test_each_sweep_excuses_one_check_of_a_copy_that_was_fetched_before_it_surely_came(self) -> None:
+        checked, dropped = "fwd=stale; detail=soft-purged; stored", "fwd=miss; detail=purged; stored"
+        for fetched, outcomes, violations in [
+            (208, [checked] * 2, 0),
+            (208, [checked] * 3, 1),
+            (208, [dropped], 1),
+            (216, [checked], 1),
+        ]:
+            story = Story()
+            story.read("on the old lease", "far", LOGO, 207.5, "hit")
+            story.read("fetched", "far", HOME, fetched, "fwd=uri-miss; stored")
+            for step, outcome in enumerate(outcomes, 1):
+                story.read(f"again {step}", "far", HOME, fetched + step / 10, outcome)
+                story.doctor(f"again {step}", body_fetch=story.named["fetched"].fetch)
+            self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
     def test_a_revoked_edges_refusal_is_evidence_and_its_silence_is_not(self) -> None:
         for status, examined in [(503, 1), (NO_REPLY, 0)]:
             story = Story().doctor("barred", status=status, fetch=0)

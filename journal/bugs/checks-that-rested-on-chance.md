@@ -1,0 +1,32 @@
+# Checks that rested on chance
+
+`scripts/test` failed with `revoked-edge-has-no-hits UNTESTED 0 of 0`, although nothing had been served wrongly.
+
+## A revoked edge that only refused
+
+The check judged only replies of 200. An edge that has heard of its revocation answers 503, so the evidence came from one cut-off edge, for the few seconds
+between the command's return and the heal. That edge refused too if an earlier phase had revoked it and given it new keys.
+
+That refusal was a bug. Its cache had given up the origin lease, and the protocol, which did not know, waited up to a minute to renew it. New keys now make the lease due at once.
+
+| Option | Verdict |
+|---|---|
+| Choose a victim that no phase has revoked | It hides the bug, and a slow command can still outlast the split. |
+| **Judge every reply, and have the phase read each revoked edge** | Chosen. A refusal keeps the promise, and silence is no evidence. Ten runs examined at least 583 replies each. |
+
+## A sweep that came by catch-up
+
+One of about twenty later runs failed `no-over-purge`, by one read in 250,542. Each intake of a bare majority issues a sweep of its own. Sydney got the last by catch-up, about 0.9 s
+after its issue, and checked again a copy that it had fetched meanwhile. Any late purge may do that.
+
+The checker took the sweeps to be over at the edge's first hit once every node was ready. But that hit rested on a lease from before the outage. It now allows one
+revalidation for each sweep, of a copy fetched before the first hit that needs a new lease. A dropped body is still wrong.
+
+## Found by reading
+
+| Race | Remedy |
+|---|---|
+| `larkspur fault` returned after 100 ms, while the supervisor might still be copying a disk | It waits for the supervisor. |
+| A signal went to a process ID from a `cluster.json` that was not yet rewritten | The harness waits for live IDs. |
+| Two tests read a bystander at an edge that load had left unconfirmed, which replaces the copy | They wait for `/readyz` first. |
+| The throttle's statistical goals were judged on fresh seeds | The seeds are fixed. 31 fresh runs had passed. |
