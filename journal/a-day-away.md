@@ -36,13 +36,32 @@ An hour is 31,600 chunks of about 11 kB, so an intake's 500 Mbit/s allow it in 5
 | The same on an idle machine | 1 hour | 6.3 s. A new intake copies it in 9.1 s, with at most 503 MiB |
 | No search of later segments. Its own gain was not measured | 12 hours, at a load of 190 | 104 s, with at most 92 MiB |
 
-**A whole day is still not shown.** Writing its log takes three minutes, and both runs met their time limit during the catch-up, with every node alive. The second had read 55 of 194 million frames in 66 s, which makes about four minutes in all.
+**A whole day was not shown then.** Writing its log took three minutes, and both runs met their time limit during the catch-up, with every node alive. The second had read 55 of 194 million frames in 66 s, which makes about four minutes in all.
 The edge's death did not come again, there or after a pause of seven minutes. The script had thrown its log away, and now prints that and the exit code.
 
 **What remains.** A real log has seven streams side by side, so a reader decodes about seven times as much as here. Links are a quarter of a chunk's bytes, and could be left out.
 An intake on an empty disk copies all before it votes. It could vote once it has the last minutes, but a log cannot yet hold frames below its discard mark.
 
-## A day is still not shown
+## A whole day
 
-On a quiet 32-core machine, a release build of 29644f18 without link-time optimisation ran `benchmarks/a-day-away/run.py` for 24 hours' log, of 10.6 GB.
-It was stopped after 340 s, which include writing that log, and the edge had not caught up. The machine had used about 700 core-seconds. One hour takes 7 s, so the time seems to grow faster than the backlog. That was not traced.
+A release build of 29644f18 on a quiet machine was stopped after 340 s, and the edge had not caught up. One hour takes 7 s, so the time seemed to grow faster than the backlog.
+
+**That was a wrong guess.** The 340 s included writing the log, which took about 180 s on another machine, and a day at one hour's rate is 150 s more. The script printed nothing meanwhile, so a steady catch-up looked like a stuck one.
+It now prints its progress and asserts its result, and writes the log in 108 s, since it no longer tags each frame. The product needed no change.
+
+These are one run each, with the dev profile and niceness 6, on 32 cores at a load of 150 to 400.
+
+| Absence | The edge catches up, after its first second | Its CPU | Its memory, at most |
+|---|---|---|---|
+| 3 hours | 27 s | 15.5 s | 92 MiB |
+| **24 hours:** 194 million frames in 10.6 GB | **291 s** | 131 s | 95 MiB |
+
+After both, the unpurged page was a hit and the purged one was fetched. Eight times the backlog took 8.5 times the CPU. The rate began at 41 MB/s, and was 23 when the load was highest. An intake's 500 Mbit/s allow a day in 137 s.
+Profiles after one minute and after three found one cost that grows with the log: each read asks every segment's index, which was 4% of the intake's time. For its first 90 s the intake also read the generated log for repeats.
+
+The script now also purges during the catch-up. With that and niceness 5, six hours took 115 s at a load of 200 to 400, with 38 s of the edge's CPU. A whole day was not run again.
+
+Two tests keep this. `a_long_backlog_takes_time_in_proportion` compares a quarter of an hour's chunks with an hour's.
+`an_edge_that_was_away_for_a_day_applies_every_purge_and_keeps_its_cache` lets 24 hours pass on every clock, which the benchmark does not: all its frames have one date.
+
+Not shown: a day in seven streams, from a cold disk, over a lossy link, or for many edges at once.

@@ -132,3 +132,24 @@ Milliseconds on an edge's bulk thread, from profiles of the reproduction. The se
 | In all | 1,051 | 739 | 180 |
 
 Turns of 8 ms in place of 4 saved nothing measurable. The next steps would each save under a tenth: one header and one tag for a train, sealing in place, and pooled buffers.
+
+## Five small savings
+
+None changes a datagram. `perf record -g` followed the reproduction's 15 edges, with `--busy 0 0 0 0 0` and thin link-time optimisation, twice for each build in turn.
+Other work filled the machine, so the same SHA-256 took 54 to 84 ms. Each figure is therefore scaled to a run in which that took 72. The five were built together, and each is judged by the code that it touches.
+
+| Change | What is counted | Before, ms | After | Verdict |
+|---|---|---|---|---|
+| The gate finds its segments once for a batch, and clears a spilled bucket by the next one | `Index::record` | 103, 108 | 83, 87 | Kept. A frame of one purge costs up to 15% more |
+| One reading of the clock for a message sent, and none in the emulator for a bulk one received | `clock_gettime` | 18, 18 | 12, 9 | Kept. Only the lab gains |
+| A frame is hashed before it is applied, which hides the wait for its bytes | The rest of the gate | 31, 32 | 28, 25 | Kept |
+| The slots that receive datagrams are staggered, so that they share no lines of the cache | `recvmmsg` and the tags' hash | 107, 105 | 105, 102 | Out |
+| The emulator holds datagrams in a heap, and not a tree | Its receiving | 39, 43 | 44, 39 | Out |
+| All five | The bulk thread | 732, 747 | 732, 705 | |
+
+"Take out the staggered slots and the emulator's heap" is the commit that removes the losers.
+On `crowded-europe`, whose gates are nearly empty, the median bulk thread went from 0.89 and 0.86 core-seconds to 0.85 and 0.81. So **the gain is at most 5%,** and the roofline is as far off as it was.
+
+**Wrong guess:** that the gate was bound by its 65 instructions for each address. Cutting those saved only a fifth, so the rest is probably the wait for memory.
+
+Hashing and the gate are a third of the thread. Most of the rest is paid for each of 200,000 datagrams, in dozens of places. Only fewer datagrams would change that, and the two ways to those are [the ones not built](#what-was-not-built).

@@ -38,7 +38,7 @@ Purges were late outside Europe too, and so were acknowledgements. So I think th
 The last eight cores took 28 s whatever ran on them. The earlier entry's row for niceness 0 had that same figure and always the same cores, so it probably measured them, and not the niceness.
 On the others, 6 costs about 5 s against 3.
 
-## The choice
+## The first choice
 
 Niceness 6. `fast` is a promise, and so is catch-up in 30 s, and 6 keeps both on the crowded machine. Ten seconds is only a goal.
 Raising the protocol's thread did about as well there, but it needs a privilege, so the same binary would behave in two ways.
@@ -46,3 +46,24 @@ Raising the protocol's thread did about as well there, but it needs a privilege,
 On [1,000 real servers](catch-up-on-many-machines.md#with-less-of-the-core) the last edge then took 16.7 s, from 12.7, and 18 missed `fast`. So the choice is not settled.
 
 No priority makes cores. What would win the seconds back is less work for each chunk, and for the push.
+
+## Between 3 and 6
+
+The crowded machine again, with thin link-time optimisation and [small savings](catch-up-on-full-cores.md#five-small-savings). Each cell has the catch-up's seconds, the servers that missed `fast`, and Europe's p95 meanwhile in ms.
+The first two rows ran in turn on one machine, and the last two on another, with a later build that lacks the two savings that lost.
+
+| Niceness | Seed 61 | 62 | 63 |
+|---|---|---|---|
+| 3, before the savings | 11.0, **37**, 168 | 9.0, **1**, 124 | 9.6, **132**, 250 |
+| 3 | 10.0, **7**, 149 | 8.2, 0, 110 | 7.0, **7**, 162 |
+| 4 | 11.1, **76**, 212 | 9.7, **124**, 198 | 12.3, **1**, 125 |
+| **5** | 10.0, 0, 120 | Not run | 8.8, 0, 133 |
+
+With seed 61 the host withheld 370, 123 and 22 core-seconds in the first three rows, and under 9 in every other run. That 4 did worse than 3 shows that runs and machines differ by more than one step does. The misses were not traced.
+
+**Niceness 5 is chosen,** as the lowest without a miss, on only two runs. It had not run on real machines by then. A line through their 12.7 s at 3 and 16.7 s at 6 gives about 15 s.
+
+The logs of the 4,000 say why the share matters there. The slowest machine of each run had taken in its one copy after 7 to 9 s, and its six readers then passed that round for 3 to 4 s more, at 96 to 99% busy.
+Both had 37 servers, where most had 21, and were about 60% busy before the heal.
+
+Untried: a weight that falls with the number of readers on a host's cores. That is what differs between the two kinds of machine, at 4 against 1.5. A thread cannot lower its niceness again without a privilege, so each catch-up would need a new one.
