@@ -20,3 +20,13 @@ The same check had only built-in edges, so nothing showed that nginx keeps its d
 This release reads `"hat"` both with and without its quotes, and 0.4.0 kept only `hat`. So [each such stamp seemed to lack a tag](an-upgrade-kept-misread-copies.md).
 
 A purge of the quoted form always names the bare one too, so a stamp may now lack it. I first dropped the quoted form from every page, which broke the rule that a page and a purge with the same text have the same readings.
+
+## What each order costs
+
+Five intakes, six built-in edges and one nginx on loopback, under load, on a crowded machine. Two runs of each, by `tests/promises/drive.py --upgrade ORDER`.
+
+| Order | No purge acknowledged for | Servers give no hits | nginx's copies |
+|---|---|---|---|
+| All intakes together, then servers | 2.3 and 2.4 s | From 9 s after the intakes are told to stop, until 0.3 to 1.5 s after their own restart. They ask origins | Stay hits |
+| Intakes in turn, then servers | 3.4 and 3.6 s | From 7.3 to 7.6 s after the third intake is, until 0.2 to 1.4 s after their own restart. They ask origins | Each is checked once |
+| Servers, then intakes in turn | 3.4 and 3.6 s | From their own restart, until 3.7 to 4.7 s after the third intake's. nginx asks its origin, and built-in edges answer 503 | Each is checked once |

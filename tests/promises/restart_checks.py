@@ -5,7 +5,7 @@ import math
 from history import STALENESS_BOUND_S, Finding, History
 from liveness import allowing
 from reach import RESTART_S
-from record import Fault, Read, Search
+from record import Fault, Phase, Read, Search
 
 # Hits count only from the staleness bound on, and the first after a sweep is a check.
 SERVICE_AGAIN_S = 20
@@ -47,11 +47,15 @@ def must_have_kept(history: History, held: Read, read: Read) -> bool:
 def copies_kept(history: History) -> Finding:
     """Unpurged copies that nobody read meanwhile are hits after an agent's restart, or a start in a split."""
     finding = Finding()
+    # Intakes that are upgraded in turn go on as a bare majority, which has each copy checked once.
+    is_swept = any(
+        phase.name in ("upgrade intakes_first", "upgrade edges_first") for phase in history.all(Phase)
+    )
     for read in history.answered:
         if read.purpose == "sleeper" and "unconfirmed" not in read.cache_status:
             held = next(history.reads_before(read), None)
             if held and must_have_kept(history, held, read):
-                finding.judge(read.hit, read, held)
+                finding.judge(read.hit or (is_swept and read.body_fetch == held.body_fetch), read, held)
     return allowing(0.001, finding)
 
 
