@@ -54,7 +54,7 @@ Four interfaces are new:
 
 ## What it gained besides
 
-The model checker had compiled twelve of the protocol's files into itself, against copies of the wire's types. It now links the real crates, and is 97 lines shorter.
+The model checker had compiled ten of the protocol's modules into itself, against copies of the wire's types. It now links the real crates, and is 97 lines shorter.
 Two files are still compiled a second time, so that receipts can run against a stand-in for the quorum.
 
 Narrower visibility made 58 methods private, and showed no dead code. Some 70 types got names of their own: four had been `Offer`, four `Request` and three `Peer`.
@@ -63,6 +63,7 @@ Narrower visibility made 58 methods private, and showed no dead code. Some 70 ty
 
 f353726c and the move, 6e8d762d, gave the same bytes from `larkspur sim --json --summary`, apart from the lines that show progress in wall time.
 The runs were `chaos` with seeds 9101 to 9112, and `steady`, `lossy`, `long-split`, `changes`, `rolling-restart` and `peak-failure` with 80 servers and seed 1. The wire's golden bytes are the same too.
+After the renames and the new assertions, ten of those chaos seeds still gave the same report. Seeds 9102 and 9108 had moved with fixes that came in between, and gave the same as f4bb5cde, the commit before the renames.
 
 ## What the compiler does not check
 
