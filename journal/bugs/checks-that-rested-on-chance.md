@@ -30,3 +30,10 @@ revalidation for each sweep, of a copy fetched before the first hit that needs a
 | A signal went to a process ID from a `cluster.json` that was not yet rewritten | The harness waits for live IDs. |
 | Two tests read a bystander at an edge that load had left unconfirmed, which replaces the copy | They wait for `/readyz` first. |
 | The throttle's statistical goals were judged on fresh seeds | The seeds are fixed. 31 fresh runs had passed. |
+
+## Found by repeating
+
+A test of the history failed once. It had to see a warning about a silent intake in the 3 s for which that was down, and a search waits 3 s for an answer. The intake now stays down until the warning is seen.
+
+`larkspur intakes remove` was once refused for want of a majority, with all eight intakes running, at 10% loss and a load of 600 on 32 cores. A peer counts only if it was heard in the last second,
+and in the same second an intake logged that too few disks saved in time. The phase still fails on such a refusal, since one on a machine that keeps up would be a bug.

@@ -3,6 +3,7 @@
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::common::LARKSPUR;
@@ -184,8 +185,11 @@ fn the_history_survives_the_wiping_of_each_intake_in_turn_and_says_when_it_may_l
 
     for (intake, city) in site.manifest.intakes().map(|intake| &intake.city).enumerate() {
         copied();
-        site.break_intake("wipe", intake, 3_000);
+        // It stays down until the wipe, however long the search takes.
+        let pid = site.manifest.intakes().nth(intake).unwrap().pid.unwrap();
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
         lists_all((intake + 2) % 3, &format!("{city} did not answer, so the latest"));
+        site.break_intake("wipe", intake, 3_000);
         lists_all(intake, &format!("{city} failed"));
     }
     let (status, text) = site.command(None, &["history"]);
