@@ -1,3 +1,5 @@
+//! Starts a server's protocol, and joins it to the gate and the table that the cache consults.
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -86,10 +86,12 @@ typedef enum {
   LARKSPUR_SERVED_RENEWED_AND_STORED,
 } larkspur_served;
 
-// The reader who began it may always have its reply. A retry belongs to the same one, and so keeps the first date.
+// One fetch for the cache. The reader who began it may always have its reply. A retry belongs to the same refill, and
+// so keeps the first date.
 typedef struct larkspur_refill larkspur_refill;
 
-// Follows whichever agent has the path. It has no threads, so it may be made before a fork.
+// A cache's handle on the gate's file, which it opens again if a new agent replaces it. It has no threads, so it may
+// be made before a fork.
 typedef struct larkspur_gate larkspur_gate;
 
 // Bytes, with no terminator. `data` may be NULL if `length` is 0.

@@ -1,3 +1,5 @@
+//! Dates an origin request before it is sent, and checks its reply against the purges that overtook it.
+
 use std::time::Duration;
 
 use larkspur_types::{Fingerprint, Time};

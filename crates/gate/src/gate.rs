@@ -1,3 +1,5 @@
+//! The gate of a cache in this process: it takes purges and leases, and tracks the fetches in flight.
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -1,3 +1,5 @@
+//! Decides which fetches a waiting reader may share, and whether it may have their replies.
+
 use std::time::Duration;
 
 use larkspur_types::Time;

@@ -1,3 +1,5 @@
+//! What a cache keeps beside each copy, and the check that it makes before each hit.
+
 use std::iter::once_with;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};

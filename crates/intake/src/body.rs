@@ -1,3 +1,5 @@
+//! Reads a request's body within limits of size, time and memory.
+
 use std::io::Read;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! Who sent a request, and what that sender may purge or see.
+
 use std::borrow::Cow;
 use std::net::IpAddr;
 use std::ops::Deref;

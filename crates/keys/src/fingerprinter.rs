@@ -1,3 +1,5 @@
+//! Hashes a publisher's URLs, tags, prefixes and hosts to fingerprints, under a secret key.
+
 use std::hash::Hasher;
 
 use arrayvec::ArrayVec;

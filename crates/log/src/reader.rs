@@ -1,3 +1,5 @@
+//! Reads frames back from the segments, beside the writer.
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;

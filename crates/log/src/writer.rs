@@ -1,3 +1,5 @@
+//! Commits batches of frames to the newest segment, and deletes old segments.
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;

@@ -57,7 +57,7 @@ pub fn after(stored: &[HeaderLine<'_>], earlier: &[u8], renewal: &[HeaderLine<'_
     differing.flat_map(|line| [line.name, &[0], line.value, &[0]].concat()).collect()
 }
 
-/// If so, the copy may no longer be for all of its readers.
+/// Whether a 304 changes `Vary`. If so, the copy may no longer be for all of its readers.
 pub fn has_new_vary(stored: &[HeaderLine<'_>], renewal: &[HeaderLine<'_>]) -> bool {
     let latest = values(renewal, b"vary");
     !latest.is_empty() && latest != values(stored, b"vary")

@@ -26,7 +26,8 @@ pub fn lines(head: &[u8]) -> impl Iterator<Item = HeaderLine<'_>> {
     })
 }
 
-/// Without the words in values. A line ends in a line feed or a zero.
+/// The header lines alone, unlike [`lines`], which also finds names inside values. A line ends in a line feed or a
+/// zero.
 pub fn whole_lines(head: &[u8]) -> impl Iterator<Item = HeaderLine<'_>> {
     head.split(|byte| b"\n\0".contains(byte)).filter_map(|line| lines(line).next())
 }

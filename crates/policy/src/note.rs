@@ -16,7 +16,7 @@ const MARK: u16 = 0x4c4c;
 pub struct FileNote<'a> {
     pub stamp: &'a [u8],
     pub changes: &'a [u8],
-    /// For both together. At most 65,535.
+    /// The bytes set aside for `stamp` and `changes` together, at most 65,535.
     pub room: usize,
 }
 
@@ -31,7 +31,7 @@ fn checksum(bytes: &[u8], stamp_length: usize) -> u64 {
 }
 
 impl<'a> FileNote<'a> {
-    /// They are its room and a footer. `None` if it does not fit.
+    /// The note, padded to its room and followed by a footer. `None` if it does not fit.
     pub fn to_bytes(self) -> Option<Vec<u8>> {
         let Self { stamp, changes, room } = self;
         let mut note = [stamp, changes].concat();

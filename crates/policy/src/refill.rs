@@ -13,17 +13,18 @@ use crate::{head, vary};
 /// A config that appends to a header does so again at each 304. A whole fetch begins anew.
 const MOST_GROWTH_BYTES: usize = 512;
 
-/// The reader who began it may always have its reply. A retry belongs to the same one, and so keeps the first date.
+/// One fetch for the cache. The reader who began it may always have its reply. A retry belongs to the same refill, and
+/// so keeps the first date.
 pub struct Refill {
     fetch: SharedFetch,
-    /// No sooner than `fetch` did.
+    /// Read after `fetch` began, and so no earlier than that.
     began: Time,
     old_stamp: Vec<u8>,
     old_verdict: Option<Verdict>,
     usable: Usable,
     /// What the reply has confirmed, if it is a 304.
     confirmed: Sent,
-    /// Of the shield's reply, before the config could add to it.
+    /// The `Vary` of the shield's reply, before the config could add to it.
     shields_vary: Vec<u8>,
     is_final: bool,
     stamp: String,
@@ -211,7 +212,7 @@ impl Refill {
         gate.check(request, stamp).is_newer_than(self.began)
     }
 
-    /// Ask after the stamp has been made. If not, store nothing, and give the reply to no reader that waits.
+    /// Whether the reply may be stored, or given to readers that wait. Ask after the stamp has been made.
     pub fn may_store(&self) -> bool {
         self.fetch.may_store()
     }

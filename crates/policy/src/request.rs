@@ -18,7 +18,8 @@ pub struct OwnAnswer {
     pub body: &'static str,
 }
 
-/// On a publisher's host, that path is the publisher's all the same.
+/// Whether a request is for `/readyz`. The caller must check the host too, since on a publisher's the path is the
+/// site's.
 pub fn is_health_check(method: &[u8], target: &[u8]) -> bool {
     matches!(target.strip_prefix(b"/readyz"), Some([] | [b'?', ..])) && matches!(method, b"GET" | b"HEAD")
 }

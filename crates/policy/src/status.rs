@@ -22,7 +22,7 @@ pub enum Reason {
 }
 
 impl Reason {
-    /// That the built-in edge gives.
+    /// The reasons that the built-in edge gives.
     pub const ALL: [Self; 7] = {
         use Reason::*;
         [UriMiss, VaryMiss, Expired, Purged, SoftPurged, Unconfirmed, Bypass]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larkspur_clock::boot_time;
 
-/// Each further reply that may not be kept begins it anew.
+/// How long a page is remembered. Each further reply that may not be kept begins the term anew.
 const TERM: Duration = Duration::from_secs(120);
 const FAILURE_TERM: Duration = Duration::from_secs(1);
 

@@ -13,16 +13,17 @@ use crate::stale::Occasion;
 use crate::status::{Forward, Reason, is_failure};
 
 const UNCONFIRMED: Verdict = Verdict::Revalidate(Doubt::Unconfirmed);
-/// A reader may have the reply of any fetch that began after it came. So only a failure makes the second not enough.
+/// A reader may have the reply of any fetch that began after it arrived, so two waits are enough unless a fetch fails.
 const MOST_WAITS: u8 = 2;
 const LEAST_PAUSE: Duration = Duration::from_millis(2);
 const MOST_PAUSE: Duration = Duration::from_millis(500);
 
-/// The invariant: a reader gets a copy only if the gate allows it, or if its fetch began after `arrived`.
+/// One reader's request to a guarded cache. The invariant is that the reader gets a copy only if the gate allows it, or
+/// if the copy's fetch began after `arrived`.
 #[derive(Clone, Copy)]
 pub struct Visit {
     arrived: Time,
-    /// On the copy that is served, or is to be replaced.
+    /// What the gate found of the copy that is to be served or replaced.
     pub(crate) found: Option<GateFinding>,
     is_refused: bool,
     /// Why a refused copy is served all the same.
@@ -49,7 +50,7 @@ pub enum Pick {
     Allow,
     /// Go on as if it were not there.
     Skip,
-    /// The same, and wait for no other reader's fetch. Failures are not shared, so readers would take turns.
+    /// Skip it, and wait for no other reader's fetch. Failures are not shared, so waiting readers would take turns.
     Hurry,
     Discard,
     /// Skip it, and have the fetch renew or replace it. It stays until then, since readers that waited for it may have it.
@@ -147,7 +148,7 @@ impl Visit {
         let finding = gate.check(request, stamp);
         let (is_allowed, refused) = (self.allows(finding), self.found.filter(|_| self.is_refused));
         let Candidate::Reply(status) = met else {
-            // It would keep the page out of the cache, long after the reason for it was purged.
+            // A purged marker goes, or it would keep the page out of the cache long after its reason had gone.
             return if is_allowed || !finding.is_confirmed { Pick::Allow } else { Pick::Discard };
         };
         // A forced miss leaves the old copy behind the new, and the old may lack the key that was purged.
@@ -161,7 +162,7 @@ impl Visit {
         } else if refused.is_some() {
             if finding.verdict == Verdict::Refetch { Pick::Discard } else { Pick::Skip }
         } else if is_failure(status) && finding.verdict != Verdict::Refetch {
-            // It has no validator. The fetch must get the copy that it hides.
+            // A stored failure has no validator, so the fetch must renew the copy behind it.
             Pick::Skip
         } else {
             (self.found, self.is_refused) = (Some(finding), true);
@@ -191,7 +192,7 @@ impl Visit {
         fetched.is_shared || was_in_doubt && fetched.is_second_hand
     }
 
-    /// If not, [`Self::show`] does nothing.
+    /// Whether `larkspur explain` is watching for the page. If not, [`Self::show`] does nothing.
     pub fn is_watched(&self) -> bool {
         self.found.is_some_and(|found| found.is_watched)
     }

@@ -1,5 +1,9 @@
 //! Runs a protocol state machine on a real machine: its thread, UDP socket, clock and packet keys.
 //!
+//! Each turn of the thread's loop gives the [`Machine`] new datagrams and commands, polls it, and sends what it has
+//! written. Other threads reach it through a [`Protocol`] handle. Datagrams come in three lanes. *Prompt* ones wake the
+//! thread at once, *patient* ones can wait for its next turn, and *bulk* ones go to a thread of lower priority.
+//!
 //! Test equipment reaches a node only through its [`Seams`].
 
 mod batch;

@@ -95,7 +95,7 @@ impl<M: Machine> Protocol<M> {
         self.call_driver(|driver| run(&mut driver.machine, driver.clock.now())).await
     }
 
-    /// Like [`Protocol::call`], for what lies round the machine.
+    /// Like [`Protocol::call`], but with the whole driver, which also has the socket and the keys.
     pub async fn call_driver<T: Send + 'static>(
         &self,
         run: impl FnOnce(&mut Driver<M>) -> T + Send + 'static,

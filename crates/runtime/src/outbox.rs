@@ -1,3 +1,5 @@
+//! Seals and sends a thread's datagrams, and opens those that it receives.
+
 use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::time::SystemTime;

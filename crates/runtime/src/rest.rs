@@ -11,10 +11,11 @@ pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 
 /// Commands that come closer together than this share one wake-up, after a nap.
 const RUSH_GAP: Duration = Duration::from_micros(150);
-/// It costs a purge nothing, since the thread also wakes when a frame is due.
+/// A nap delays no purge, since the thread also wakes when a frame is due.
 const NAP: Duration = Duration::from_micros(600);
 
-/// Its times are the machine's, so that a node whose own clock errs rests no longer.
+/// Until when input is left to gather. The times are the machine's, so that a node whose own clock errs rests no
+/// longer.
 #[derive(Default)]
 pub struct Rest {
     /// Until then patient datagrams do not wake the thread.

@@ -28,7 +28,7 @@ pub enum Attendance {
     Absent,
 }
 
-/// The latest that any cache has named.
+/// The latest reason that any cache has given for serving readers without the gate.
 #[repr(C)]
 pub struct Fault {
     until: AtomicU64,

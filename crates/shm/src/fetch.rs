@@ -1,3 +1,5 @@
+//! Dates a guarded cache's origin request, and makes the stamp for its reply.
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
@@ -101,7 +103,7 @@ impl SharedFetch {
     pub(crate) fn new(region: Option<Arc<Region>>, request: &CacheRequest<'_>) -> Self {
         let epoch = region.as_ref().map(|region| region.lineage().epoch());
         let began = boot_time();
-        // Only now, so that any change to a host that it reads overtakes it.
+        // The keys are read after `began`, so that any later change to one of their hosts overtakes the fetch.
         let asked = region.as_ref().map(|region| request.keys(region)).unwrap_or_default();
         if let Some(region) = &region {
             request.lookouts(region, &asked).for_each(Lookout::forget);
@@ -205,7 +207,7 @@ impl SharedFetch {
         stamp.to_text()
     }
 
-    /// Dead, and as for a reply with a body.
+    /// The stamp for a reply with a body. It is dead until its epoch and keys are filled in.
     fn first_stamp(&mut self) -> StoredStamp {
         let began = self.region.as_ref().map_or(Time::ZERO, |region| region.lineage().time(self.began));
         let (trust, shields_copy) =

@@ -1,4 +1,4 @@
-//! The cache's side.
+//! The cache's side of the shared gate. [`SharedGate::check`] judges a copy before each use.
 
 use std::iter::once_with;
 use std::net::IpAddr;
@@ -28,7 +28,8 @@ use crate::stamp::StoredStamp;
 /// How often an unconfirmed cache looks for a new agent's file.
 const REOPEN_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Follows whichever agent has the path. It has no threads, so it may be made before a fork.
+/// A cache's handle on the gate's file, which it opens again if a new agent replaces it. It has no threads, so it may
+/// be made before a fork.
 pub struct SharedGate {
     path: PathBuf,
     region: PerCore<Option<Arc<Region>>>,

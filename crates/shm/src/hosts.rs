@@ -1,8 +1,8 @@
 //! Each host's publisher, as far as a cache needs it. Only the agent writes this table.
 //!
-//! A fetch may read an entry that is half written. The agent purges the host's tenure key after each
-//! change, so the stamp of such a fetch is dead. Only then does it mark the change as finished, so that its
-//! successor repeats any that a crash or a checkpoint caught half done.
+//! Every copy carries its host's *tenure key*, which the agent purges after each change to the host's entry. So a fetch
+//! that read a half-written entry gets a dead stamp. Only after that purge does the agent mark the change as finished,
+//! so that its successor repeats any change that a crash or a checkpoint caught half done.
 //!
 //! Hosts that find no place go to further tables, which the agent opens one at a time. Each is twice as large as the
 //! last. No entry ever moves, so readers need no lock while they grow.

@@ -1,4 +1,4 @@
-//! The part of the agent's side that any of its threads may use.
+//! Applies purges and caches' errands to the shared gate. Any of the agent's threads may use it.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -50,7 +50,7 @@ impl Purger {
 
     fn record(&self, batch: &[Purge], drop_by: Time, heard_by: Time) {
         let writer = self.ring.lock();
-        // First, since whoever finds a purge in the ledger takes its absence here to mean that it is older.
+        // The ring is written first. A reader that finds a purge in the ledger but not here takes it for an older one.
         self.region.recent().push(batch, drop_by, heard_by);
         drop(writer);
         self.region.tables.record(batch, drop_by, heard_by);

@@ -41,7 +41,7 @@ pub static CLOCK_ID: LazyLock<u64> = LazyLock::new(|| {
     let files = ["/proc/sys/kernel/random/boot_id", "/proc/self/timens_offsets"];
     match files.map(fs::read) {
         [Ok(boot), offsets] => FxBuildHasher.hash_one((boot, offsets.ok())),
-        // Matching nobody else is safe.
+        // If the boot is unknown, an ID that matches no other process is safe.
         _ => fastrand::u64(..),
     }
 });
@@ -65,9 +65,9 @@ pub struct RegionHeader {
     pub skipped_until: AtomicU64,
     /// Every hit reads the fields above, so those that change often lie apart.
     pub bookmark: AgentBookmark,
-    /// The one that signs. Keys are zero until the agent has set them.
+    /// The key that signs demands. Keys are zero until the agent has set them.
     tier_key: SharedKey,
-    /// The edge's.
+    /// The server's name.
     pub name: ShortText,
     pub fault: Fault,
     /// Fetches whose hosts had no publisher.
@@ -318,7 +318,7 @@ impl Region {
         self.header().network.load(Relaxed)
     }
 
-    /// What is left of the latest confirmation, under everyone's bound.
+    /// What is left of the lease, under the default staleness bound.
     pub fn confirmed_for(&self, now: Time) -> Duration {
         self.confirmed_until() - now
     }

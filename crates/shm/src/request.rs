@@ -40,11 +40,11 @@ pub struct HeaderLine<'a> {
 
 #[derive(Clone, Copy, Default)]
 pub struct CacheRequest<'a> {
-    /// As it was sent, and as the config has rewritten it.
+    /// The URL as it was sent, and as the config has rewritten it.
     pub urls: &'a [Spelling<'a>],
     /// Stands in for their hosts if none has a publisher. It may be a list, with commas.
     pub front_host: &'a [u8],
-    /// Of an earlier reply that led to this lookup. Its tags purge what follows.
+    /// The headers of an earlier reply that led to this lookup. That reply's tags also purge what follows.
     pub headers: &'a [HeaderLine<'a>],
     /// The operator has named the last URL as the page's own, so the page's tags are that publisher's alone.
     pub is_last_url_canonical: bool,
@@ -127,8 +127,9 @@ impl CacheRequest<'_> {
         self.urls.last().is_some_and(|url| url.query().is_empty())
     }
 
-    /// Whether all keys pass in which it can differ from an earlier request with the same stem. Those of hosts, prefixes
-    /// and tags cannot, and they are most of the work. `owner` is one of that request's publishers.
+    /// Whether `passes` holds for every key in which this request can differ from an earlier one with the same stem.
+    /// The keys of hosts, prefixes and tags cannot differ, and they are most of the work. `owner` is one of the
+    /// publishers.
     pub(crate) fn all_query_keys(
         &self,
         earlier: &Digests,

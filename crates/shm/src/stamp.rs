@@ -41,9 +41,9 @@ const ENDS_BARE: u64 = 1 << 63;
 /// What a stamp keeps of the request that brought its body.
 #[derive(Clone, Copy)]
 pub(crate) struct Digests {
-    /// Of all but its URLs' queries.
+    /// A digest of the whole request but for its URLs' queries.
     pub stem: u64,
-    /// `None` if it had none.
+    /// A digest of the queries, if there were any.
     pub queries: Option<u64>,
     /// Its last URL had no query, as when the config drops it.
     pub ends_bare: bool,
@@ -74,15 +74,15 @@ pub struct StoredStamp {
     /// It answered from a copy, which it may have fetched for another reader.
     pub is_shared: bool,
     pub lacks_publisher: bool,
-    /// If not, an earlier release fetched the body, and may have read other keys from its URL and headers.
+    /// False if an earlier release fetched the body, and so may have read other keys from its URL and headers.
     pub is_current: bool,
     /// The tenure key of each host by which the copy can be purged.
     pub hosts: SmallVec<[Fingerprint; 2]>,
-    /// Those, and all its others, in order.
+    /// All the copy's keys, sorted. They include those in `hosts`.
     pub keys: SmallVec<[Fingerprint; 16]>,
     /// Some of them are [`shortened`].
     pub has_short_keys: bool,
-    /// The one of them by which its own cache can purge it.
+    /// The key by which the copy's own cache can purge it along with the page's other variants.
     pub variant_key: Option<Fingerprint>,
 }
 

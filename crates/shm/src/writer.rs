@@ -1,4 +1,4 @@
-//! The agent's side.
+//! The agent's side of the shared gate: it creates or adopts the file, and writes purges, leases and hosts to it.
 
 use std::fs::{self, File, Permissions};
 use std::io;
@@ -27,14 +27,14 @@ use crate::restore::SavedGate;
 use crate::sightings::JudgedSighting;
 use crate::stamp::StoredStamp;
 
-/// Every time that it is given must come from [`boot_time`].
+/// The gate's one writer. Every time that it is given must come from [`boot_time`].
 pub struct GateWriter {
     region: Arc<Region>,
     purger: Purger,
     /// Bounds that wait for a confirmation, each with the time at which it was set.
     waiting: FxHashMap<Fingerprint, (Time, Duration)>,
     is_retired: bool,
-    /// The gate's, on which caches hold their locks.
+    /// The gate's file, on which caches hold their locks.
     file: File,
     _lock: File,
 }
@@ -108,7 +108,7 @@ impl GateWriter {
         self.region.lineage().begin_epoch();
     }
 
-    /// The words by which the protocol says how far every purge has been applied. There is room for 16.
+    /// The words by which the protocol says how far every purge has been applied. There is room for 32.
     pub fn bookmark(&self) -> Option<Vec<u64>> {
         Some(self.region.header().bookmark.positions()).filter(|positions| !positions.is_empty())
     }
@@ -168,9 +168,9 @@ impl GateWriter {
         self.region.end_confirmation();
     }
 
-    /// Gives a host or a wildcard to a publisher, under everyone's bound. Unless the owner and `source` are as
-    /// before, that kills its copies and fetches. The file grows as needed. If it cannot, the host's purges could not
-    /// match, so this retires the gate and returns false.
+    /// Gives a host or a wildcard to a publisher, under the default staleness bound. Unless the owner and `source` are
+    /// as before, that kills the host's copies and fetches. The file grows as needed. If it cannot, the host's purges
+    /// could not match, so this retires the gate and returns false.
     #[must_use]
     pub fn set_owner(&mut self, host: &Host, owner: PublisherKeys, source: u64) -> bool {
         let tenure = self.region.tenure_key(host);
@@ -230,7 +230,7 @@ impl GateWriter {
         self.purger.holdings()
     }
 
-    /// Until then every shield refuses the cache.
+    /// Sets the keys that sign demands. Until it is called, every shield refuses the cache.
     pub fn set_tier_keys(&self, TierKeys(keys): TierKeys) {
         self.region.header().tier_keys().into_iter().zip(keys).for_each(|(shared, key)| shared.set(key));
     }

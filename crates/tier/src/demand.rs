@@ -16,12 +16,12 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Every signature covers this. So a cache of a release that spoke otherwise refuses the demand, and is passed over.
 const FORMAT: u64 = 4;
-/// No digest has it.
+/// Stands for `accepted_headers: None` in the header. Real digests are odd, so none has this value.
 const ANY_HEADERS: u64 = 2;
 
-/// Sign demands, so that no reader can make one. They follow the packet key, which a revoked edge lacks.
+/// The keys that sign demands, so that no reader can make one. They follow the packet key, which a revoked edge lacks.
 ///
-/// The first signs. The others are accepted too, while the key is being replaced.
+/// The first key signs. The others are accepted too, while the key is being replaced.
 #[derive(Clone, Copy)]
 pub struct TierKeys(pub [u128; 3]);
 
@@ -33,7 +33,7 @@ pub struct Demand {
     /// For each source of purges. It is empty if the child cannot name what it has applied, and then no shield meets it.
     wanted: Vec<Vec<FrameChain>>,
     terms: CopyTerms,
-    /// On the shield's clock. The child has none.
+    /// When the demand reached the shield, on the shield's clock. It is zero at the child.
     arrived: Time,
 }
 
@@ -159,7 +159,7 @@ impl Demand {
         &self.terms
     }
 
-    /// If not, the child has just started or has skipped purges, and might as well ask the origin at once.
+    /// False if the child has just started or has skipped purges. It should then ask the origin at once.
     pub fn can_be_met(&self) -> bool {
         !self.wanted.is_empty()
     }

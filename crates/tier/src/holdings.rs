@@ -26,10 +26,10 @@ pub enum HeldStream {
     Stream(u8),
 }
 
-/// Frames that each name the one before.
+/// A run of consecutive frames, each of which links to the one before.
 #[derive(Clone, Copy, Default)]
 pub struct FrameChain {
-    /// Of the last frame.
+    /// The position of the last frame.
     pub position: u64,
     /// The last frame's hash. Zero if the server cannot name it, and then only a proof of the position will do.
     pub link: [u8; 12],
@@ -44,7 +44,8 @@ impl FrameChain {
         Self { position, ..Self::default() }
     }
 
-    /// For a position whose branch is unknown. No proof reaches the one that it gets, which has the same place among links.
+    /// Makes a chain that only its link can match, for a position whose branch is unknown. The new position is too high
+    /// for any proof to reach, but has the same slot among the recent links.
     pub fn by_link_alone(self) -> Self {
         Self { position: self.position | !(RECENT_LINKS as u64 - 1), ..self }
     }
@@ -72,7 +73,7 @@ impl FrameChain {
     }
 }
 
-/// Atomics alone, and all zeros at first, so that it can lie in shared memory.
+/// Which purges a server has applied. It is made of atomics that start at zero, so that it can lie in shared memory.
 #[derive(Default)]
 #[repr(C, align(64))]
 pub struct Holdings {

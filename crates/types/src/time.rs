@@ -1,3 +1,5 @@
+//! A node's monotonic time, and the lengths of leases and graces that follow from the staleness bound.
+
 use std::ops::{Add, Sub};
 use std::time::Duration;
 

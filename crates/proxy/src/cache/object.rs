@@ -1,3 +1,5 @@
+//! One cached reply, with the stamp by which the gate judges it.
+
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! The variants of one URL, and which of them a request selects.
+
 use std::sync::Arc;
 
 use http::HeaderMap;

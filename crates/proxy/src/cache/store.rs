@@ -1,3 +1,5 @@
+//! Keeps copies in memory, and writes them through to the disk.
+
 use std::sync::Arc;
 use std::time::Duration;
 
