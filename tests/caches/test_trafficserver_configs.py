@@ -62,6 +62,10 @@ LUA_JOINING = """function do_remap()
     ts.hook(TS_LUA_HOOK_POST_REMAP, function() ts.ctx.part = ts.fetch("http://p0.example/joined").body end)
     ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data:gsub("@", ts.ctx.part), is_last end)
 end"""
+LUA_EDITING = """function do_remap()
+    ts.hook(TS_LUA_HOOK_SEND_REQUEST_HDR, function() ts.server_request.header["Accept-Encoding"] = nil end)
+    ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data:gsub("@", "edited"), is_last end)
+end"""
 JOINED = f"map http://p0.example/whole ORIGIN/whole @plugin=tslua.so @pparam=join.lua\n{PLAIN}"
 KEYED = f"{PLAIN} @plugin=cachekey.so @pparam=--exclude-params=utm"
 SLICED = "@plugin=slice.so @plugin=cache_range_requests.so"
@@ -702,6 +706,75 @@ class Transforms(Case):
         page.version = 2
         for _ in range(3):
             self.assertEqual(gzip.decompress(site.get(path, Accept_Encoding="gzip").body), b"2")
+
+
+class KnownIssues(Case):
+    """Each begins with a like case that is right."""
+
+    def child_of(self, parent: Site) -> Site:
+        return self.start(Config(f"map / http://127.0.0.1:{parent.port}/"))
+
+    def assert_purge_reaches(self, site: Site, path: str, page: Page, kind: str, key: str) -> None:
+        # A cache that is unconfirmed for a moment revalidates, and so could pass one round by chance.
+        for _ in range(5):
+            site.warm(path)
+            page.version += 1
+            self.cluster.purge("p0", True, **{kind: [key]})
+            self.assertEqual(int(site.get(path).body), page.version, f"{path} is old")
+
+    def assert_no_304_once_changed(self, site: Site, path: str, part: str) -> None:
+        for _ in range(3):
+            etag = site.get(path).headers["ETag"]
+            self.change(part)
+            self.assertNotEqual(site.get(path, If_None_Match=etag).status, 304, f"{path} is old")
+
+    @known_issue("/child is old")
+    def test_tags_count_though_a_parents_rule_removes_them(self) -> None:
+        parent = self.start(rewriting(PLAIN, "rm-header Surrogate-Key"))
+        for name, site in ("alone", parent), ("child", self.child_of(parent)):
+            self.assert_purge_reaches(site, *self.page(name, Surrogate_Key="removed"), "tags", "removed")
+
+    @known_issue("/doubled is old")
+    def test_a_path_that_begins_with_two_slashes_is_purged_as_it_was_sent(self) -> None:
+        site = self.start(Config(PLAIN))
+        for name, slash in ("single", ""), ("doubled", "/"):
+            path, page = self.page(name)
+            self.assert_purge_reaches(site, slash + path, page, "urls", f"http://p0.example{slash}{path}")
+
+    @known_issue("/child is old")
+    def test_a_page_that_a_parent_assembles_is_never_answered_with_304(self) -> None:
+        parent, (part, _) = self.start(Config(PLAIN, plugins="esi.so")), self.page("part")
+        for name, site in ("alone", parent), ("child", self.child_of(parent)):
+            path, page = self.page(name, X_Esi="1")
+            page.text = f'<esi:include src="http://p0.example{part}"/>'
+            site.warm(part)
+            self.assert_no_304_once_changed(site, path, part)
+
+    @known_issue("/whole/validated is old")
+    def test_a_page_that_lua_joins_is_never_answered_with_304(self) -> None:
+        part, _ = self.page("part")
+        site = self.start(Config(JOINED, files={"join.lua": LUA_JOINING.replace("/joined", part)}))
+        PAGES["/whole/validated"].text = "@"
+        for path in part, "/whole/validated":
+            self.assert_no_304_once_changed(site, path, part)
+
+    @known_issue("child: the origin may compress")
+    def test_a_parents_script_can_withhold_accept_encoding(self) -> None:
+        rule = f"{PLAIN} @plugin=tslua.so @pparam=edit.lua"
+        parent = self.start(Config(rule, files={"edit.lua": LUA_EDITING}))
+        parent.warm(self.page()[0])
+        for name, site in ("alone", parent), ("child", self.child_of(parent)):
+            path, page = self.page(name)
+            site.get(path, Accept_Encoding="gzip")
+            self.assertIsNone(page.requests[-1]["Accept-Encoding"], f"{name}: the origin may compress")
+
+    @known_issue("two tiers are refused")
+    def test_two_tiers_that_rename_nothing_can_have_nginx_behind_them(self) -> None:
+        server = "location / { proxy_pass http://origin; }"
+        parent = self.child_of(self.enterContext(sites.nginx(sites.beside(self.cluster), server)))
+        path, _ = self.page()
+        eventually("nginx keeps it", lambda: "hit" in parent.get(path).cache_status)
+        self.assertNotEqual(self.child_of(parent).get(path).status, 502, "two tiers are refused")
 
 
 class Shields(Case):
