@@ -56,6 +56,8 @@ def main() -> None:
         )
         assert part.stdin and part.stdout
         part.stdout.readline()
+        # The namespace must outlive its part, whose last packets are still on their way.
+        os.open(f"/proc/{part.pid}/ns/net", os.O_RDONLY)
         devices.append(os.open("/dev/net/tun", os.O_RDWR))
         fcntl.ioctl(devices[place], TUNSETIFF, struct.pack("16sH", f"city{place}".encode(), IFF_TUN_NO_PI))
         subprocess.run(["ip", "link", "set", f"city{place}", "netns", str(part.pid), "up"], check=True)

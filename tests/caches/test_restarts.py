@@ -113,7 +113,7 @@ class Site(unittest.TestCase):
         }.items():
             (self.folder / name).write_text(text)
         rule = f"map / http://127.0.0.1:{origin.server_port}/"
-        syncs = {
+        syncs: dict[str, int | str] = {
             "cache.dir.sync_frequency": 1,
             "diags.debug.enabled": 1,
             "diags.debug.tags": "cache_dir_sync",

@@ -2,7 +2,7 @@
 
 import contextlib
 import unittest
-from typing import ClassVar
+from typing import Any, ClassVar
 
 import sites
 from rig import PAGES, Cluster, Page, eventually
@@ -69,6 +69,7 @@ class Stacked(unittest.TestCase):
             asked, stored = (f"/{start}/{outer}/{inner}/page" for start in ("renamed", "cached"))
             page = PAGES[stored] = Page(headers={"Surrogate-Key": "page"})
             versions = [site.get(asked).body]
+            keys: dict[str, Any]
             for keys in {"urls": [f"p0.example{stored}"]}, {"tags": ["page"]}:
                 page.version += 1
                 self.cluster.purge(**keys)
