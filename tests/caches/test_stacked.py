@@ -2,7 +2,7 @@
 
 import contextlib
 import unittest
-from typing import Any, ClassVar
+from typing import ClassVar
 
 import sites
 from rig import PAGES, Cluster, Page, eventually
@@ -69,10 +69,9 @@ class Stacked(unittest.TestCase):
             asked, stored = (f"/{start}/{outer}/{inner}/page" for start in ("renamed", "cached"))
             page = PAGES[stored] = Page(headers={"Surrogate-Key": "page"})
             versions = [site.get(asked).body]
-            keys: dict[str, Any]
-            for keys in {"urls": [f"p0.example{stored}"]}, {"tags": ["page"]}:
+            for urls, tags in ([f"p0.example{stored}"], []), ([], ["page"]):
                 page.version += 1
-                self.cluster.purge(**keys)
+                self.cluster.purge(urls=urls, tags=tags)
                 versions.append(site.get(asked).body)
             self.assertEqual(versions, [b"1", b"2", b"3"], (outer, inner))
 
