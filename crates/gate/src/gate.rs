@@ -1,3 +1,5 @@
+//! Where purges and leases enter a cache's gate. `rule.rs` says what they mean for a copy.
+
 //! The gate of a cache in this process: it takes purges and leases, and tracks the fetches in flight.
 
 use std::collections::BTreeSet;

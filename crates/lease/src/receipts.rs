@@ -230,6 +230,8 @@ impl Receipts {
             self.settled = self.askers.progress(progress);
         }
 
+        // A peer with the same circle waits for the same processes. It will call settled whatever all of those have
+        // reported and it has synced, so that counts without waiting for its next report.
         let settled_version =
             quorum.agreed_version(self.settled.table, |report| match report.circle == Some(circle) {
                 true => report.settled.table.max(by_all.table.min(report.table.committed.version)),

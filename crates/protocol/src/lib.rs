@@ -39,7 +39,11 @@
 //!    about 7 s. `Intake::confirm` in `intake/leases.rs` makes each lease demand all that was acknowledged before its
 //!    date. [`Lease::adopt`] takes it only when the edge holds that much, and [`EdgeHost::confirm`] tells the gate.
 //! 8. **Done.** Each ask for a lease says how far its edge has come. [`Receipts`] calls the purge *done* when every
-//!    leaseholder has applied it, or every lease from before it has run out. [`Intake::receipt`] tells the publisher.
+//!    leaseholder has applied it, or every lease from before it has run out. The daemon's `done.rs` also waits for any
+//!    cache that skips the gate, change of origin, or grace for stale copies, and calls [`Intake::receipt_by`].
+//!
+//! An edge with no lease keeps its copies, but revalidates every read. When it is back in touch, steps 6 and 7 let it
+//! serve them again. If it cannot get the purges that it missed, `edge/position.rs` empties its cache.
 //!
 //! `docs/developers/README.md` leads to the arguments for each guarantee.
 //!

@@ -1,3 +1,5 @@
+//! Decides what goes to the log in each sync. The host does the writing.
+
 use std::time::Duration;
 
 use larkspur_base::Roster;

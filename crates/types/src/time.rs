@@ -14,7 +14,7 @@ pub const RECONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 /// The lowest bound that a publisher may choose instead.
 pub const LEAST_STALENESS_BOUND: Duration = Duration::from_secs(2);
 
-/// How long a lease lets a server serve from cache, on its own clock, under a staleness bound.
+/// How long a lease lets a server serve from cache, on its own clock, under a staleness bound: 7.13 s under 10 s.
 ///
 /// The term falls short of the bound so that [`lease_wait`] fits inside the bound too, with time to hear from a peer.
 /// The bound is also a deadline for receipts, so the wait must fit even on a slow clock.
@@ -23,7 +23,7 @@ pub const fn lease_term(bound: Duration) -> Duration {
 }
 
 /// How long another node waits to be sure that such a lease has run out. Linux lets a time daemon slew a
-/// clock by a tenth, so the holder's may be that slow and the waiter's that fast.
+/// clock by a tenth, so the holder's may be that slow and the waiter's that fast. It is 8.7 s under a bound of 10 s.
 pub const fn lease_wait(bound: Duration) -> Duration {
     Duration::from_millis((lease_term(bound).as_millis() as u64 * 11).div_ceil(9))
 }

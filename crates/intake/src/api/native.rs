@@ -22,7 +22,7 @@ use crate::failure::{ApiError, quote};
 use crate::head::RequestHead;
 use crate::service::{Acknowledged, ReceiptWait, Service};
 
-/// Long enough for a cut-off server to be barred, which takes ten seconds.
+/// Long enough for a cut-off server to be barred, which takes under ten seconds.
 const DEFAULT_WAIT: Duration = Duration::from_secs(20);
 pub const MAX_WAIT_S: u64 = 60;
 

@@ -203,7 +203,8 @@ impl Intake {
         }
     }
 
-    /// What this intake can confirm, and when that confirmation began.
+    /// The date of this intake's own lease, and what its grants say. The demand goes into their `vouch` and `table`.
+    /// An edge takes its positions as the *goal* of its catch-up.
     fn confirm(&self, now: Time) -> Option<(Time, Confirmation)> {
         // Once it has heard of another branch, its positions may be of either until it is confirmed again.
         let branches = Fence::branches(self.replication.quorum().fences());
