@@ -91,6 +91,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A note from `vcl_recv` gave all readers one reader's header](a-note-from-vcl-recv-gave-all-one-readers-header.md)
 - [A page lived up to a second too long through a built-in shield](a-second-more-through-a-shield.md)
 - [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
+- [A pending drop hit a bystander](pending-drop-hit-a-bystander.md)
 - [A prefix was read apart, and emptied a site](a-prefix-was-read-apart.md)
 - [A prefix with another wildcard was still read apart](other-wildcards-were-read-apart.md)
 - [A publisher below its share got 429 in a flood](a-light-publisher-refused-in-a-flood.md)

@@ -29,12 +29,17 @@ pub struct ErrandInbox {
     tail: AtomicU64,
     /// Two words, and a hash of them and of the entry's number.
     entries: [[AtomicU64; 3]; ENTRIES],
-    /// For the keys that share a cell: how many purges are pending, and the latest date of any.
+    /// For the keys that share a cell: the sum of each pending purge's [`weight`], and the latest date of any.
     pending: [[AtomicU64; 2]; CELLS],
 }
 
 fn seal(number: u64, first: u64, second: u64) -> u64 {
     FxBuildHasher.hash_one((number + 1, first, second))
+}
+
+/// In a sum of these, the low half counts the purges. If there is only one, the high half tells its key from the others.
+fn weight(key: Fingerprint) -> u64 {
+    key.to_bits() >> 32 << 32 | 1
 }
 
 impl ErrandInbox {
@@ -46,9 +51,9 @@ impl ErrandInbox {
         let (first, second) = match errand {
             Errand::Index(key) => (key.to_bits(), 0),
             Errand::Purge(purge, issued_by) => {
-                let [count, date] = self.cell(purge.fingerprint());
+                let [sum, date] = self.cell(purge.fingerprint());
                 date.fetch_max(issued_by.as_nanos(), AcqRel);
-                count.fetch_add(1, AcqRel);
+                sum.fetch_add(weight(purge.fingerprint()), AcqRel);
                 (u64::from_le_bytes(purge.to_bytes()), issued_by.as_nanos() | IS_PURGE)
             }
         };
@@ -63,13 +68,14 @@ impl ErrandInbox {
 
     /// No earlier than the date of any purge of the key that the agent has yet to apply. Ask before the tables.
     pub fn pending(&self, key: Fingerprint) -> Option<Time> {
-        let [count, date] = self.cell(key);
-        (count.load(Acquire) > 0).then(|| Time::from_nanos(date.load(Acquire)))
+        let [sum, date] = self.cell(key);
+        let sum = sum.load(Acquire);
+        (sum == weight(key) || sum as u32 > 1).then(|| Time::from_nanos(date.load(Acquire)))
     }
 
     /// Says that a purge which was taken has been applied.
     pub fn settle(&self, key: Fingerprint) {
-        self.cell(key)[0].fetch_sub(1, AcqRel);
+        self.cell(key)[0].fetch_sub(weight(key), AcqRel);
     }
 
     /// The number of the next entry to be given out.

@@ -368,3 +368,22 @@ fn a_check_of_everything_reaches_copies_and_fetches_and_drops_no_body() {
     let verdicts = [copy, finish(fetch, "b"), renewed].map(|stamp| site.cache.verdict(&stamp));
     assert_eq!(verdicts, [SOFT_PURGED, SOFT_PURGED, Verdict::Serve]);
 }
+
+/// About a dozen of these 200,000 pairs of pages share a cell of the inbox.
+#[test]
+fn a_drop_that_the_agent_has_yet_to_apply_spares_other_pages() {
+    let site = Site::new(ROOMY);
+    let fill = |page: u32| {
+        let mut fetch = site.cache.begin();
+        fetch.name_page(&page.to_le_bytes());
+        fetch.be_variant();
+        finish(fetch, "a")
+    };
+    let bystanders = Vec::from_iter((0..2000).map(fill));
+    for dropped in (2000..2100).map(fill) {
+        site.agent.purger().keep_up();
+        site.cache.0.drop_copies(dropped.as_bytes(), true);
+        assert_eq!(site.cache.verdict(&dropped), Verdict::Refetch);
+        assert!(bystanders.iter().all(|stamp| site.cache.verdict(stamp) == Verdict::Serve));
+    }
+}
