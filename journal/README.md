@@ -181,6 +181,7 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [restructuring](restructuring.md) | Take the lab out of the product, and make the gate small enough to embed. | |
+| [safety-apart-from-speed](safety-apart-from-speed.md) | Split the protocol into eight crates, so that safety cannot depend on delivery. | |
 | [restructuring-protocol](restructuring-protocol.md) | Arrange the protocol by promise, and let the wire grow. | |
 
 ## The simulator and the benchmark
@@ -201,6 +202,7 @@ An entry's decision still stands unless the last column says otherwise.
 
 | Entry | Decision | Replaced |
 |---|---|---|
+| [a-strangers-trial-of-the-manual](a-strangers-trial-of-the-manual.md) | Where a model tester stumbled with only the manual, and what was mended. | |
 | [independent-check](independent-check.md) | Check the promises from outside, with a checker written from the manual alone. | |
 | [a-checker-that-hides-nothing](a-checker-that-hides-nothing.md) | Close the checkers' blind spots, each with a planted fault. | |
 | [review-of-changed-tests](review-of-changed-tests.md) | Review each test that changed after 0.2.0 for lost strictness. | |
@@ -219,6 +221,8 @@ An entry's decision still stands unless the last column says otherwise.
 
 | Entry | Decision | Replaced |
 |---|---|---|
+| [proof-of-0.5.0](proof-of-0.5.0.md) | Freeze the product, and then measure it on one machine and on 200. | |
+| [figures-before-0.5.0](figures-before-0.5.0.md) | The figures of 0.3.0, 0.4.0 and the builds that followed. | Mostly, by [performance.md](../docs/performance.md). |
 | [baseline](baseline.md) | Take c3445d8, the first working version, as the baseline. | |
 | [catch-up-on-many-machines](catch-up-on-many-machines.md) | Runs of the swarm on separate machines, and the questions that needed them. | |
 | [what-the-redesigns-cost](what-the-redesigns-cost.md) | The main job in 0.4.0 and after the redesigns, timed in turn. | |

@@ -58,7 +58,7 @@ Most of the thread's work was then SQLite's: a row for each request rewrote more
 rows wait up to 0.5 s. In two runs each, that took the thread's share for batches from 10.1% and 10.5% to 4.5% and 4.6%.
 
 **The thread's share understates the cost, and the goal of 5% is missed.** Against `79a3157`, which keeps no text, a purge takes 14% more processor time
-singly and 28% more in batches ([performance.md](../docs/performance.md#parts)). Comparing one profile of each puts about 5 points of the batches' cost in the thread, 6 in the
+singly and 28% more in batches ([performance.md](figures-before-0.5.0.md#parts)). Comparing one profile of each puts about 5 points of the batches' cost in the thread, 6 in the
 reply's `understood`, and 5 in copying the text.
 
 Since e53c941 records reach the thread as flat bytes, so it frees no other thread's memory, and a reply lists 2 KiB of keys. [An intake's threads](intake-threads.md) has the rest. In seven

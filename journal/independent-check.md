@@ -450,7 +450,7 @@ All builds were release builds. Lanes that ran at a high load average say little
 | 4942f45 | Full, with upgrades from 0.2.0. Load up to 400 on 32 cores. | 683,360 | `upgrade-keeps-purges` 2 of 50, the checker's fault | Nine checks late, with two thirds of the stories skipped |
 | 4942f45 | Full, each lane on a four-core machine of its own, with upgrades from both releases | 1,712,352 | `no-over-purge` 1, the checker's fault | Passed, but `segments` and `wipes` were cut short, and four edges there never came back: clients had taken their ports |
 | 4942f45 | `thin_links` and four other phases. Load about 40. | 163,574 | Passed | `in-force`: one change, at Chicago, was saved after 1.4 s. c5bb2f7 shortened that. |
-| 4942f45 | [17 machines](../docs/performance.md#faults-from-outside), and two upgrades there | 562,835 | Passed | Passed |
+| 4942f45 | [17 machines](figures-before-0.5.0.md#faults-from-outside), and two upgrades there | 562,835 | Passed | Passed |
 | 6fb8248 | Full, with agents and upgrades from both releases, four lanes at a time. Seed 1634, load 55 to 655. | 1,480,948 | **`no-over-purge` 1** | **`in-force`** 13 of 2,508. `accepts` 35 of 9,016, `accepts-in-split` 171 of 8,561, and `open-loop`. |
 | 6fb8248 | Its four most starved lanes again. Load 30 to 158. | 802,326 | Passed | **`in-force`** 25 of 835. `accepts` 85 of 5,431, and `open-loop`. |
 | 2255936 | Full, each lane on a machine of its own, with agents and upgrades from both releases. Seed 7351. | 1,856,144 | Passed | **`in-force`** 142 of 2,769. `open-loop` in one lane, at 5.6%. |

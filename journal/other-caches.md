@@ -49,7 +49,7 @@ The agent took about 2% of the four cores, a third of it in serial misses of the
 
 I had blamed decoding the stamp for Varnish's cost, and that was wrong. No one thing dominates there: 2% is the index, 1.2% the first read of the
 stamp from the object, 1.1% thread-local state that is cold because Varnish has hundreds of threads, and about 5% is Varnish itself running more VCL, and
-logging and sending more headers. Huge pages for the shared file and a shorter stamp were not tried. [performance.md](../docs/performance.md#varnish-and-nginx) has the result.
+logging and sending more headers. Huge pages for the shared file and a shorter stamp were not tried. [performance.md](figures-before-0.5.0.md#varnish-and-nginx) has the result.
 
 ### What Varnish's 13% is made of
 

@@ -1,6 +1,6 @@
 # The proof on 4,000 servers
 
-[performance.md](../docs/performance.md#real-processes-4000-servers) has these runs. This is what they revealed.
+[performance.md](figures-before-0.5.0.md#real-processes-4000-servers) has these runs. This is what they revealed.
 
 ## Before
 
