@@ -22,6 +22,12 @@ after its issue, and checked again a copy that it had fetched meanwhile. Any lat
 The checker took the sweeps to be over at the edge's first hit once every node was ready. But that hit rested on a lease from before the outage. It now allows one
 revalidation for each sweep, of a copy fetched before the first hit that needs a new lease. A dropped body is still wrong.
 
+## A bare majority that nobody staged
+
+Another run had 183 revalidations in the phase `mixed`. Its draws had rebooted three intakes while a fourth was cut off for 5 s. So two went on as part of a bare majority, and swept, as they should.
+The checker knew only of the sweeps that a phase stages. In `mixed` it now allows one for each restart after which the faults may have left no majority of working peers.
+Sparing the other four intakes' cities in that phase's splits would have been simpler, but would have removed its hardest case.
+
 ## Found by reading
 
 | Race | Remedy |

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from history import STALENESS_BOUND_S, Finding, Floors, History, purge_keys, settled_at
 from reach import RESTARTS
-from record import NO_REPLY, Command, Fault, Purge, Read, Recall, Receipt, Stall, Visit
+from record import NO_REPLY, Command, Fault, Phase, Purge, Read, Recall, Receipt, Stall, Visit
 
 # For the wire and receive queues, on a machine that keeps up.
 TRANSIT_S = 0.5
@@ -15,6 +15,8 @@ CATCH_UP_S, CATCH_UP_DOUBT_S = 30, 1
 # A request that got no reply may sit this much longer in a running intake's queues.
 ABANDONED_S = 4
 DOUBT_PER_S_OF_LATENESS = 0.002
+# A bare majority waits this long for the missing intakes.
+SWEEP_AFTER_S = 3
 # A catch-up is long if it has more frames than this, and a frame holds up to this many keys.
 LONG_CATCH_UP_FRAMES, FRAME_KEYS = 3072, 137
 # By edge, page and purge, the end of the first read that only this purge explains.
@@ -194,6 +196,7 @@ def no_over_purge(history: History) -> Finding:
     """A confirmed edge goes back to the origin for a copy only if a matching purge came after its fetch."""
     finding, outlived = Finding(), 0
     checks: set[tuple[str, int, int]] = set()
+    sweeps = possible_sweeps(history)
     for read in history.answered:
         if "unconfirmed" in read.cache_status or "collapsed" in read.cache_status:
             continue
@@ -227,7 +230,12 @@ def no_over_purge(history: History) -> Finding:
         if not excused and "fwd=stale" in read.cache_status:
             # A copy that was fetched while a purge was kept away keeps its body, and may be checked once.
             late = (purge for purge, _ in dates if was_kept_away(history, purge, read.edge, fetch.asked))
-            causes = [*(purge.number for purge in late), *late_sweeps(history, read, fetch.asked)]
+            # Sweeps are numbered below zero, which keeps them apart from purges.
+            causes = [purge.number for purge in late] + [
+                number
+                for number, (issued, due) in enumerate(sweeps, -len(sweeps))
+                if issued <= read.end and fetch.asked <= history.first_hit(read.edge, due)
+            ]
             unused = {(read.edge, held.body_fetch, cause) for cause in causes} - checks
             checks.update(sorted(unused)[:1])
             excused = bool(unused)
@@ -244,18 +252,25 @@ def no_over_purge(history: History) -> Finding:
     return finding
 
 
-def late_sweeps(history: History, read: Read, fetched: float) -> list[int]:
-    """Each intake of a bare majority sweeps once, and an edge can give hits on an older lease until it has them all.
+def possible_sweeps(history: History) -> list[tuple[float, float]]:
+    """For each, the earliest time of its issue, and the time from which a hit shows that an edge has it.
 
-    This numbers those that may have come after the fetch, below zero to keep them apart from purges.
+    Each intake of a bare majority sweeps once. One phase stages that. In `mixed` it happens by chance, if a restarted
+    intake finds no majority of working peers.
     """
+    reach = history.reach
     cuts = (fault for fault in history.faults if fault.kind == "power_cut")
-    sweeps = (cut for cut in cuts for node in cut.nodes if node in history.reach.intakes)
-    return [
-        -number
-        for number, cut in enumerate(sweeps, 1)
-        if cut.start <= read.end and fetched <= history.first_hit(read.edge, cut.start + STALENESS_BOUND_S)
+    sweeps = [
+        (cut.start, cut.start + STALENESS_BOUND_S) for cut in cuts for _ in reach.intakes & {*cut.nodes}
     ]
+    mixed = [phase for phase in history.all(Phase) if phase.name == "mixed"]
+    for restart in (each for intake in sorted(reach.intakes) for each in reach.restarts[intake]):
+        if any(phase.start <= restart.earliest <= phase.end for phase in mixed):
+            over = reach.over_at(restart, history.faults)
+            working = sum(reach.connected.throughout(peer, restart.end, over) for peer in reach.intakes)
+            if 2 * working <= len(reach.intakes):
+                sweeps.append((restart.end + SWEEP_AFTER_S, over + STALENESS_BOUND_S))
+    return sorted(sweeps)
 
 
 def had_by(history: History, edge: str, change: Command) -> float:

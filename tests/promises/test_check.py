@@ -328,6 +328,20 @@ class CheckerTest(unittest.TestCase):
                 story.doctor(f"again {step}", body_fetch=story.named["fetched"].fetch)
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
+    def test_mixed_faults_excuse_a_sweep_only_if_a_restarted_intake_may_have_lacked_a_majority(self) -> None:
+        split = Fault("partition", 150, 150, 156, 156, sides=[["c"], ["a", "b"]])
+        for phase, splits, at, violations in [
+            ("mixed", [split], 155, 0),
+            ("mixed", [split], 153, 1),
+            ("mixed", [], 155, 1),
+            ("bad_disks", [split], 155, 1),
+        ]:
+            story = Story()
+            story.events += [Phase(phase, 149, 170, 1, []), Fault("kill", 150, 150, 151, 151, ["b"]), *splits]
+            story.read("fetched", "far", HOME, 148, "fwd=uri-miss; stored")
+            story.read("swept", "far", HOME, at, "fwd=stale; detail=soft-purged; stored")
+            self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
     def test_a_revoked_edges_refusal_is_evidence_and_its_silence_is_not(self) -> None:
         for status, examined in [(503, 1), (NO_REPLY, 0)]:
             story = Story().doctor("barred", status=status, fetch=0)
