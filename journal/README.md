@@ -203,6 +203,8 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [a-strangers-trial-of-the-manual](a-strangers-trial-of-the-manual.md) | Where a model tester stumbled with only the manual, and what was mended. | |
+| [a-strangers-reading-of-the-code](a-strangers-reading-of-the-code.md) | A model reader's account of a purge, from the code alone. | |
+| [a-review-of-changed-tests](a-review-of-changed-tests.md) | Which changed tests are as strict as before, and which are not. | |
 | [independent-check](independent-check.md) | Check the promises from outside, with a checker written from the manual alone. | |
 | [a-checker-that-hides-nothing](a-checker-that-hides-nothing.md) | Close the checkers' blind spots, each with a planted fault. | |
 | [review-of-changed-tests](review-of-changed-tests.md) | Review each test that changed after 0.2.0 for lost strictness. | |

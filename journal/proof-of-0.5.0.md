@@ -49,6 +49,16 @@ A model tester recorded 398,121 reads and 40,432 acknowledged requests under 533
 The upgrade from 0.4.0 passed in all three orders, and nginx kept its copies. Folders of 0.3.0, 0.2.0 and 0.1.0 lost none of the 240, 245 and 200 purges that were looked for.
 In a live upgrade from 0.1.0, which is no longer promised, 153 of 3,610 reads were old after `done`. The three that were read came from edges still on 0.1.0.
 
+## Chaos
+
+Of 1,625 seeds at f5a7f3e9, three failed `no-over-purge`: 8201242, 8201393 and 8201644. In each, a rebooted intake's peers took longer to answer than its wait of 3 s, by delay or slow syncs. It went on with a bare majority and swept, so each copy was revalidated once.
+The guarantees allow a bare majority that, so the checker may be what is wrong. It is unchanged, and one seed is an expected failure.
+
+The 5,000 seeds at 824e6e39 had three with the same symptom, which were not traced: 8301512, 8303443 and 8304104. Nor were `kept` in 8303757, `refuses` in 8301153, or `catch-up` in 8300366, where an edge stayed unconfirmed.
+`fast` failed in 9.6% of seeds, against 5.5% at ef920b3, whose chaos drew other faults.
+
+One change of behaviour came after all these runs: [a pending drop spares its cell's other pages](bugs/pending-drop-hit-a-bystander.md).
+
 ## One quiet machine
 
 One otherwise idle 32-core AMD EPYC virtual machine. Builds ran in turn, older first, with no warm-up.

@@ -1,5 +1,7 @@
 //! Misses of the promises of time that are known. Each test fails once its case passes.
 
+use larkspur_scenario::{Args, Plan};
+
 use crate::catch_up::late_after_heavy_loss;
 use crate::trial::{Run, Trial};
 
@@ -70,4 +72,25 @@ fn known_issue_a_slow_intake_clock_makes_receipts_outlast_the_lowest_bound() {
         let run = trial.fault("clock_rate", 0.0..20.0, "where = 'washington-intake', ppm = -83333").run();
         assert_eq!(run.is_safe().report.checks["receipt-time"].violations, 0, "a receipt outlasts its bound");
     }
+}
+
+fn chaos(seed: u64) -> Run {
+    Run::of(Plan::new(&Args { seed, ..Args::scenario("chaos") }).unwrap(), 1)
+}
+
+/// Its peers' answers take longer than it waits, so it goes on with a bare majority, and sweeps.
+#[test]
+#[should_panic(expected = "unpurged copies are revalidated")]
+fn known_issue_an_intake_that_reboots_among_slow_peers_has_every_copy_revalidated() {
+    assert_eq!(
+        chaos(8_201_644).report.checks["no-over-purge"].violations,
+        0,
+        "unpurged copies are revalidated"
+    );
+}
+
+#[test]
+#[should_panic(expected = "some servers miss the promise of speed")]
+fn known_issue_random_faults_make_some_server_slow_in_one_seed_of_ten() {
+    (0..40).map(chaos).for_each(assert_fast);
 }
