@@ -177,6 +177,11 @@ impl<'a> Message<'a> {
             Err(Undecodable::Malformed)
         }
     }
+
+    /// The fields that a message's kind has gained since its release. `None` if its sender or a relay left them out.
+    pub fn appended<T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+        postcard::from_bytes(Envelope::<Body>::decode(bytes, |_| true).ok()?.appended).ok()
+    }
 }
 
 /// The name of a message's kind, for counting traffic.

@@ -42,9 +42,13 @@ impl Outbox {
 
     /// A patient message may wait for its receiver's next beat.
     pub fn encode_as(&mut self, is_patient: bool, body: &Body, tail: &[u8]) -> &[u8] {
+        self.encode_appending(is_patient, body, &[], tail)
+    }
+
+    /// `appended` has the encoded fields that the kind has gained since its release.
+    pub fn encode_appending(&mut self, is_patient: bool, body: &Body, appended: &[u8], tail: &[u8]) -> &[u8] {
         self.bytes.clear();
-        Envelope { from: self.from, network: self.network, body, appended: &[], tail }
-            .encode(&mut self.bytes);
+        Envelope { from: self.from, network: self.network, body, appended, tail }.encode(&mut self.bytes);
         if let Some(keys) = self.intake_keys.as_ref().filter(|_| body.is_between_intakes()) {
             prove(&mut self.bytes, keys);
         }
