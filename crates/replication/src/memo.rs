@@ -123,7 +123,8 @@ impl Memos {
 
     pub fn end_frame(&mut self) {
         if let Some(last) = self.payloads.last_mut() {
-            last.resize(MAX_FRAME_PURGES * Purge::BYTES, 0);
+            // The copy of a request that an earlier release took can be longer than a frame is now.
+            last.resize(last.len().max(MAX_FRAME_PURGES * Purge::BYTES), 0);
         }
     }
 
