@@ -220,7 +220,7 @@ impl CatchUp {
         }
     }
 
-    fn read(&mut self, name: ChunkName, streams: &Streams) {
+    pub fn read(&mut self, name: ChunkName, streams: &Streams) {
         let is_in_log =
             self.discarded.as_ref().is_some_and(|it| it[usize::from(name.stream)] < name.position);
         // The history may hold only the end of a chunk that the log has whole.
