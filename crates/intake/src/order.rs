@@ -104,7 +104,8 @@ impl<'a> PurgeOrder<'a> {
 
     pub fn with_literal(mut self, keys: impl IntoIterator<Item = (LiteralKind, Vec<u8>)>) -> Self {
         for (kind, key) in keys.into_iter().take((MAX_REQUEST_PURGES + 1).saturating_sub(self.written)) {
-            self.push([(kind, key.into())]);
+            let parsed = meaning::as_parsed(kind, &key);
+            self.push([Some(key), parsed].into_iter().flatten().map(|text| (kind, text.into())));
         }
         self
     }

@@ -12,6 +12,7 @@ pub fn is_plain(text: &[u8]) -> bool {
     text.iter().fold(true, |all, &byte| all & is_plain(byte))
         && !several::has_inner_scheme(text)
         && query::is_plain(text)
+        && as_parsed(LiteralKind::Url, text).is_none()
 }
 
 pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
@@ -38,7 +39,30 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
             }
         }
     }
+    let parsed = found.keys.iter().filter_map(|(kind, text)| Some((*kind, as_parsed(*kind, text)?)));
+    Vec::from_iter(parsed).iter().for_each(|(kind, text)| found.add(*kind, text));
     Ok(())
+}
+
+/// The URL as Traffic Server knows it, if that differs. Its parser drops a path's further leading slashes, and a first
+/// semicolon that ends the path, before any plugin sees them.
+pub fn as_parsed(kind: LiteralKind, text: &[u8]) -> Option<Vec<u8>> {
+    // This passes a scheme's slashes, so that nearly every key is spared the parsing.
+    let inner =
+        [&b"https://"[..], b"http://"].iter().find_map(|scheme| text.strip_prefix(*scheme)).unwrap_or(text);
+    let is_odd = |(&before, &byte): (&u8, &u8)| (byte == b';') | (before == b'/') & (byte == b'/');
+    if !matches!(kind, LiteralKind::Url | LiteralKind::Queries)
+        || !inner.iter().zip(inner.get(1..)?).fold(false, |found, pair| found | is_odd(pair))
+    {
+        return None;
+    }
+    let (_, _, target) = Url::split(text).ok()?;
+    let site = text.trim_ascii().strip_suffix(target)?;
+    let (path, rest) = target.split_at(memchr::memchr2(b'?', b'#', target).unwrap_or(target.len()));
+    let slashes = path.iter().take_while(|&&byte| byte == b'/').count();
+    let short = &path[slashes.saturating_sub(1)..];
+    let short = short.strip_suffix(b";").filter(|bare| !bare.contains(&b';')).unwrap_or(short);
+    (short.len() < path.len()).then(|| [site, short, rest].concat())
 }
 
 /// A prefix keeps its fragment, which gets it refused: without one it would cover more.
