@@ -11,8 +11,8 @@ use larkspur_keys::Fingerprinter;
 
 const OF_ANY_GUEST: &str = "accept accept-charset accept-encoding accept-language cache-control dnt if-modified-since \
     if-none-match pragma priority purpose referer upgrade-insecure-requests user-agent";
-const OF_THE_ROUTE: &str =
-    "cdn-loop cf-connecting-ip true-client-ip via x-client-ip x-forwarded-for x-forwarded-server x-real-ip";
+const OF_THE_ROUTE: &str = "cdn-loop cf-connecting-ip client-ip true-client-ip via x-client-ip x-forwarded-for \
+    x-forwarded-server x-real-ip";
 const OF_TRACING: &str = "b3 request-id traceparent tracestate x-amzn-trace-id x-cloud-trace-context x-correlation-id \
     x-request-id x-request-start x-varnish";
 const PREFIXES: [&str; 3] = ["sec-ch-", "sec-fetch-", "x-b3-"];
