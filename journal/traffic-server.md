@@ -5,7 +5,7 @@ All of this is about Debian 12's package, which is named 9.2.5 and calls itself 
 
 ## What the hooks promise
 
-"Tried" means that `tests/caches/test_trafficserver_configs.py` or a shared suite shows it on the real program. A build with nine of the guards taken out
+"Tried" means that one of `tests/caches/test_trafficserver_*.py` or a shared suite shows it on the real program. A build with nine of the guards taken out
 failed a test for each of them.
 
 | Fact | So the plugin | Tried |

@@ -1,23 +1,27 @@
 //! What the plugin does at each step of one transaction.
 //!
-//! Two invariants hold. A copy that the policy refuses leaves the lookup as stale, with every fallback to it closed, so
-//! only a 304 or its publisher's choice can bring it to the reader.
+//! Two invariants hold. A copy reaches its reader only as a hit, after a 304, or if the policy allows it at the delivery.
 //! And each reply that may be stored gets a stamp from before its request was sent.
+//!
+//! A refused copy leaves the lookup as stale, and not as a miss, since only then does the reply take its place.
 
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use larkspur_policy::{self as policy, Served, Spelling, Visit};
+use larkspur_policy::{self as policy, Served, Spelling, Visit, unkept};
 use larkspur_tier::marks;
 
+use crate::conditions;
+use crate::fallback::{self, FoundCopy};
 use crate::fetch::{DEMAND, OriginFetch};
 use crate::head::MessageHead;
 use crate::names::{READER, RequestNames};
 use crate::parts::{self, Whole};
 use crate::relay::{self, Relay};
+use crate::retry::Attempts;
 use crate::route::{self, RuleShields, ShieldRoute};
 use crate::settings::PluginSettings;
-use crate::stand_in::{self, StandIn, StandInCopy};
+use crate::stand_in::{self, StaleTerms, StandIn};
 use crate::stored;
 use crate::sys::*;
 use crate::transaction::Transaction;
@@ -51,8 +55,15 @@ pub struct Exchange {
     own_status: Option<u16>,
     is_for_intake: bool,
     fetch: Option<Box<OriginFetch>>,
-    /// Until a reply shows that it is not needed.
-    fallback: Option<Box<StandInCopy>>,
+    found: Option<FoundCopy>,
+    /// Also at a lookup before a redirect.
+    has_met_copy: bool,
+    /// The hash of its cache key, if it is to stand in for a failure, until a reply shows that it is not needed.
+    stand_in: Option<u64>,
+    /// The status of the latest upstream reply, as it came.
+    heard_status: u16,
+    /// Those of a fetch that begins at a shield.
+    attempts: Option<Box<Attempts>>,
     route: Option<Box<ShieldRoute>>,
     /// The shield of the route, until it has replied.
     silent_shield: Option<usize>,
@@ -84,7 +95,11 @@ impl Exchange {
             own_status: None,
             is_for_intake: false,
             fetch: None,
-            fallback: None,
+            found: None,
+            has_met_copy: false,
+            stand_in: None,
+            heard_status: 0,
+            attempts: None,
             route: None,
             silent_shield: None,
             was_forwarded: false,
@@ -111,10 +126,7 @@ impl Exchange {
             TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.plan_fetch(transaction),
             TS_HTTP_SEND_REQUEST_HDR_HOOK => self.ask(transaction),
             TS_HTTP_READ_RESPONSE_HDR_HOOK => self.settle_reply(transaction),
-            TS_HTTP_SEND_RESPONSE_HDR_HOOK => {
-                transaction.store_untransformed();
-                None
-            }
+            TS_HTTP_SEND_RESPONSE_HDR_HOOK => self.settle_delivery(transaction),
             _ => None,
         };
         next.unwrap_or(NextHook::Step)
@@ -169,13 +181,16 @@ impl Exchange {
             // With a retry left, Traffic Server locks the target too, and never frees the lock that it holds.
             transaction.override_setting("http.cache.max_open_write_retries", 0);
             self.route.iter_mut().for_each(|route| route.leave(transaction));
+            self.attempts = None;
         }
         let (gate, mut is_template) = (&self.settings.gate, false);
+        self.found = transaction.copy().as_ref().map(FoundCopy::of);
+        self.has_met_copy |= self.found.is_some();
         let is_allowed = transaction.copy().is_some_and(|copy| {
             let stamp = stored::stamp(&copy);
             stored::targets(&copy).for_each(|target| self.names.note_target(target));
             is_template = copy.is_assembled();
-            limit_conditions(transaction, &copy);
+            conditions::limit_validators(transaction, &copy);
             self.names.lend(|request| {
                 let is_allowed = self.visit.judge(gate, request, stamp);
                 if is_allowed {
@@ -187,11 +202,15 @@ impl Exchange {
         if is_template {
             self.hand_on(transaction.request()?, false);
         }
-        let mut is_hit = is_allowed && status == TS_CACHE_LOOKUP_HIT_FRESH;
-        self.fallback = None;
-        if self.visit.is_refused() {
-            match stand_in::choose(gate, transaction, &self.names, &mut self.visit) {
-                Some(StandIn::IfFetchFails(fallback)) => self.fallback = Some(Box::new(fallback)),
+        let is_fresh = status == TS_CACHE_LOOKUP_HIT_FRESH;
+        let mut is_hit = is_allowed && is_fresh;
+        self.stand_in = None;
+        if let Some(found) = self.found.as_mut().filter(|_| !is_hit) {
+            found.terms = transaction.copy().and_then(|copy| StaleTerms::of(&copy, is_fresh));
+        }
+        if let Some(found) = self.found.as_ref().filter(|_| !is_allowed) {
+            match stand_in::choose(gate, transaction, &self.names, found, &mut self.visit) {
+                Some(StandIn::IfFetchFails(page)) => self.stand_in = Some(page),
                 stand_in => is_hit = stand_in.is_some(),
             }
             // Now already, since esi and compress prepare to transform a copy only if it is fresh.
@@ -216,22 +235,24 @@ impl Exchange {
         }
         if self.route.is_none() {
             let shields = self.shields.as_ref().filter(|_| suits_shield(transaction))?;
-            self.silent_shield = shields.choose(&transaction.cache_key()?);
+            let cache_key = transaction.cache_key().filter(|key| !unkept::contains(route::hash(key)))?;
+            self.silent_shield = shields.choose(&cache_key);
             self.route = ShieldRoute::through(transaction, shields, self.silent_shield?).map(Box::new);
+            self.attempts = Some(Box::new(Attempts::new(shields)));
         }
         self.route.as_mut()?.start(transaction);
         None
     }
 
+    /// Traffic Server would fall back on a template without filling it in.
+    fn has_stand_in(&self, transaction: &Transaction) -> bool {
+        self.stand_in.is_some() && transaction.copy().is_some_and(|copy| !copy.is_assembled())
+    }
+
     fn withhold_copy(&self, transaction: &Transaction) {
         transaction.set_lookup_status(TS_CACHE_LOOKUP_HIT_STALE);
-        // Traffic Server would fall back on a template without filling it in.
-        let falls_back =
-            self.fallback.is_some() && transaction.copy().is_some_and(|copy| !copy.is_assembled());
-        // Every fallback to a stale copy asks whether its age is within this.
-        transaction.override_setting("http.cache.max_stale_age", if falls_back { i64::MAX } else { -1 });
-        transaction.override_setting("http.negative_revalidating_enabled", falls_back.into());
-        transaction.override_setting("http.negative_revalidating_lifetime", 0);
+        let falls_back = self.has_stand_in(transaction);
+        fallback::set_open(transaction, falls_back);
         // A reader who cannot get the write lock asks the origin. With 2, the copy is first judged again.
         transaction.override_setting("http.cache.open_write_fail_action", if falls_back { 2 } else { 0 });
         // Without that lock, it could neither revalidate the copy nor fall back on it.
@@ -263,11 +284,18 @@ impl Exchange {
         if self.was_looked_up {
             self.names.note_key(&transaction.cache_key().unwrap_or_default());
         }
-        let mut request = transaction.upstream_request()?;
+        let (gate, mut request) = (&self.settings.gate, transaction.upstream_request()?);
+        self.attempts.iter_mut().for_each(|attempts| attempts.begin(&mut request));
+        // Another plugin may sign the request. So whatever is to change or go does so before that.
+        request.remove(relay::MARK);
         if transaction.is_intercepted() {
             self.hand_on(request, !self.was_looked_up);
         } else {
             request.remove(READER);
+        }
+        if self.was_looked_up {
+            let begin = || Box::new(OriginFetch::begin(gate, transaction, &self.names));
+            self.fetch.get_or_insert_with(begin).choose_validators(gate, transaction, &self.names);
         }
         (!self.is_for_intake).then_some(NextHook::ComeLast(TS_HTTP_SEND_REQUEST_HDR_HOOK))
     }
@@ -309,13 +337,11 @@ impl Exchange {
 
     fn ask(&mut self, transaction: &Transaction) -> Option<NextHook> {
         self.mark_for_relay(transaction);
-        self.was_looked_up.then_some(())?;
-        let (gate, is_at_shield) = (&self.settings.gate, self.is_at_shield(transaction));
-        let fetch =
-            self.fetch.get_or_insert_with(|| Box::new(OriginFetch::begin(gate, transaction, &self.names)));
+        let (is_at_shield, fetch) = (self.is_at_shield(transaction), self.fetch.as_mut()?);
         let has_live_copy = self.served == Served::Hit || self.visit.is_in_doubt();
         fetch.passes_copy |= has_live_copy && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_HIT_STALE);
-        fetch.limit_validators(gate, transaction, &self.names);
+        // A rule may have added some.
+        fetch.limit_validators(transaction);
         let mut request = transaction.upstream_request()?;
         // The config may have changed the URL since the lookup.
         let url = Spelling { host: request.host(), target: &request.target() };
@@ -326,7 +352,7 @@ impl Exchange {
         if is_at_shield {
             request.add(DEMAND, fetch.refill.demand());
         } else if self.shields.is_some() {
-            fetch.pass_over_shield();
+            fetch.pass_over_shield(&self.names);
         }
         self.served = Served::Fetched;
         is_at_shield.then_some(NextHook::ComeOnceSent)
@@ -334,7 +360,8 @@ impl Exchange {
 
     /// Takes the reply as it came.
     fn hear_reply(&mut self, transaction: &Transaction) -> Option<NextHook> {
-        let reply = transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
+        let mut reply = transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
+        self.heard_status = reply.status();
         if self.is_for_intake {
             self.route.as_mut().filter(|_| !settles_purge(&reply))?.try_next(transaction);
             return None;
@@ -343,6 +370,7 @@ impl Exchange {
             // A second reply follows a redirect. That of slice has the head of its first slice.
             relay.has_other_pages |=
                 self.was_forwarded || transaction.is_intercepted() && reply.get(stored::EDGE).is_none();
+            relay.hear(transaction, &reply);
         }
         if !self.was_looked_up && transaction.is_intercepted() {
             return None;
@@ -353,14 +381,14 @@ impl Exchange {
         // Another plugin may yet make a template of it.
         self.hand_on(transaction.request()?, false);
         if let Some(fetch) = &mut self.fetch {
-            let is_unlabelled = is_at_shield && !fetch.refill.hear_shield(reply.lines());
-            fetch.hear(&reply);
-            fetch.is_dropped = is_unlabelled;
-            if is_unlabelled {
-                // Other plugins see it all the same. With this status, none transforms it or takes it for a failure.
-                transaction.upstream_reply()?.set_status(204);
+            fetch.is_dropped = is_at_shield && !fetch.refill.hear_shield(reply.lines());
+            if fetch.is_dropped {
+                self.attempts.iter_mut().for_each(|attempts| attempts.drop_at_once(transaction, &mut reply));
                 return Some(NextHook::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK));
             }
+            fetch.refill.hear(reply.lines());
+            self.names.note_reply(&reply);
+            self.attempts.iter_mut().for_each(|attempts| attempts.hear(transaction, &reply));
         }
         if self.escapes_purges(transaction, &reply) {
             return self.answer(
@@ -374,19 +402,28 @@ impl Exchange {
 
     /// Takes the reply as the config has left it.
     fn settle_reply(&mut self, transaction: &Transaction) -> Option<NextHook> {
-        transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
+        let reply = transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
         store_only_template(
             transaction,
             [transaction.upstream_reply(), transaction.copy()].into_iter().flatten(),
         );
         let is_at_shield = self.is_at_shield(transaction);
+        if self.attempts.as_mut().is_some_and(|attempts| !attempts.settle(transaction)) {
+            return self.answer(transaction, 502, "both the shield and the origin have failed\n");
+        }
+        self.relay.iter_mut().for_each(|relay| relay.hear(transaction, &reply));
         if let Some(fetch) = &mut self.fetch {
-            fetch.hear(&transaction.upstream_reply()?);
+            fetch.refill.hear(reply.lines());
+            self.names.note_reply(&reply);
             if is_at_shield && (fetch.is_dropped || fetch.may_be_anothers(transaction)) {
+                self.attempts.iter_mut().filter(|_| !fetch.is_dropped).for_each(|it| it.drop_late());
                 transaction.set_control(TS_HTTP_CNTL_SERVER_NO_STORE, false);
                 self.route.as_mut()?.try_next(transaction);
                 return None;
             }
+        }
+        self.reconsider_copy(transaction, reply.status());
+        if let Some(fetch) = &mut self.fetch {
             self.route.iter().for_each(|route| _ = route.restore_url(transaction));
             // The request is stored with the copy.
             let mut request = transaction.upstream_request()?;
@@ -404,17 +441,32 @@ impl Exchange {
         }
         let mut reply = transaction.upstream_reply()?;
         if reply.status() == 200 {
-            limit_conditions(transaction, &reply);
+            conditions::limit_validators(transaction, &reply);
         }
-        self.fallback.take_if(|_| !policy::is_failure(reply.status()));
+        conditions::limit_range(transaction, &reply, self.has_met_copy);
+        self.stand_in.take_if(|_| !policy::is_failure(reply.status()));
         // Traffic Server falls back only after these.
-        if self.fallback.is_some() && ![500, 502, 503, 504].contains(&reply.status()) {
+        if self.stand_in.is_some() && ![500, 502, 503, 504].contains(&reply.status()) {
             reply.set_status(503);
         }
         if self.fetch.is_none() && self.relay().is_none() {
             stored::write(&mut reply, "", &[], None);
         }
         None
+    }
+
+    /// Since the lookup, a purge may have come, or a rule may have changed the settings or the reply's status.
+    fn reconsider_copy(&mut self, transaction: &Transaction, status: u16) -> Option<()> {
+        self.found.as_mut()?.upstream_status = Some(status);
+        let is_made_up = status == 304 && self.heard_status != 304;
+        (policy::is_failure(status) || is_made_up).then_some(())?;
+        let permit = self.found.as_ref()?.permit(&self.settings.gate, &self.names, self.visit);
+        if permit.is_none_or(|visit| visit.is_refused()) {
+            self.stand_in = permit.and_then(|_| transaction.cache_key()).map(route::hash);
+            fallback::set_open(transaction, self.has_stand_in(transaction));
+            self.fetch.as_mut()?.forget_validators();
+        }
+        Some(())
     }
 
     /// A config may have turned the cache on again. The reply then says so, as to any reader.
@@ -427,19 +479,33 @@ impl Exchange {
         if transaction.is_internal() && self.names.publishers_host().is_some() {
             parts::note(gate, self.part_of);
         }
-        if let Some(fallback) = self.fallback.take() {
-            policy::unkept::note_failure(fallback.page);
-            if !policy::is_failure(reply.status()) {
-                if !fallback.still_holds(gate, &self.names) {
-                    return self.answer(transaction, 502, "the origin has failed\n");
-                }
-                (self.visit, self.served) = (fallback.visit, Served::Hit);
+        self.stand_in.take().into_iter().for_each(unkept::note_failure);
+        let is_hit = (self.served == Served::Hit || self.fetch.is_none())
+            && transaction.lookup_status() == Some(TS_CACHE_LOOKUP_HIT_FRESH);
+        if let Some(found) = self.found.as_ref().filter(|found| !is_hit && found.is_source_of(&reply)) {
+            let Some(visit) = found.permit(gate, &self.names, self.visit) else {
+                return self.answer(transaction, 502, "the origin has failed\n");
+            };
+            if visit.is_refused() {
+                (self.visit, self.served) = (visit, Served::Hit);
             }
+            fallback::restore_range_status(transaction, &mut reply);
         }
-        let is_joined = self.was_looked_up
-            && transaction.is_transformed()
-            && (reply.is_assembled()
-                || !self.whole.begins_storing(stored::stamp(&reply), self.served == Served::Hit));
+        let is_transformed = transaction.is_transformed();
+        if is_transformed && self.attempts.as_ref().is_some_and(|attempts| attempts.may_misfit()) {
+            // For a while, the page's readers go straight to the origin.
+            transaction.cache_key().iter().for_each(|key| unkept::note(route::hash(key), false));
+            return self.answer(
+                transaction,
+                502,
+                "the shield and the origin gave different kinds of reply\n",
+            );
+        }
+        let is_joined = is_transformed && self.is_joined(transaction, &reply);
+        if is_transformed && self.may_have_parts(&reply) || reply.is_assembled() && is_head(transaction) {
+            // They are those of one part, and stay the same when another changes.
+            ["ETag", "Last-Modified"].iter().for_each(|name| reply.remove(name));
+        }
         if let Some(status) = self.own_status {
             reply.set_status(status);
             reply.set("Cache-Control", "no-store");
@@ -450,14 +516,47 @@ impl Exchange {
             let length = gate.name(&mut name);
             stored::fill_in(&mut reply, &self.visit.cache_status(self.served), &name[..length]);
         }
-        if let Some(relay) = self.relay() {
-            relay.deliver(transaction, &mut reply);
-        } else if self.own_status.is_none() && !self.is_for_intake {
+        if self.relay().is_none() && self.own_status.is_none() && !self.is_for_intake {
             // Also if a plugin such as slice has made it, perhaps of copies.
             stored::hide_tags(&mut reply);
         }
-        is_joined.then_some(NextHook::ComeLast(TS_HTTP_SEND_RESPONSE_HDR_HOOK))
+        (is_joined || self.relay().is_some()).then_some(NextHook::ComeLast(TS_HTTP_SEND_RESPONSE_HDR_HOOK))
     }
+
+    /// Whether a transform's output may come to hold another page. Its head leaves before that is known, so it counts
+    /// unless the transform has an evident reason: a coding, a range, or the plugin's own bypass.
+    fn may_have_parts(&self, reply: &MessageHead<'_>) -> bool {
+        let has_reason = reply.get("Content-Encoding").is_some()
+            || self.attempts.as_ref().is_some_and(|attempts| attempts.has_bypass());
+        let is_range = reply.status() == 206 || reply.get("Content-Range").is_some();
+        reply.is_assembled() || !(is_range || has_reason && self.whole.expects_no_part())
+    }
+
+    /// Whether a transform's output must stay out of the cache. If not, a later part removes it.
+    fn is_joined(&mut self, transaction: &Transaction, reply: &MessageHead<'_>) -> bool {
+        if !self.was_looked_up || reply.is_assembled() {
+            return true;
+        }
+        let is_hit = self.served == Served::Hit;
+        let entry = match &mut self.fetch {
+            // A hit after a fetch is that of a redirect's target, which has another entry.
+            Some(fetch) => fetch.entry.take().filter(|_| !is_hit),
+            None => transaction.cache_entry(),
+        };
+        entry.is_none() && self.may_have_parts(reply)
+            || !self.whole.begins_storing(stored::stamp(reply), entry, is_hit)
+    }
+
+    /// Only a reply that must not be stored comes here.
+    fn settle_delivery(&self, transaction: &Transaction) -> Option<NextHook> {
+        transaction.store_untransformed();
+        self.relay()?.deliver(transaction, &mut transaction.reply()?);
+        None
+    }
+}
+
+fn is_head(transaction: &Transaction) -> bool {
+    transaction.request().is_some_and(|request| request.method() == b"HEAD")
 }
 
 fn skip_cache(transaction: &Transaction) -> Option<NextHook> {
@@ -498,15 +597,4 @@ fn suits_shield(transaction: &Transaction) -> bool {
         && !transaction.control(TS_HTTP_CNTL_SERVER_NO_STORE)
         && transaction.setting("url_remap.pristine_host_hdr") != 0
         && transaction.setting("http.number_of_redirections") == 0
-}
-
-/// Traffic Server answers 304 by rules under which a reader could keep a version that was purged.
-fn limit_conditions(transaction: &Transaction, reply: &MessageHead<'_>) -> Option<()> {
-    let (mut request, line) = (transaction.request()?, |name| reply.get(name).unwrap_or_default());
-    // A template's validators stay the same when a fragment changes.
-    let has_date = |since| policy::reader_has_date(since, line("Last-Modified"), line("Date"));
-    if request.get("If-Modified-Since").is_some_and(|since| !has_date(since) || reply.is_assembled()) {
-        request.remove("If-Modified-Since");
-    }
-    (request.get("If-None-Match").is_some() && reply.is_assembled()).then(|| request.remove("If-None-Match"))
 }

@@ -1,11 +1,10 @@
 //! What the plugin does to the upstream request and reply of a read that may be stored.
 
 use larkspur_policy::{
-    Fate, HeaderLine, OldCopy, Refill, Sent, Served, SharedGate, Spelling, StoragePlan, Usable, Wishes,
-    is_tag_header, vary,
+    Fate, OldCopy, Refill, Sent, Served, SharedGate, Spelling, StoragePlan, Usable, Wishes, vary,
 };
 
-use crate::head::MessageHead;
+use crate::entry::CacheEntry;
 use crate::names::RequestNames;
 use crate::stored;
 use crate::sys::TS_HTTP_CNTL_SERVER_NO_STORE as NO_STORE;
@@ -22,8 +21,10 @@ pub struct OriginFetch {
     pub passes_copy: bool,
     /// Those that it has gone on to since the first lookup.
     targets: Vec<Vec<u8>>,
-    /// The name and value of each tag header of the redirects that led there.
-    redirects_tags: Vec<[Vec<u8>; 2]>,
+    /// Where the reply would be stored.
+    pub entry: Option<CacheEntry>,
+    /// Which of the copy's validators the latest request may have.
+    usable: Usable,
     sent: Sent,
 }
 
@@ -41,7 +42,8 @@ impl OriginFetch {
             is_dropped: false,
             passes_copy: false,
             targets: Vec::new(),
-            redirects_tags: Vec::new(),
+            entry: transaction.cache_entry(),
+            usable: Usable::None,
             sent: Sent::Nothing,
         }
     }
@@ -55,32 +57,35 @@ impl OriginFetch {
         }
     }
 
-    pub fn hear(&mut self, reply: &MessageHead<'_>) {
-        let lines = reply.lines();
-        if reply.get("Location").is_some() {
-            let tags = lines.iter().filter(|line| is_tag_header(line.name));
-            self.redirects_tags.extend(tags.map(|line| [line.name.into(), line.value.into()]));
-        }
-        self.refill.hear(lines);
+    /// Forgets all of the earlier replies but their redirects' tags.
+    pub fn pass_over_shield(&mut self, names: &RequestNames) {
+        self.refill.pass_over_shield();
+        self.refill.hear(names.redirects_tags());
     }
 
-    /// Forgets all of the earlier replies but their redirects' tags.
-    pub fn pass_over_shield(&mut self) {
-        self.refill.pass_over_shield();
-        self.refill.hear(self.redirects_tags.iter().map(|[name, value]| HeaderLine { name, value }));
+    /// Call it before other plugins see each request, since one may sign its headers.
+    pub fn choose_validators(&mut self, gate: &SharedGate, transaction: &Transaction, names: &RequestNames) {
+        if let Some(copy) = transaction.copy() {
+            let old = OldCopy { stamp: stored::stamp(&copy), ..OldCopy::default() };
+            self.usable = names.lend(|request| self.refill.replaces(gate, request, old));
+        }
+        self.limit_validators(transaction);
+    }
+
+    /// Has no 304 renew the copy.
+    pub fn forget_validators(&mut self) {
+        self.sent = Sent::Nothing;
     }
 
     /// Leaves the request no validators but those of the copy that can be trusted. A reader's would renew the copy too.
-    pub fn limit_validators(&mut self, gate: &SharedGate, transaction: &Transaction, names: &RequestNames) {
-        self.sent = Sent::Nothing;
+    pub fn limit_validators(&mut self, transaction: &Transaction) {
+        self.forget_validators();
         let (Some(copy), Some(mut request)) = (transaction.copy(), transaction.upstream_request()) else {
             return;
         };
-        let old = OldCopy { stamp: stored::stamp(&copy), ..OldCopy::default() };
-        let usable = names.lend(|request| self.refill.replaces(gate, request, old));
         for (condition, validator, sent, is_usable) in [
-            ("If-Modified-Since", "Last-Modified", Sent::Date, usable == Usable::Any),
-            ("If-None-Match", "ETag", Sent::Etag, usable != Usable::None),
+            ("If-Modified-Since", "Last-Modified", Sent::Date, self.usable == Usable::Any),
+            ("If-None-Match", "ETag", Sent::Etag, self.usable != Usable::None),
         ] {
             let own = copy.get(validator).filter(|_| is_usable);
             // Traffic Server drops the mark of a weak ETag.

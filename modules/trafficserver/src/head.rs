@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 use std::marker::PhantomData;
-use std::ptr::null_mut;
+use std::ptr::{null, null_mut};
 
 use larkspur_keys::Host;
 use larkspur_policy::HeaderLine;
@@ -11,6 +11,21 @@ use crate::sys::*;
 
 /// In place of the index of a list's member.
 const WHOLE_VALUE: c_int = -1;
+
+const URL_PARTS: [(TextGetter, TextSetter); 5] = [
+    (TSUrlRawSchemeGet, TSUrlSchemeSet),
+    (TSUrlHostGet, TSUrlHostSet),
+    (TSUrlPathGet, TSUrlPathSet),
+    (TSUrlHttpParamsGet, TSUrlHttpParamsSet),
+    (TSUrlHttpQueryGet, TSUrlHttpQuerySet),
+];
+
+/// A request's head, as it once was.
+pub struct SavedRequest {
+    method: Vec<u8>,
+    url_parts: [Vec<u8>; URL_PARTS.len()],
+    lines: Vec<[Vec<u8>; 2]>,
+}
 
 /// Any change may move its texts, so hold only one for each message.
 ///
@@ -111,6 +126,35 @@ impl MessageHead<'_> {
         }
     }
 
+    pub fn save(&self) -> SavedRequest {
+        SavedRequest {
+            method: self.method().into(),
+            url_parts: URL_PARTS.map(|(get, _)| self.url_part(self.url(), get).into()),
+            lines: self.copy_lines(|_| true),
+        }
+    }
+
+    pub fn restore(&mut self, saved: &SavedRequest) {
+        let (now, buffer) = (self.save(), self.buffer);
+        let put = |set: TextSetter, place, text: &[u8]| unsafe {
+            set(buffer, place, if text.is_empty() { null() } else { text.as_ptr() }, text.len() as c_int)
+        };
+        put(TSHttpHdrMethodSet, self.place, &saved.method);
+        for (part, (_, set)) in URL_PARTS.into_iter().enumerate() {
+            if now.url_parts[part] != saved.url_parts[part] {
+                put(set, self.url(), &saved.url_parts[part]);
+            }
+        }
+        for [name, _] in now.lines.iter().chain(&saved.lines) {
+            let is_named = |other: &[u8]| other.eq_ignore_ascii_case(name);
+            let wanted = saved.lines.iter().filter(|[other, _]| is_named(other));
+            if !self.copy_lines(is_named).iter().eq(wanted.clone()) {
+                self.remove(name);
+                wanted.for_each(|[name, value]| self.add(name, value));
+            }
+        }
+    }
+
     fn find(&self, name: &[u8]) -> Option<Handle> {
         let line = unsafe { TSMimeHdrFieldFind(self.buffer, self.place, name.as_ptr(), name.len() as c_int) };
         (!line.is_null()).then_some(line)
@@ -144,6 +188,12 @@ impl MessageHead<'_> {
             }
         }
         lines
+    }
+
+    /// The name and value of each line whose name is wanted.
+    pub fn copy_lines(&self, is_wanted: impl Fn(&[u8]) -> bool) -> Vec<[Vec<u8>; 2]> {
+        let lines = self.lines().into_iter().filter(|line| is_wanted(line.name));
+        lines.map(|line| [line.name.into(), line.value.into()]).collect()
     }
 
     /// The lines whose names are wanted, as they would be sent.

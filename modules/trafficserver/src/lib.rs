@@ -3,13 +3,18 @@
 //! `larkspur-policy` makes every decision. `journal/traffic-server.md` says what each hook promises.
 #![expect(clippy::missing_safety_doc, reason = "only Traffic Server calls these, as its headers say")]
 
+mod bypass;
+mod conditions;
+mod entry;
 mod exchange;
+mod fallback;
 mod fetch;
 mod head;
 mod hooks;
 mod names;
 mod parts;
 mod relay;
+mod retry;
 mod route;
 mod settings;
 mod stand_in;

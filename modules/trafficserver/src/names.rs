@@ -1,7 +1,7 @@
-//! The URLs by which one request's page can be purged.
+//! The URLs by which one request's page can be purged, and the tags of the redirects that led to it.
 
 use larkspur_keys::Host;
-use larkspur_policy::{CacheRequest, SharedGate, Spelling};
+use larkspur_policy::{CacheRequest, HeaderLine, SharedGate, Spelling, is_tag_header};
 use smallvec::SmallVec;
 
 use crate::head::MessageHead;
@@ -20,6 +20,8 @@ pub struct RequestNames {
     ends: SmallVec<[usize; 5]>,
     /// Those with the cache key's query, and those that the copy's fetch went on to.
     other_targets: Vec<Vec<u8>>,
+    /// The name and value of each tag header.
+    redirects_tags: Vec<[Vec<u8>; 2]>,
 }
 
 /// The target's path, with the cache key's query.
@@ -30,7 +32,13 @@ fn with_query_of(cache_key: &[u8], target: &[u8]) -> Vec<u8> {
 
 impl RequestNames {
     pub fn new(gate: &'static SharedGate) -> Self {
-        Self { gate, text: SmallVec::new(), ends: SmallVec::new(), other_targets: Vec::new() }
+        Self {
+            gate,
+            text: SmallVec::new(),
+            ends: SmallVec::new(),
+            other_targets: Vec::new(),
+            redirects_tags: Vec::new(),
+        }
     }
 
     /// Call it first. Returns the number of the transaction for which a plugin has made this request.
@@ -88,6 +96,17 @@ impl RequestNames {
         if !self.targets().any(|known| known == target) {
             self.other_targets.push(target.into());
         }
+    }
+
+    /// Call it for each upstream reply. If Traffic Server follows it, its tags purge whichever copy comes next.
+    pub fn note_reply(&mut self, reply: &MessageHead<'_>) {
+        if reply.get("Location").is_some() {
+            self.redirects_tags.extend(reply.copy_lines(is_tag_header));
+        }
+    }
+
+    pub fn redirects_tags(&self) -> impl Iterator<Item = HeaderLine<'_>> {
+        self.redirects_tags.iter().map(|[name, value]| HeaderLine { name, value })
     }
 
     /// Whether a request has the URL that the reader sent.
@@ -162,6 +181,7 @@ impl RequestNames {
         if urls.last() != Some(&self.latest()) {
             urls.push(self.latest());
         }
-        to(&CacheRequest { urls: &urls, front_host: &self.text[..self.ends[0]], ..CacheRequest::default() })
+        let (front_host, headers) = (&self.text[..self.ends[0]], &Vec::from_iter(self.redirects_tags()));
+        to(&CacheRequest { urls: &urls, front_host, headers, ..CacheRequest::default() })
     }
 }

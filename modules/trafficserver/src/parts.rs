@@ -11,6 +11,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use larkspur_policy::SharedGate;
 
+use crate::entry::CacheEntry;
+
 /// The number of no transaction, for a request whose reply is discarded.
 pub const NOBODY: u64 = 0;
 
@@ -25,6 +27,8 @@ struct PartsState {
     has_part: bool,
     /// That of the transformed body which it has begun to store.
     stamp: Option<Vec<u8>>,
+    /// Where that body goes.
+    entry: Option<CacheEntry>,
 }
 
 /// Call it before an internal request is answered.
@@ -36,7 +40,9 @@ pub fn note(gate: &SharedGate, whole: Option<u64>) {
     for (_, state) in open.range_mut(whole.unwrap_or(0)..=whole.unwrap_or(u64::MAX)) {
         state.has_part = true;
         if let Some(stamp) = state.stamp.take() {
+            // The gate keeps it from readers who would join its writer. But a reboot may make the gate forget that.
             gate.drop_copies(&stamp, true);
+            state.entry.take().into_iter().for_each(CacheEntry::remove);
         }
     }
 }
@@ -61,14 +67,21 @@ impl Whole {
         })
     }
 
+    /// Whether it has had no part, and no plugin of this process has ever fetched one without naming its transaction.
+    pub fn expects_no_part(&self) -> bool {
+        let has_part = |number| OPEN.lock().unwrap().get(&number).is_some_and(|state| state.has_part);
+        UNNAMED.load(SeqCst) == 0 && !self.number.is_some_and(has_part)
+    }
+
     /// Whether its transformed body may be stored with this stamp. If so, a later part drops it again.
-    pub fn begins_storing(&mut self, stamp: &[u8], is_hit: bool) -> bool {
+    pub fn begins_storing(&mut self, stamp: &[u8], entry: Option<CacheEntry>, is_hit: bool) -> bool {
         // That would drop the copy of a hit too. So where any parts name no transaction, hits do not risk it.
         let unnamed_before = if is_hit { 0 } else { self.unnamed_before };
         let number = self.number();
         let mut open = OPEN.lock().unwrap();
         let state = open.entry(number).or_default();
         state.stamp = (!state.has_part && UNNAMED.load(SeqCst) == unnamed_before).then(|| stamp.into());
+        state.entry = entry;
         state.stamp.is_some()
     }
 }

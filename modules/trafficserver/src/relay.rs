@@ -3,7 +3,7 @@
 //! That cache marks its upstream request. A Traffic Server which gets the mark only relays, and leaves the reply its tags.
 //! The mark is signed, or any reader could pass the cache and read tags. No answer's being right rests on it.
 
-use larkspur_policy::SharedGate;
+use larkspur_policy::{SharedGate, is_tag_header};
 
 use crate::head::MessageHead;
 use crate::transaction::Transaction;
@@ -27,8 +27,8 @@ pub fn mark(gate: &SharedGate, signer: &[u8], request: &mut MessageHead<'_>) -> 
 /// A transaction whose request has the mark.
 pub struct Relay {
     signer: Vec<u8>,
-    /// Only the origin gets it. Otherwise compress would transform most replies, and no cache could keep them.
-    accept_encoding: Option<Vec<u8>>,
+    /// The upstream reply's tag headers. The cache in front needs them, even if this one's rules hide them from readers.
+    tags: Vec<[Vec<u8>; 2]>,
     /// The cache in front would know neither the URLs nor the tags of those.
     pub has_other_pages: bool,
 }
@@ -42,17 +42,27 @@ impl Relay {
             request.remove(MARK);
             return None;
         }
-        let accept_encoding = request.get("Accept-Encoding").map(Vec::from);
-        request.remove("Accept-Encoding");
-        Some(Self { signer, accept_encoding, has_other_pages: false })
+        Some(Self { signer, tags: Vec::new(), has_other_pages: false })
     }
 
     pub fn ask(&self, gate: &SharedGate, request: &mut MessageHead<'_>) -> Option<()> {
-        self.accept_encoding.iter().for_each(|codings| request.set("Accept-Encoding", codings));
         mark(gate, &self.signer, request)
     }
 
+    /// Call it both before and after other plugins see the reply.
+    pub fn hear(&mut self, transaction: &Transaction, reply: &MessageHead<'_>) {
+        self.tags.extend(reply.copy_lines(is_tag_header));
+        // Otherwise compress would transform most replies, and no cache could keep them.
+        transaction.request().iter_mut().for_each(|request| request.remove("Accept-Encoding"));
+    }
+
+    /// Call it after other plugins.
     pub fn deliver(&self, transaction: &Transaction, reply: &mut MessageHead<'_>) {
+        for line @ [name, value] in &self.tags {
+            if !reply.copy_lines(is_tag_header).contains(line) {
+                reply.add(name, value);
+            }
+        }
         if self.has_other_pages || transaction.is_transformed() {
             reply.set("Larkspur-CDN-Cache-Control", "no-store");
         }

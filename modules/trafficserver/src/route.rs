@@ -6,6 +6,7 @@
 use std::ffi::CString;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use crate::sys::ResponseAction;
@@ -49,8 +50,13 @@ impl Upstream {
     }
 }
 
-/// Those of one remap rule, each with the time from which it may be asked.
-pub struct RuleShields(Vec<(Upstream, Mutex<Instant>)>);
+/// Those of one remap rule.
+pub struct RuleShields {
+    /// Each with the time from which it may be asked.
+    all: Vec<(Upstream, Mutex<Instant>)>,
+    /// Whether another plugin has ever redirected one of the rule's fetches.
+    pub has_redirected: AtomicBool,
+}
 
 impl RuleShields {
     pub fn read(urls: &[String]) -> Result<Self, String> {
@@ -58,17 +64,18 @@ impl RuleShields {
             return Err("give each shield's URL as a @pparam".into());
         }
         let shields = urls.iter().map(|url| Ok((Upstream::parse(url)?, Mutex::new(Instant::now()))));
-        shields.collect::<Result<_, _>>().map(Self)
+        shields.collect::<Result<_, _>>().map(|all| Self { all, has_redirected: false.into() })
     }
 
     /// By rendezvous hashing, so that children agree, and a shield's absence moves only its own pages.
     pub fn choose(&self, cache_key: &[u8]) -> Option<usize> {
-        let awake = (0..self.0.len()).filter(|&shield| *self.0[shield].1.lock().unwrap() <= Instant::now());
-        awake.max_by_key(|&shield| hash((&self.0[shield].0, cache_key)))
+        let awake =
+            (0..self.all.len()).filter(|&shield| *self.all[shield].1.lock().unwrap() <= Instant::now());
+        awake.max_by_key(|&shield| hash((&self.all[shield].0, cache_key)))
     }
 
     pub fn rest(&self, shield: usize) {
-        *self.0[shield].1.lock().unwrap() = Instant::now() + REST;
+        *self.all[shield].1.lock().unwrap() = Instant::now() + REST;
     }
 }
 
@@ -95,7 +102,7 @@ impl ShieldRoute {
         }
         let timeouts = ["http.connect_attempts_timeout", TIMEOUTS[1]].map(|name| transaction.setting(name));
         let servers =
-            vec![(shields.0[shield].0.clone(), [CONNECT_TIMEOUT_S, SHIELD_TIMEOUT_S]), (origin, timeouts)];
+            vec![(shields.all[shield].0.clone(), [CONNECT_TIMEOUT_S, SHIELD_TIMEOUT_S]), (origin, timeouts)];
         let retries_at_last = transaction.setting("http.connect_attempts_max_retries");
         Some(Self { servers, retries_at_last, current: None, offered: None })
     }

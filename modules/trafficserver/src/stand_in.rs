@@ -4,33 +4,30 @@ use std::time::UNIX_EPOCH;
 
 use larkspur_policy::{Directives, Occasion, SharedGate, Visit, unkept};
 
+use crate::fallback::FoundCopy;
 use crate::head::MessageHead;
 use crate::names::{READER, RequestNames};
 use crate::parts::NOBODY;
 use crate::route::hash;
 use crate::stored;
-use crate::sys::TS_CACHE_LOOKUP_HIT_FRESH;
 use crate::transaction::Transaction;
 
 pub enum StandIn {
     Now,
-    IfFetchFails(StandInCopy),
+    /// With the hash of its cache key.
+    IfFetchFails(u64),
 }
 
-pub struct StandInCopy {
-    /// It says so in `Cache-Status`.
-    pub visit: Visit,
-    pub page: u64,
-    stamp: Vec<u8>,
+/// What a copy's own head says of serving it stale.
+pub struct StaleTerms {
+    pub head: Vec<u8>,
+    pub ttl_left_s: f64,
 }
 
-impl StandInCopy {
-    /// While the origin was asked, a hard purge may have come, or the cap run out.
-    pub fn still_holds(&self, gate: &SharedGate, names: &RequestNames) -> bool {
-        let mut visit = self.visit;
-        names.lend(|request| {
-            gate.grace(request, &self.stamp).is_some() || visit.judge(gate, request, &self.stamp)
-        })
+impl StaleTerms {
+    pub fn of(copy: &MessageHead<'_>, is_fresh: bool) -> Option<Self> {
+        let ttl_left_s = if is_fresh { 1.0 } else { stated_ttl_left_s(copy)?.min(0.0) };
+        Some(Self { head: copy.to_text(|_| true), ttl_left_s })
     }
 }
 
@@ -39,31 +36,23 @@ pub fn choose(
     gate: &SharedGate,
     transaction: &Transaction,
     names: &RequestNames,
+    found: &FoundCopy,
     visit: &mut Visit,
 ) -> Option<StandIn> {
-    let copy = transaction.copy().filter(|_| visit.is_in_doubt())?;
-    let (stamp, head) = (stored::stamp(&copy), copy.to_text(|_| true));
-    let is_fresh = transaction.lookup_status() == Some(TS_CACHE_LOOKUP_HIT_FRESH);
-    let ttl_left_s = if is_fresh { 1.0 } else { stated_ttl_left_s(&copy)?.min(0.0) };
-    let allowed = |occasion| {
-        let mut visit = *visit;
-        names
-            .lend(|request| visit.stands_in(gate, request, stamp, &head, ttl_left_s, occasion))
-            .then_some(visit)
-    };
-    let fallback = allowed(Occasion::Failed).and_then(|visit| {
-        Some(StandInCopy { visit, page: hash(transaction.cache_key()?), stamp: stamp.into() })
-    });
+    let copy = transaction.copy()?;
+    let stamp = stored::stamp(&copy);
+    let allowed = |occasion| found.stand_in(gate, names, *visit, occasion);
+    let fallback = allowed(Occasion::Failed).and_then(|visit| Some((visit, hash(transaction.cache_key()?))));
     // A refresh is itself an internal request. It misses the copy if the config has removed a header that is in the cache
     // key, so each copy gets only one, and later readers revalidate it themselves.
     let may_refresh = !transaction.is_internal() && !unkept::contains(hash(stamp));
     match (fallback, allowed(Occasion::Revalidating).filter(|_| may_refresh)) {
-        (Some(fallback), _) if unkept::has_just_failed(fallback.page) => *visit = fallback.visit,
+        (Some((failed, page)), _) if unkept::has_just_failed(page) => *visit = failed,
         (_, Some(revalidating)) => {
             unkept::note(hash(stamp), false);
             *visit = refresh(transaction, names).and(Some(revalidating))?;
         }
-        (fallback, None) => return fallback.map(StandIn::IfFetchFails),
+        (fallback, None) => return fallback.map(|(_, page)| StandIn::IfFetchFails(page)),
     }
     Some(StandIn::Now)
 }

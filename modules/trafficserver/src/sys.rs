@@ -13,10 +13,14 @@ pub const TS_HTTP_OS_DNS_HOOK: c_int = 1;
 pub const TS_HTTP_SEND_REQUEST_HDR_HOOK: c_int = 2;
 pub const TS_HTTP_READ_RESPONSE_HDR_HOOK: c_int = 4;
 pub const TS_HTTP_SEND_RESPONSE_HDR_HOOK: c_int = 5;
+pub const TS_HTTP_RESPONSE_TRANSFORM_HOOK: c_int = 7;
 pub const TS_HTTP_TXN_CLOSE_HOOK: c_int = 10;
 pub const TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK: c_int = 13;
 pub const TS_HTTP_POST_REMAP_HOOK: c_int = 15;
 pub const TS_LIFECYCLE_PORTS_READY_HOOK: c_int = 1;
+pub const TS_EVENT_ERROR: c_int = 3;
+pub const TS_EVENT_VCONN_WRITE_READY: c_int = 101;
+pub const TS_EVENT_VCONN_WRITE_COMPLETE: c_int = 103;
 pub const TS_EVENT_HTTP_CONTINUE: c_int = 60000;
 pub const TS_EVENT_HTTP_ERROR: c_int = 60001;
 /// A hook's event is this plus the hook's number.
@@ -25,6 +29,7 @@ pub const TS_CACHE_LOOKUP_MISS: c_int = 0;
 pub const TS_CACHE_LOOKUP_HIT_STALE: c_int = 1;
 pub const TS_CACHE_LOOKUP_HIT_FRESH: c_int = 2;
 pub const TS_CACHE_LOOKUP_SKIPPED: c_int = 3;
+pub const TS_CACHE_DATA_TYPE_HTTP: c_int = 1;
 pub const TS_HTTP_CNTL_SERVER_NO_STORE: c_int = 4;
 pub const TS_HTTP_CNTL_SKIP_REMAPPING: c_int = 6;
 pub const TS_USER_ARGS_TXN: c_int = 0;
@@ -36,6 +41,7 @@ pub type Handle = *mut c_void;
 pub type EventHandler = unsafe extern "C" fn(Handle, c_int, Handle) -> c_int;
 pub type HeadGetter = unsafe extern "C" fn(Handle, &mut Handle, &mut Handle) -> c_int;
 pub type TextGetter = unsafe extern "C" fn(Handle, Handle, &mut c_int) -> *const u8;
+pub type TextSetter = unsafe extern "C" fn(Handle, Handle, *const u8, c_int) -> c_int;
 
 #[repr(C)]
 pub struct Registration {
@@ -77,6 +83,8 @@ unsafe extern "C" {
     pub fn _TSfree(text: *const u8);
 
     pub fn TSContCreate(handler: EventHandler, mutex: Handle) -> Handle;
+    pub fn TSContCall(continuation: Handle, event: c_int, data: Handle) -> c_int;
+    pub fn TSMutexCreate() -> Handle;
     pub fn TSContDestroy(continuation: Handle);
     pub fn TSContMutexGet(continuation: Handle) -> Handle;
     pub fn TSContDataGet(continuation: Handle) -> Handle;
@@ -121,6 +129,7 @@ unsafe extern "C" {
     pub fn TSHttpTxnIsCacheable(txn: Handle, request: Handle, reply: Handle) -> c_int;
     pub fn TSHttpTxnTransformedRespCache(txn: Handle, is_on: c_int);
     pub fn TSHttpTxnUntransformedRespCache(txn: Handle, is_on: c_int);
+    pub fn TSHttpTxnRedirectUrlGet(txn: Handle, length: &mut c_int) -> *const u8;
     pub fn TSHttpTxnIsInternal(txn: Handle) -> c_int;
     pub fn TSHttpTxnClientAddrGet(txn: Handle) -> *const sockaddr;
     pub fn TSHttpTxnServerFdGet(txn: Handle, socket: &mut c_int) -> c_int;
@@ -130,6 +139,7 @@ unsafe extern "C" {
     pub fn TSHttpTxnErrorBodySet(txn: Handle, body: *mut u8, length: usize, media_type: *mut u8);
 
     pub fn TSHttpHdrMethodGet(buffer: Handle, head: Handle, length: &mut c_int) -> *const u8;
+    pub fn TSHttpHdrMethodSet(buffer: Handle, head: Handle, text: *const u8, length: c_int) -> c_int;
     pub fn TSHttpHdrStatusGet(buffer: Handle, head: Handle) -> c_int;
     pub fn TSHttpHdrStatusSet(buffer: Handle, head: Handle, status: c_int) -> c_int;
     pub fn TSHttpHdrReasonLookup(status: c_int) -> *const u8;
@@ -138,6 +148,7 @@ unsafe extern "C" {
     pub fn TSUrlCreate(buffer: Handle, url: &mut Handle) -> c_int;
     pub fn TSUrlStringGet(buffer: Handle, url: Handle, length: &mut c_int) -> *const u8;
     pub fn TSUrlSchemeGet(buffer: Handle, url: Handle, length: &mut c_int) -> *const u8;
+    pub fn TSUrlRawSchemeGet(buffer: Handle, url: Handle, length: &mut c_int) -> *const u8;
     pub fn TSUrlHostGet(buffer: Handle, url: Handle, length: &mut c_int) -> *const u8;
     pub fn TSUrlPathGet(buffer: Handle, url: Handle, length: &mut c_int) -> *const u8;
     pub fn TSUrlHttpParamsGet(buffer: Handle, url: Handle, length: &mut c_int) -> *const u8;
@@ -145,6 +156,38 @@ unsafe extern "C" {
     pub fn TSUrlPortGet(buffer: Handle, url: Handle) -> c_int;
     pub fn TSUrlSchemeSet(buffer: Handle, url: Handle, text: *const u8, length: c_int) -> c_int;
     pub fn TSUrlHostSet(buffer: Handle, url: Handle, text: *const u8, length: c_int) -> c_int;
+    pub fn TSUrlPathSet(buffer: Handle, url: Handle, text: *const u8, length: c_int) -> c_int;
+    pub fn TSUrlHttpParamsSet(buffer: Handle, url: Handle, text: *const u8, length: c_int) -> c_int;
+    pub fn TSUrlHttpQuerySet(buffer: Handle, url: Handle, text: *const u8, length: c_int) -> c_int;
+
+    pub fn TSCacheKeyCreate() -> Handle;
+    pub fn TSCacheKeyDestroy(key: Handle) -> c_int;
+    pub fn TSCacheKeyDigestFromUrlSet(key: Handle, url: Handle) -> c_int;
+    pub fn TSCacheKeyHostNameSet(key: Handle, text: *const u8, length: c_int) -> c_int;
+    pub fn TSCacheKeyDataTypeSet(key: Handle, kind: c_int) -> c_int;
+    pub fn TSCacheRemove(continuation: Handle, key: Handle) -> Handle;
+
+    pub fn TSTransformCreate(handler: EventHandler, txn: Handle) -> Handle;
+    pub fn TSTransformOutputVConnGet(transform: Handle) -> Handle;
+    pub fn TSVConnClosedGet(connection: Handle) -> c_int;
+    pub fn TSVConnShutdown(connection: Handle, read: c_int, write: c_int);
+    pub fn TSVConnWrite(connection: Handle, writer: Handle, reader: Handle, bytes: i64) -> Handle;
+    pub fn TSVConnWriteVIOGet(connection: Handle) -> Handle;
+    pub fn TSVIOBufferGet(transfer: Handle) -> Handle;
+    pub fn TSVIOReaderGet(transfer: Handle) -> Handle;
+    pub fn TSVIOContGet(transfer: Handle) -> Handle;
+    pub fn TSVIONBytesGet(transfer: Handle) -> i64;
+    pub fn TSVIONBytesSet(transfer: Handle, bytes: i64);
+    pub fn TSVIONDoneGet(transfer: Handle) -> i64;
+    pub fn TSVIONDoneSet(transfer: Handle, bytes: i64);
+    pub fn TSVIONTodoGet(transfer: Handle) -> i64;
+    pub fn TSVIOReenable(transfer: Handle);
+    pub fn TSIOBufferCreate() -> Handle;
+    pub fn TSIOBufferDestroy(buffer: Handle);
+    pub fn TSIOBufferCopy(buffer: Handle, reader: Handle, bytes: i64, offset: i64) -> i64;
+    pub fn TSIOBufferReaderAlloc(buffer: Handle) -> Handle;
+    pub fn TSIOBufferReaderAvail(reader: Handle) -> i64;
+    pub fn TSIOBufferReaderConsume(reader: Handle, bytes: i64);
 
     pub fn TSMimeParseDate(text: *const u8, length: c_int) -> libc::time_t;
     pub fn TSMimeHdrFieldGet(buffer: Handle, head: Handle, index: c_int) -> Handle;

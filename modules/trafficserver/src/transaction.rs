@@ -4,6 +4,7 @@ use std::ffi::c_int;
 use std::net::IpAddr;
 use std::ptr::{null, null_mut};
 
+use crate::entry::CacheEntry;
 use crate::head::{MessageHead, text};
 use crate::sys::*;
 
@@ -54,15 +55,26 @@ impl Transaction {
         unsafe { TSHttpTxnCacheLookupStatusSet(self.0, status) };
     }
 
+    /// The cache key's buffer, and its place in that.
+    fn lookup_url(&self) -> Option<(Handle, Handle)> {
+        let (buffer, mut url) = (self.request()?.buffer(), null_mut());
+        let is_known = unsafe {
+            TSUrlCreate(buffer, &mut url) == TS_SUCCESS
+                && TSHttpTxnCacheLookupUrlGet(self.0, buffer, url) == TS_SUCCESS
+        };
+        is_known.then_some((buffer, url))
+    }
+
+    /// `None` under a cache generation, which no call adds to a key. Hold no head of the request meanwhile.
+    pub fn cache_entry(&self) -> Option<CacheEntry> {
+        let (buffer, url) = self.lookup_url().filter(|_| self.setting("http.cache.generation") == -1)?;
+        unsafe { CacheEntry::of(buffer, url) }
+    }
+
     /// It has the form of a URL. Hold no head of the request meanwhile.
     pub fn cache_key(&self) -> Option<Vec<u8>> {
-        let (buffer, mut url) = (self.request()?.buffer(), null_mut());
+        let (buffer, url) = self.lookup_url()?;
         unsafe {
-            if TSUrlCreate(buffer, &mut url) != TS_SUCCESS
-                || TSHttpTxnCacheLookupUrlGet(self.0, buffer, url) != TS_SUCCESS
-            {
-                return None;
-            }
             let key = text(|length| TSUrlStringGet(buffer, url, length));
             let owned = key.to_vec();
             _TSfree(if key.is_empty() { null() } else { key.as_ptr() });
@@ -103,6 +115,13 @@ impl Transaction {
         }
     }
 
+    /// Puts a transform after those that the reply already has.
+    pub fn add_transform(&self, handler: EventHandler) -> Handle {
+        let transform = unsafe { TSTransformCreate(handler, self.0) };
+        unsafe { TSHttpTxnHookAdd(self.0, TS_HTTP_RESPONSE_TRANSFORM_HOOK, transform) };
+        transform
+    }
+
     /// The lifetime that the upstream reply's `Cache-Control` states.
     pub fn max_age_s(&self) -> Option<f64> {
         u32::try_from(unsafe { TSHttpTxnGetMaxAge(self.0, null_mut()) }).ok().map(f64::from)
@@ -118,6 +137,11 @@ impl Transaction {
     /// Whether the reader's reply comes out of a transform. It shows only at delivery.
     pub fn is_transformed(&self) -> bool {
         unsafe { MessageHead::of(self.0, TSHttpTxnTransformRespGet) }.is_some()
+    }
+
+    /// Whether a plugin such as escalate has named another URL to fetch in place of this reply.
+    pub fn is_redirected(&self) -> bool {
+        !unsafe { TSHttpTxnRedirectUrlGet(self.0, &mut 0) }.is_null()
     }
 
     /// Whether a plugin has made the request.

@@ -1,0 +1,40 @@
+//! Takes from a reader's request the conditions that Traffic Server would answer by the wrong version of a page.
+
+use larkspur_policy::reader_has_date;
+
+use crate::head::MessageHead;
+use crate::transaction::Transaction;
+
+/// It answers 304 by rules under which a reader could keep a version that was purged.
+pub fn limit_validators(transaction: &Transaction, reply: &MessageHead<'_>) -> Option<()> {
+    let (mut request, line) = (transaction.request()?, |name| reply.get(name).unwrap_or_default());
+    // A template's validators stay the same when a fragment changes.
+    let has_date = |since| reader_has_date(since, line("Last-Modified"), line("Date"));
+    if request.get("If-Modified-Since").is_some_and(|since| !has_date(since) || reply.is_assembled()) {
+        request.remove("If-Modified-Since");
+    }
+    (request.get("If-None-Match").is_some() && reply.is_assembled()).then(|| request.remove("If-None-Match"))
+}
+
+/// Has the reader get the whole page where Traffic Server would cut the upstream reply wrongly.
+///
+/// It cuts any reply that it stores, whatever `If-Range` says. If a lookup has met a copy, it measures the range by that,
+/// or after a redirect expects that to seek. After a 304, it answers an `If-Range` that fails with 416.
+pub fn limit_range(transaction: &Transaction, reply: &MessageHead<'_>, has_met_copy: bool) -> Option<()> {
+    let (mut request, copy) = (transaction.request()?, transaction.copy());
+    request.get("Range")?;
+    let is_wanted = |page: &MessageHead<'_>| {
+        request.get("If-Range").is_none_or(|version| {
+            !version.starts_with(b"W/")
+                && [page.get("ETag"), page.get("Last-Modified")].contains(&Some(version))
+        })
+    };
+    let cuts_rightly = match (reply.status(), &copy) {
+        (200, _) => !has_met_copy && is_wanted(reply),
+        (304, Some(copy)) => is_wanted(copy),
+        // It stores neither.
+        (206 | 416, _) => true,
+        _ => !has_met_copy,
+    };
+    (!cuts_rightly).then(|| ["Range", "If-Range"].iter().for_each(|name| request.remove(name)))
+}

@@ -1,0 +1,300 @@
+"""Each way in which Traffic Server can serve a stale copy by itself."""
+
+import http.client
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import traffic_server
+from known_issue import known_issue
+from rig import (
+    HANGS_UP,
+    PAGES,
+    PATIENCE_S,
+    Origin,
+    OriginServer,
+    Page,
+    Reply,
+    eventually,
+    free_port,
+)
+from shielded import serving
+from sites import Site
+from traffic_server import Config
+from traffic_server_case import PLAIN, Case, scripted
+
+LUA_HITS = """function do_remap()
+    ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
+        ts.http.config_int_set(TS_LUA_CONFIG_HTTP_CACHE_MAX_STALE_AGE, 9999)
+        if ts.http.get_cache_lookup_status() == TS_LUA_CACHE_LOOKUP_HIT_STALE then
+            ts.http.set_cache_lookup_status(TS_LUA_CACHE_LOOKUP_HIT_FRESH)
+        end
+    end)
+end"""
+LUA_EXPIRING = """ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
+    if ts.client_request.header.Expired then ts.http.set_cache_lookup_status(TS_LUA_CACHE_LOOKUP_HIT_STALE) end
+end)"""
+LUA_PASSING = """ts.http.resp_cache_transformed(0) ts.http.resp_cache_untransformed(1)
+ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data, is_last end)"""
+
+
+class Fallbacks(Case):
+    def test_no_setting_makes_a_purged_copy_fresh(self) -> None:
+        never = "@plugin=conf_remap.so @pparam=proxy.config.http.cache.when_to_revalidate=3"
+        for name, config in {
+            "never revalidate": Config(f"{PLAIN} {never}"),
+            "no validators of its own": Config(PLAIN, {"http.cache.when_to_revalidate": 4}),
+            "cache.config": Config(PLAIN, files={"cache.config": "dest_domain=. ttl-in-cache=1d"}),
+            "Lua": Config(f"{PLAIN} @plugin=tslua.so @pparam=hits.lua", files={"hits.lua": LUA_HITS}),
+        }.items():
+            site, (path, page) = self.start(config), self.page(name)
+            for soft in False, True:
+                for headers in (
+                    {},
+                    {"Cache_Control": "max-stale"},
+                    {"Range": "bytes=0-9"},
+                    {"Authorization": "a"},
+                ):
+                    with self.subTest(name, soft=soft, **headers):
+                        site.warm(path)
+                        self.change(path, soft)
+                        self.assertEqual(int(site.get(path, "p0.example", **headers).body), page.version)
+
+    def test_an_origin_that_is_gone_brings_back_an_expired_copy_but_no_purged_one(self) -> None:
+        with serving(OriginServer(("127.0.0.1", free_port()), Origin)) as origin:
+            site = self.start(Config(f"map / http://127.0.0.1:{origin.server_port}/"))
+            expired, hard, soft = (self.page(number, Cache_Control="max-age=2")[0] for number in range(3))
+            for path in hard, soft, expired:
+                site.warm(path)
+        self.change(hard)
+        self.change(soft, soft=True)
+        eventually("it has expired", lambda: site.get(expired).headers["Warning"])
+        # After a failure it marks the origin as down, and falls back without asking.
+        for _ in range(3):
+            self.assertEqual([site.get(path).status for path in (expired, hard, soft)], [200, 502, 502])
+
+    def await_fallback(self, site: Site, publisher: str) -> tuple[str, Page]:
+        host = f"{publisher}.example"
+        path, page = self.page(Cache_Control="max-age=3600, stale-if-error=3600")
+
+        def falls_back() -> bool:
+            page.status = 200
+            site.warm(path, host)
+            page.status = 429
+            self.cluster.purge(publisher, False, urls=[host + path], soft=True)
+            eventually("the purge applies", lambda: not site.get(path, host).is_hit)
+            return site.get(path, host).status == 200
+
+        eventually("the setting is in force", falls_back)
+        return path, page
+
+    def test_a_publishers_choice_of_an_old_page_holds_for_a_crowd_while_the_origin_is_gone(self) -> None:
+        self.cluster.publisher("set", "p3", "--serve-stale-s", "3600")
+        self.addCleanup(self.cluster.publisher, "set", "p3", "--serve-stale-s", "0")
+        with serving(OriginServer(("127.0.0.1", free_port()), Origin)) as origin:
+            site = self.start(
+                Config(f"map / http://127.0.0.1:{origin.server_port}/", {"exec_thread.limit": 4})
+            )
+            path, _ = self.await_fallback(site, "p3")
+        # Readers share a failure for a second.
+        ends = time.monotonic() + 3
+        with ThreadPoolExecutor(16) as pool:
+            while time.monotonic() < ends:
+                for reply in pool.map(site.get, [path] * 16, ["p3.example"] * 16):
+                    self.assertEqual((reply.body, reply.cache_status[-14:]), (b"1", "stale-if-error"))
+
+    @known_issue("had no copy to fall back on")
+    def test_a_publishers_choice_holds_for_a_reader_who_gives_up_waiting_for_another(self) -> None:
+        self.cluster.publisher("set", "p4", "--serve-stale-s", "3600")
+        self.addCleanup(self.cluster.publisher, "set", "p4", "--serve-stale-s", "0")
+        site = self.start(Config(PLAIN, {"cache.read_while_writer.max_retries": 1}))
+        # The first reader may itself give up on an earlier one, and so hide no copy from the second.
+        for _ in range(20):
+            path, page = self.await_fallback(site, "p4")
+            status = self.read_behind_another(site, path, page)
+            self.assertEqual(status, 200, "the second reader had no copy to fall back on")
+
+    def read_behind_another(self, site: Site, path: str, page: Page) -> int:
+        page.hold, asked = (release := threading.Event()), len(page.requests)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(
+                eventually, "one is held", lambda: site.get(path, "p4.example") and page.requests[asked:]
+            )
+            eventually("the origin is asked", lambda: page.requests[asked:])
+            page.hold = None
+            status = site.get(path, "p4.example").status
+            release.set()
+        return status
+
+    def test_a_reader_who_finds_another_revalidating_gets_no_purged_copy(self) -> None:
+        for action in range(6):
+            # With no waiting, a reader cannot join the first, and both want the write lock.
+            records = {"http.cache.open_write_fail_action": action, "exec_thread.limit": 4}
+            site, (path, page) = self.start(Config(PLAIN, records)), self.page(action)
+            with self.subTest(action), ThreadPoolExecutor(16) as pool:
+                for soft in False, True:
+                    site.warm(path)
+                    self.change(path, soft)
+                    replies = pool.map(site.get, [path] * 16)
+                    self.assertEqual({(it.status, it.body) for it in replies}, {(200, b"%d" % page.version)})
+
+    def test_a_setting_that_is_reloaded_later_is_overridden_too(self) -> None:
+        name = "proxy.config.http.negative_revalidating_enabled"
+        site = self.start(Config(PLAIN, {name.removeprefix("proxy.config."): 0}), "traffic_manager")
+        control = [*traffic_server.command(site.folder, "traffic_ctl"), "config", "set", name, "1"]
+        site.warm(self.page("ready")[0])
+        subprocess.check_output(control)
+
+        def falls_back() -> bool:
+            page.status = 200
+            site.warm(path)
+            page.status = 503
+            asked = len(page.requests)
+            eventually("it has expired", lambda: site.get(path) and len(page.requests) > asked)
+            return site.get(path).status == 200
+
+        path, page = self.page(Cache_Control="max-age=1")
+        eventually("the setting is in force", falls_back)
+        self.change(path, soft=True)
+        self.assertEqual(site.get(path).status, 503)
+
+    def test_a_reader_who_would_join_a_body_that_is_still_coming_obeys_a_purge(self) -> None:
+        site, (path, page), end = self.start(Config(PLAIN)), self.page(), threading.Event()
+        self.addCleanup(end.set)
+
+        def begin() -> tuple[str, bytes]:
+            connection = http.client.HTTPConnection("127.0.0.1", site.port, PATIENCE_S)
+            self.addCleanup(connection.close)
+            connection.request("GET", path, headers={"Host": "p0.example"})
+            reply = self.enterContext(connection.getresponse())
+            return reply.headers["Cache-Status"], reply.read(1_000_000)[-1:]
+
+        page.text, page.unfinished_until = "a" * 3_000_000, end
+        begin()
+        self.assertEqual(begin(), ("larkspur; hit", b"a"))
+        page.text, page.unfinished_until = "b", None
+        self.change(path)
+        self.assertEqual(begin()[1], b"b")
+
+    def test_a_stored_range_stands_in_as_a_range(self) -> None:
+        self.cluster.publisher("set", "p5", "--serve-stale-s", "3600")
+        self.addCleanup(self.cluster.publisher, "set", "p5", "--serve-stale-s", "0")
+        site = self.start(Config(f"{PLAIN} @plugin=cache_range_requests.so"))
+        self.await_fallback(site, "p5")
+        path, page = self.page("file", Cache_Control="max-age=3600, stale-if-error=3600")
+        page.text = "0123456789"
+        site.warm(path, "p5.example", Range="bytes=2-3")
+        page.status = 503
+        self.cluster.purge("p5", False, urls=[f"p5.example{path}"], soft=True)
+
+        def stands_in() -> bool:
+            reply = site.get(path, "p5.example", Range="bytes=2-3")
+            self.assertEqual((reply.status, reply.body), (206, b"23"))
+            return reply.cache_status.endswith("stale-if-error")
+
+        eventually("the range stands in", stands_in)
+
+
+class AfterTheLookup(Case):
+    """The lookup's verdict and settings do not last until the reply."""
+
+    def read_across(self, site: Site, path: str, event: Callable[[str], None], **headers: str) -> Reply:
+        page = PAGES[path]
+        page.hold, asked = (release := threading.Event()), len(page.requests)
+        with ThreadPoolExecutor() as pool:
+            read = pool.submit(site.get, path, "p0.example", Expired="yes", **headers)
+            eventually("the origin is asked", lambda: page.requests[asked:])
+            event(path)
+            release.set()
+            return read.result()
+
+    def test_a_copy_that_is_purged_while_its_origin_hangs_is_not_served(self) -> None:
+        def falls_back(site: Site, path: str, headers: dict[str, str]) -> bool:
+            return self.read_across(site, path, lambda _: None, **headers).status in (200, 304)
+
+        for name, transform in ("plain", ""), ("transformed", LUA_PASSING):
+            site = self.start(scripted(PLAIN, f"function do_remap() {LUA_EXPIRING} {transform} end"))
+            for failure in 503, HANGS_UP:
+                for headers in {}, {"If_None_Match": '"1"'}:
+                    with self.subTest(name, failure=failure, **headers):
+                        path, page = self.page(f"{name}/{failure}/{len(headers)}")
+                        page.text = "old" * 100_000
+                        site.warm(path)
+                        page.status, page.text = failure, "sorry"
+                        eventually("an unpurged copy is served", falls_back, site, path, headers)
+                        reply = self.read_across(site, path, self.change, **headers)
+                        self.assertEqual(reply.status, failure or 502)
+                        self.assertNotIn(b"oldold", reply.body)
+                        page.status = 200
+                        site.warm(path)
+
+    def test_no_late_rule_brings_back_a_purged_copy(self) -> None:
+        lines = """set-config proxy.config.http.negative_revalidating_enabled 1
+            set-config proxy.config.http.cache.max_stale_age 9999"""
+        for hook, failure in ("READ_RESPONSE_HDR_HOOK", 503), ("SEND_REQUEST_HDR_HOOK", HANGS_UP):
+            site = self.start(
+                Config(PLAIN, {}, "header_rewrite.so rules", {"rules": f"cond %{{{hook}}}\n{lines}"})
+            )
+            for soft in False, True:
+                with self.subTest(hook, soft=soft):
+                    path, page = self.page(f"{hook}/{soft}")
+                    site.warm(path)
+                    page.status = failure
+                    self.change(path, soft)
+                    self.assertEqual({site.get(path).status for _ in range(2)}, {failure or 502})
+
+    def test_a_script_that_makes_a_304_of_an_error_renews_no_purged_copy(self) -> None:
+        script = """function do_remap() ts.hook(TS_LUA_HOOK_READ_RESPONSE_HDR, function()
+            if ts.server_response.get_status() == 503 then ts.server_response.set_status(304) end
+        end) end"""
+        site, (path, page) = self.start(scripted(PLAIN, script)), self.page()
+        site.warm(path)
+        page.status = 503
+        self.change(path, soft=True)
+        self.assertEqual(site.get(path).status, 502)
+        page.status = 200
+        self.assertEqual(site.get(path).body, b"2")
+
+    def test_no_purged_copy_is_served_once_the_parents_have_failed(self) -> None:
+        records = {
+            "http.no_dns_just_forward_to_parent": 1,
+            "http.parent_proxy.self_detect": 0,
+            "http.parent_proxy.fail_threshold": 2,
+        }
+        with serving(OriginServer(("127.0.0.1", free_port()), Origin)) as origin:
+            config = scripted("map / http://app.internal/", f"function do_remap() {LUA_EXPIRING} end")
+            line = (
+                f'dest_domain=. parent="127.0.0.1:{origin.server_port}" parent_is_proxy=false go_direct=false'
+            )
+            site = self.start(replace(config, records=records, files={**config.files, "parent.config": line}))
+            kept, hard, soft = (self.page(number)[0] for number in range(3))
+            for path in kept, hard, soft:
+                site.warm(path)
+        self.change(hard)
+        self.change(soft, soft=True)
+        # In the later rounds, the parent is marked as down.
+        for _ in range(4):
+            eventually("an unpurged copy is served", lambda: site.get(kept, Expired="yes").status == 200)
+            self.assertEqual([site.get(path).status for path in (hard, soft)], [502, 502])
+
+    def test_no_purged_copy_is_served_once_the_origins_name_is_gone(self) -> None:
+        script = f"""function do_remap() {LUA_EXPIRING}
+            if ts.client_request.header.Lost then ts.client_request.set_url_host("lost.invalid") return 1 end
+        end"""
+        records: dict[str, int | str] = {
+            "dns.nameservers": f"127.0.0.1:{free_port()}",
+            "dns.resolv_conf": "NULL",
+            "dns.lookup_timeout": 1,
+            "dns.retries": 0,
+            "hostdb.lookup_timeout": 1,
+        }
+        site, (path, _) = self.start(replace(scripted(PLAIN, script), records=records)), self.page()
+        site.warm(path)
+        eventually(
+            "an unpurged copy is served", lambda: site.get(path, Lost="yes", Expired="yes").headers["Warning"]
+        )
+        self.change(path)
+        self.assertEqual(site.get(path, Lost="yes").status, 500)

@@ -1,0 +1,43 @@
+"""The plugin's line in plugin.config, and the configs that it refuses."""
+
+import subprocess
+
+import traffic_server
+from rig import (
+    PATIENCE_S,
+    free_port,
+    send,
+)
+from traffic_server import PLUGIN, Config
+from traffic_server_case import PLAIN, SHIELDED, Case
+
+
+class Purges(Case):
+    def test_a_purge_goes_on_until_an_intake_saves_it(self) -> None:
+        token = {"Host": "p0.example", "Authorization": f"Bearer {self.cluster.tokens['p0']}"}
+        # The first is dead, and the second is no intake.
+        ports = [free_port(), self.cluster.origin_port, self.cluster.intake_port]
+        for count, status in (1, 503), (2, 503), (3, 200):
+            options = "".join(f" --intake http://127.0.0.1:{port}" for port in ports[:count])
+            line = f"{PLUGIN} --gate {self.cluster.gate}{options}"
+            reply = send(self.start(Config(PLAIN, files={"plugin.config": line})).port, "PURGE", "/a", token)
+            self.assertEqual((reply.status, "Larkspur-Purge-Id" in reply.headers), (status, status == 200))
+
+
+class Refusals(Case):
+    def test_what_cannot_be_guarded_is_named(self) -> None:
+        for words, config in {
+            "proxy.config.http.push_method_enabled": Config(PLAIN, {"http.push_method_enabled": 1}),
+            "must come before xdebug.so": Config(PLAIN, files={"plugin.config": f"xdebug.so\n{PLUGIN}"}),
+            "remove inliner.so": Config(PLAIN, plugins="inliner.so"),
+            "cannot use `--gait`": Config(PLAIN, files={"plugin.config": f"# Ours\n {PLUGIN} --gait /run"}),
+            "add larkspur.so to plugin.config": Config(SHIELDED, files={"plugin.config": ""}),
+            "`shield:80` is not like": Config(SHIELDED.replace("SHIELD", "shield:80")),
+        }.items():
+            with self.subTest(words):
+                command = traffic_server.command(self.write(config).folder)
+                ended = subprocess.run(
+                    command, capture_output=True, text=True, timeout=PATIENCE_S, check=False
+                )
+                self.assertIn(words, ended.stderr)
+                self.assertNotEqual(ended.returncode, 0)

@@ -1,0 +1,214 @@
+"""Traffic Server as a shield's child."""
+
+import gzip
+import socket
+import ssl
+import subprocess
+import threading
+import time
+from dataclasses import replace
+
+import traffic_server
+from contract import LONG_AGO
+from rig import (
+    PAGES,
+    WITHHELD,
+    Origin,
+    OriginServer,
+    eventually,
+    free_port,
+    port_of,
+    send,
+)
+from shielded import serving
+from sites import Site
+from traffic_server import FOLLOWING, Config
+from traffic_server_case import COMPRESSING, SHIELDED, Case, rewriting, scripted
+
+LUA_BRACKETING = """function do_remap() ts.hook(TS_LUA_HOOK_READ_RESPONSE_HDR, function()
+    ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data:gsub("1", "<1>"), is_last end)
+end) end"""
+
+
+class Shields(Case):
+    def children(self, config: Config) -> tuple[Site, Site]:
+        """Both are known to use the shield."""
+        first, second = self.start(config), self.start(config)
+
+        def share_a_fetch() -> bool:
+            path, page = self.page(f"probe-{time.monotonic()}")
+            return first.get(path).body == second.get(path).body and len(page.requests) == 1
+
+        eventually("they use the shield", share_a_fetch)
+        return first, second
+
+    def test_a_page_is_stored_whichever_way_the_shield_fails(self) -> None:
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        for name, port in {
+            "dead": free_port(),
+            "refusing": port_of(self.cluster.edge),
+            "silent": silent,
+        }.items():
+            with self.subTest(name):
+                rule = SHIELDED.replace("SHIELD", f"http://127.0.0.1:{port}")
+                site, (path, page) = (
+                    self.start(Config(rule, {}, "compress.so compress.config", COMPRESSING)),
+                    self.page(name),
+                )
+                for version in b"1", b"2":
+                    self.assertEqual(gzip.decompress(site.get(path, Accept_Encoding="gzip").body), version)
+                    site.warm(path, Accept_Encoding="gzip")
+                    self.change(path)
+                self.assertEqual([asked["Larkspur-Demand"] for asked in page.requests], [None, None])
+
+    def test_a_redirects_tag_counts_though_its_rule_has_a_shield(self) -> None:
+        site, (target, page) = self.start(Config(SHIELDED, FOLLOWING)), self.page()
+        path, redirect = self.page("from", Location=target, Cache_Tag="moved")
+        redirect.status = 302
+        site.warm(path)
+        page.version = 2
+        self.cluster.purge(tags=["moved"])
+        self.assertEqual(site.get(path).body, b"2")
+
+    def test_a_rule_with_a_shield_can_be_verified_and_reloaded(self) -> None:
+        site, (path, _) = self.start(Config(SHIELDED), "traffic_manager"), self.page()
+        site.warm(path)
+        verify = [*traffic_server.command(site.folder), "-C", "verify_config"]
+        told = subprocess.run(verify, capture_output=True, text=True, check=False).stderr
+        self.assertIn("Successfully loaded remap.config", told)
+        rules = site.folder / "remap.config"
+        rules.write_text(
+            f"redirect http://moved.example/ http://p0.example/\n{rules.read_text()}".replace(
+                "map / ", "map http://p0.example/ "
+            )
+        )
+        subprocess.check_output([*traffic_server.command(site.folder, "traffic_ctl"), "config", "reload"])
+        eventually("the new rules hold", lambda: site.get("/", "moved.example").status == 301)
+        self.change(path)
+        self.assertEqual(site.get(path).body, b"2")
+
+    def test_a_shield_may_take_as_long_as_its_origin(self) -> None:
+        (site, _), (path, page) = self.children(Config(SHIELDED)), self.page()
+        page.hold = threading.Event()
+        threading.Timer(8, page.hold.set).start()
+        self.assertEqual((site.get(path).body, len(page.requests)), (b"1", 1))
+
+    def test_an_origin_with_tls_can_have_a_shield_without(self) -> None:
+        context, origin = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), OriginServer(("127.0.0.1", 0), Origin)
+        context.load_cert_chain(traffic_server.write_certificate(self.cluster.folder))
+        origin.socket = context.wrap_socket(origin.socket, server_side=True)
+        self.enterContext(serving(origin))
+        rule = SHIELDED.replace("ORIGIN", f"https://127.0.0.1:{origin.server_port}")
+        site, _ = self.children(Config(rule, {"ssl.client.verify.server.policy": "DISABLED"}))
+        self.assertEqual(site.get(self.page()[0], "a-host-that-the-shield-refuses").body, b"1")
+
+    def test_a_page_that_a_rule_withholds_goes_to_no_other_reader(self) -> None:
+        site, _ = self.children(
+            rewriting(SHIELDED, "cond %{HEADER:Own} =yes", "set-http-cntl SERVER_NO_STORE on")
+        )
+        path, page = self.page(Own="yes")
+        for page.version in 1, 2, 3:
+            self.assertEqual(int(site.get(path).body), page.version)
+
+    def refused(self, config: Config) -> Site:
+        """A Traffic Server refuses every demand."""
+        shield = f"http://127.0.0.1:{port_of(self.cluster.edge)}"
+        return self.start(replace(config, remap=config.remap.replace("SHIELD", shield)))
+
+    def test_rules_edit_a_request_once_though_the_shield_refuses_it(self) -> None:
+        script = """function do_remap() ts.hook(TS_LUA_HOOK_SEND_REQUEST_HDR, function()
+            local request = ts.server_request
+            request.set_uri("/site" .. request.get_uri())
+            request.header.Trail = (request.header.Trail or "") .. "+"
+            request.header.Renamed, request.header.Named = request.header.Named, nil
+        end) end"""
+        site, (path, _) = self.refused(scripted(SHIELDED, script)), self.page()
+        site.get(path, Named="a")
+        [asked] = PAGES[f"/site{path}"].requests
+        self.assertEqual([asked[name] for name in ("Trail", "Renamed", "Named")], ["+", "a", None])
+
+    def test_a_page_is_transformed_once_though_the_shield_refuses_it(self) -> None:
+        site, (path, _) = self.refused(scripted(SHIELDED, LUA_BRACKETING)), self.page()
+        self.assertEqual(site.get(path).body, b"<1>")
+
+    def test_a_page_of_any_size_comes_as_it_is_though_the_shield_refuses_it(self) -> None:
+        site = self.refused(Config(SHIELDED))
+        for size in 1, 3_000_000:
+            path, page = self.page(size)
+            page.text = "a" * size
+            for step in "miss", "renewal":
+                reply = site.get(path)
+                self.assertEqual(
+                    [reply.headers[name] for name in ("ETag", "Content-Length")], ['"1"', str(size)], step
+                )
+                self.assertTrue(reply.body.decode() == page.text, step)
+                site.warm(path)
+                self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+
+    def test_a_failure_is_escalated_though_the_shield_has_refused(self) -> None:
+        (spare, _), (path, page) = self.page("spare"), self.page()
+        page.status = 503
+        site = self.refused(
+            Config(
+                f"{SHIELDED} @plugin=escalate.so @pparam=503:ORIGIN{spare}",
+                {"http.redirect.actions": FOLLOWING["http.redirect.actions"]},
+            )
+        )
+        # The first shows the plugin that the rule redirects.
+        self.assertIn(site.get(path).status, [200, 502])
+        reply = site.get(path)
+        self.assertEqual((reply.status, reply.body), (200, b"1"))
+
+    def test_a_missing_page_is_escalated_though_the_shields_copy_is_dropped(self) -> None:
+        (spare, _), (path, page) = self.page("spare", Cache_Control="no-store"), self.page(Own="yes")
+        page.status = 404
+        rule = f"{SHIELDED} @plugin=escalate.so @pparam=404:ORIGIN{spare}"
+        config = rewriting(rule, "cond %{HEADER:Own} =yes", "set-http-cntl SERVER_NO_STORE on")
+        site, _ = self.children(replace(config, records=FOLLOWING | {"http.number_of_redirections": 0}))
+        self.assertEqual({site.get(path).status for _ in range(4)}, {200})
+
+    def test_readers_at_different_addresses_share_the_shields_copy(self) -> None:
+        children = self.children(Config(SHIELDED))
+
+        def share_a_fetch() -> bool:
+            path, page = self.page(time.monotonic())
+            for number, site in enumerate(children, 2):
+                send(site.port, "GET", path, {"Host": "p0.example"}, source=f"127.0.0.{number}")
+            return len(page.requests) == 1
+
+        eventually("they share a fetch", share_a_fetch)
+
+    def test_a_page_is_transformed_once_though_the_shields_copy_is_dropped(self) -> None:
+        part, _ = self.page("part")
+        for name, config, text, expected in (
+            (
+                "esi",
+                Config(f"{SHIELDED} @plugin=esi.so"),
+                f'<esi:include src="http://p0.example{part}"/>',
+                b"1",
+            ),
+            ("compress", Config(SHIELDED, {}, "compress.so compress.config", COMPRESSING), "1", b"1"),
+            ("lua", scripted(SHIELDED, LUA_BRACKETING), "1", b"<1>"),
+        ):
+            with self.subTest(name):
+                site, _ = self.children(config)
+                # The shield keeps such a page, and Traffic Server does not.
+                path, page = self.page(name, Cache_Control=WITHHELD, Last_Modified=LONG_AGO)
+                page.text, page.headers["X-Esi"] = text, "1" if name == "esi" else WITHHELD
+                for _ in range(6):
+                    reply = site.get(path, Accept_Encoding="gzip")
+                    self.assertEqual(reply.body if name == "lua" else gzip.decompress(reply.body), expected)
+
+    def test_no_reply_gets_the_transform_of_another_kind(self) -> None:
+        site, _ = self.children(Config(SHIELDED, {}, "compress.so compress.config", COMPRESSING))
+
+        def is_refused() -> bool:
+            path, page = self.page(time.monotonic(), Cache_Control=WITHHELD, Last_Modified=LONG_AGO)
+            site.get(path, Accept_Encoding="gzip")
+            page.headers["Content-Encoding"] = "gzip"
+            replies = [site.get(path, Accept_Encoding="gzip") for _ in range(4)]
+            bodies = [gzip.decompress(reply.body) for reply in replies if reply.status != 502]
+            self.assertIn(bodies, ([b"1"] * 3, [b"1"] * 4))
+            return len(bodies) == 3
+
+        eventually("one reader is refused", is_refused)
