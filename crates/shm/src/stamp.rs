@@ -162,6 +162,9 @@ impl StoredStamp {
         if shape & HAS_KEYS == 0 {
             let found = region.and_then(|region| stamp.find_short_keys(region, end, keys.iter().map(word)));
             stamp.epoch = found.and(stamp.epoch);
+        } else if stamp.has_short_keys && region.and_then(Region::former_index).is_none() {
+            // A 304 has carried it beyond the last epoch in which short keys are purged.
+            stamp.epoch = None;
         }
         Some(stamp)
     }

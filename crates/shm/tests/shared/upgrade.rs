@@ -90,3 +90,21 @@ fn a_copy_that_0_4_0_checked_after_its_checkpoint_is_kept_through_a_304_and_a_re
     site.purge("a", false);
     assert_eq!([checked, &renewed].map(|it| site.cache.verdict(it)), [Verdict::Refetch; 2]);
 }
+
+#[test]
+fn a_copy_from_0_4_0_obeys_purges_after_more_reboots_than_the_gate_remembers() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("checkpoint"), include_bytes!("0.4.0/later-checkpoint")).unwrap();
+    let mut site = take_over(folder).0;
+    let mut stamp = include_str!("0.4.0/later-stamps").lines().next().unwrap().to_owned();
+    for reboot in 0..70 {
+        assert!(reboot > 60 || site.cache.verdict(&stamp) == Verdict::Serve);
+        stamp = site.cache.begin().stamp(Some(Renewal { stamp: stamp.as_bytes(), by_etag: true }));
+        site.agent.checkpoints(site.checkpoint_path()).save(site.agent.commit()).unwrap();
+        drop(site.agent);
+        fs::remove_file(&site.path).unwrap();
+        site = take_over(site._folder).0;
+    }
+    site.purge("a", false);
+    assert_eq!(site.cache.verdict(&stamp), Verdict::Refetch);
+}
