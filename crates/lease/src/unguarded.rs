@@ -1,36 +1,130 @@
-//! No lease bars a cache that skips the gate, so receipts wait for as long as its agent reports it.
+//! No lease bars a cache that skips the gate, so receipts wait from when its agent reports it until that server says
+//! otherwise, or is revoked. Silence ends no such *hold*, since the cache serves on without its agent.
 //!
 //! Such an agent is a leaseholder that applies nothing, so no intake calls a purge settled. Every intake hears its asks
-//! too, and meanwhile does not count on leases running out.
+//! too, and meanwhile does not count on leases running out. Once it is silent, each intake repeats its last word to the
+//! others, since one may have missed that or lost it.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use larkspur_base::timing::ABOUT_INTERVAL;
+use larkspur_credentials::EdgeId;
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
-use rustc_hash::FxHashMap;
+use larkspur_wire::{Nonce, Sighting};
 
 use crate::granter::EdgeProcess;
 
-/// Each with when it last said so.
+/// An intake that has been away hears several repeats before it calls any receipt done.
+const REPEAT_INTERVAL: Duration = ABOUT_INTERVAL.checked_div(4).expect("that is not zero");
+/// Any one keeps receipts open, so the others can wait their turn.
+const REPEATS_AT_ONCE: usize = 4;
+/// Of one server. A repeat of an older one only holds receipts until that server is heard again.
+const MAX_ENDED: usize = 8;
+
+struct Hold {
+    last_word: Sighting,
+    heard: Time,
+    /// When the other intakes last heard of it.
+    told: Time,
+    /// Another process of its server has spoken since, and reports the cache itself if need be.
+    is_succeeded: bool,
+}
+
 #[derive(Default)]
-pub struct Unguarded(FxHashMap<EdgeProcess, Time>);
+pub struct Unguarded {
+    holds: BTreeMap<(EdgeId, u64), Hold>,
+    /// The last words of holds that have ended, which a repeat must not bring back.
+    ended: BTreeMap<EdgeId, VecDeque<Nonce>>,
+    next_repeat: Time,
+}
 
 impl Unguarded {
     /// Takes a process's newest ask. Returns whether that ends its hold.
-    pub fn hear(&mut self, now: Time, asker: EdgeProcess, is_unguarded: bool) -> bool {
-        if is_unguarded {
-            self.0.insert(asker, now);
+    pub fn hear(&mut self, asker: EdgeProcess, sent: Time, is_unguarded: bool) -> bool {
+        let EdgeProcess { edge, incarnation } = asker;
+        let mut ends = false;
+        for (&(_, holder), hold) in self.holds.range_mut((edge, 0)..=(edge, u64::MAX)) {
+            if holder == incarnation {
+                ends = !is_unguarded && sent > hold.last_word.nonce.sent;
+            } else {
+                hold.is_succeeded |= hold.last_word.about.ended != Some(incarnation);
+            }
         }
-        !is_unguarded && self.0.remove(&asker).is_some()
+        if ends {
+            self.end(edge, Nonce { incarnation, sent });
+        }
+        ends
+    }
+
+    /// Takes a process's newest ask, which reports an unguarded cache.
+    pub fn hold(&mut self, now: Time, last_word: Sighting) {
+        let process = (last_word.edge, last_word.nonce.incarnation);
+        self.holds.insert(process, Hold { last_word, heard: now, told: now, is_succeeded: false });
+    }
+
+    fn end(&mut self, edge: EdgeId, last: Nonce) {
+        self.holds.remove(&(edge, last.incarnation));
+        let ended = self.ended.entry(edge).or_default();
+        ended.retain(|earlier| earlier.incarnation != last.incarnation);
+        ended.push_front(last);
+        ended.truncate(MAX_ENDED);
+    }
+
+    /// Whether this report, or a later word of its process, has been taken already.
+    pub fn has_heard(&self, &Sighting { edge, nonce, .. }: &Sighting) -> bool {
+        let held = self.holds.get(&(edge, nonce.incarnation)).map(|hold| &hold.last_word.nonce);
+        let mut known = self.ended.get(&edge).into_iter().flatten().chain(held);
+        known.any(|last| last.incarnation == nonce.incarnation && last.sent >= nonce.sent)
     }
 
     pub fn holds(&self, asker: EdgeProcess) -> bool {
-        self.0.contains_key(&asker)
+        self.holds.contains_key(&(asker.edge, asker.incarnation))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.holds.is_empty()
     }
 
-    /// An agent that falls silent counts for as long as any leaseholder, which gives a new process time to take over.
-    pub fn expire(&mut self, now: Time) {
-        self.0.retain(|_, heard| now - *heard < lease_wait(STALENESS_BOUND));
+    /// Of the holds that no wait will end.
+    pub fn last_words(&self) -> impl Iterator<Item = &Sighting> {
+        self.holds.values().filter(|hold| !hold.is_succeeded).map(|hold| &hold.last_word)
+    }
+
+    /// The last words that the other intakes are to hear again now.
+    pub fn take_repeats(&mut self, now: Time) -> Vec<Sighting> {
+        if now < self.next_repeat {
+            return Vec::new();
+        }
+        self.next_repeat = now + REPEAT_INTERVAL;
+        let mut due = Vec::from_iter(
+            self.holds.values_mut().filter(|it| !it.is_succeeded && now - it.told >= REPEAT_INTERVAL),
+        );
+        due.sort_by_key(|hold| hold.told);
+        let tell = |hold: &mut Hold| {
+            hold.told = now;
+            hold.last_word.clone()
+        };
+        due.into_iter().take(REPEATS_AT_ONCE).map(tell).collect()
+    }
+
+    /// A process that is succeeded counts for as long as any leaseholder, since the other's word may have been a late one.
+    /// Returns those whose holds have ended.
+    pub fn expire(&mut self, now: Time, is_revoked: impl Fn(&EdgeId) -> bool) -> Vec<EdgeProcess> {
+        let is_over = |hold: &&Hold| {
+            is_revoked(&hold.last_word.edge)
+                || hold.is_succeeded && now - hold.heard >= lease_wait(STALENESS_BOUND)
+        };
+        let over = Vec::from_iter(
+            self.holds
+                .values()
+                .filter(is_over)
+                .map(|hold| &hold.last_word)
+                .map(|word| EdgeProcess { edge: word.edge, incarnation: word.nonce.incarnation }),
+        );
+        for &EdgeProcess { edge, incarnation } in &over {
+            self.end(edge, self.holds[&(edge, incarnation)].last_word.nonce);
+        }
+        over
     }
 }

@@ -1,5 +1,5 @@
 //! What an intake has heard from each server. It gives receipts their counts and the status page its rows, and
-//! never makes a purge `done`. Nothing is stored, and a server that stays silent is forgotten.
+//! never makes a purge `done`. Nothing is stored, and a server that stays silent is forgotten unless it holds receipts.
 
 mod hearing;
 mod lag;
@@ -37,6 +37,8 @@ struct KnownServer {
     /// As it was enrolled, unless it gave a false one.
     name: Option<String>,
     claims_unguarded: bool,
+    /// That claim counts even while it is silent.
+    holds_receipts: bool,
 }
 
 impl KnownServer {
@@ -55,7 +57,7 @@ impl KnownServer {
     }
 
     fn is_unguarded(&self, now: Time) -> bool {
-        self.claims_unguarded && self.is_live(now)
+        self.holds_receipts || self.claims_unguarded && self.is_live(now)
     }
 
     fn is_draining(&self, drains: &Drains) -> bool {
@@ -64,6 +66,7 @@ impl KnownServer {
 
     fn state(&self, now: Time) -> ServerState {
         match self.about.health {
+            _ if self.holds_receipts => ServerState::CacheUnguarded,
             _ if !self.is_live(now) => ServerState::Down,
             health if Symptom::CacheUnguarded.is_in(health) => ServerState::CacheUnguarded,
             health if Symptom::CacheDown.is_in(health) => ServerState::CacheDown,
@@ -149,7 +152,17 @@ impl Fleet {
         self.insert(
             now,
             edge,
-            KnownServer { nonce, described: nonce.sent, heard, lag, progress, about, name, claims_unguarded },
+            KnownServer {
+                nonce,
+                described: nonce.sent,
+                heard,
+                lag,
+                progress,
+                about,
+                name,
+                claims_unguarded,
+                holds_receipts: false,
+            },
         );
     }
 
@@ -179,16 +192,53 @@ impl Fleet {
     /// The silence keeps its length, so that every intake forgets the server at the same time.
     pub fn recall(&mut self, now: Time, silent: SilentServers, is_revoked: impl Fn(&EdgeId) -> bool) {
         self.others_known = silent.known;
-        for SilentServer { edge, nonce, silence, progress, about } in silent.servers {
-            if !self.homes.contains_key(&edge) && !is_revoked(&edge) {
-                let (name, heard, described) =
-                    (about.true_name(edge).map(String::from), now - silence, nonce.sent);
-                let (lag, claims_unguarded) = (None, false);
-                let server =
-                    KnownServer { nonce, described, heard, lag, progress, about, name, claims_unguarded };
-                self.insert(now, edge, server);
-            }
+        for server in silent.servers.into_iter().filter(|server| !is_revoked(&server.edge)) {
+            self.recall_one(now, server);
         }
+    }
+
+    fn recall_one(
+        &mut self,
+        now: Time,
+        SilentServer { edge, nonce, silence, progress, about }: SilentServer,
+    ) {
+        if !self.homes.contains_key(&edge) {
+            let (name, heard, described) =
+                (about.true_name(edge).map(String::from), now - silence, nonce.sent);
+            let (lag, claims_unguarded, holds_receipts) = (None, false, false);
+            let server = KnownServer {
+                nonce,
+                described,
+                heard,
+                lag,
+                progress,
+                about,
+                name,
+                claims_unguarded,
+                holds_receipts,
+            };
+            self.insert(now, edge, server);
+        }
+    }
+
+    /// Has receipts and the status name a server whose last word holds them, even if this process never heard it.
+    pub fn show_hold(&mut self, now: Time, word: &Sighting) {
+        let &Sighting { edge, nonce, .. } = word;
+        let is_other =
+            |known: &KnownServer| known.nonce.incarnation != nonce.incarnation && !known.is_live(now);
+        if self.server(edge).is_none_or(is_other) {
+            self.remove(edge);
+            let (progress, about) = (word.progress.clone(), word.about.clone());
+            self.recall_one(now, SilentServer { edge, nonce, silence: SERVER_SILENT_AFTER, progress, about });
+        }
+        if let Some(server) = self.process_mut(edge, nonce.incarnation) {
+            server.holds_receipts = true;
+        }
+    }
+
+    fn process_mut(&mut self, edge: EdgeId, incarnation: u64) -> Option<&mut KnownServer> {
+        let server = self.cities.get_mut(self.homes.get(&edge)?)?.servers.get_mut(&edge);
+        server.filter(|server| server.nonce.incarnation == incarnation)
     }
 
     fn insert(&mut self, now: Time, edge: EdgeId, server: KnownServer) {
@@ -206,9 +256,8 @@ impl Fleet {
 
     /// Any ask can end an unguarded cache's hold, and the next with an `About` may be some way off.
     pub fn end_hold(&mut self, edge: EdgeId, incarnation: u64) {
-        let server = self.homes.get(&edge).and_then(|home| self.cities.get_mut(home)?.servers.get_mut(&edge));
-        if let Some(server) = server.filter(|server| server.nonce.incarnation == incarnation) {
-            server.claims_unguarded = false;
+        if let Some(server) = self.process_mut(edge, incarnation) {
+            (server.claims_unguarded, server.holds_receipts) = (false, false);
         }
     }
 
@@ -297,8 +346,12 @@ impl Fleet {
                 city.heard - server.heard > SERVER_FORGOTTEN_AFTER
                     || now - server.heard > CITY_FORGOTTEN_AFTER
             };
-            forgotten
-                .extend(city.servers.iter().filter(|(_, server)| is_gone(server)).map(|(&edge, _)| edge));
+            forgotten.extend(
+                city.servers
+                    .iter()
+                    .filter(|(_, server)| is_gone(server) && !server.holds_receipts)
+                    .map(|(&edge, _)| edge),
+            );
         }
         for edge in forgotten {
             self.remove(edge);
@@ -330,7 +383,10 @@ impl Fleet {
                 let pending =
                     city.servers.values().filter(|it| !has_applied(it)).filter(is_pending).count() as u32;
                 receipt.pending += pending;
-                receipt.unguarded += city.servers.values().filter(|it| it.is_unguarded(now)).count() as u32;
+                for holder in city.servers.values().filter(|it| it.is_unguarded(now)) {
+                    receipt.unguarded += 1;
+                    receipt.held_by.get_or_insert_with(|| holder.name());
+                }
                 receipt.barred += servers - applied - pending;
                 receipt.lagging.push(name.clone());
             }
@@ -390,7 +446,7 @@ impl KnownCity {
         };
         let losses = Vec::from_iter(live().filter_map(|server| server.about.loss_percent));
         let mut symptoms = BTreeMap::<_, Vec<_>>::new();
-        for server in live() {
+        for server in in_service.iter().filter(|it| it.is_live(self.heard) || it.holds_receipts) {
             for symptom in Symptom::all_in(server.about.health) {
                 symptoms.entry(symptom).or_default().push(server.about.address);
             }

@@ -130,7 +130,7 @@ pub struct CityStatus {
     /// The live servers that have each.
     #[serde(default)]
     pub symptoms: BTreeMap<Symptom, Vec<SocketAddr>>,
-    /// The enrolled names of the live servers whose unguarded caches keep every receipt from being done.
+    /// The enrolled names of the servers whose unguarded caches keep every receipt from being done.
     #[serde(default)]
     pub unguarded: BTreeSet<String>,
     /// How long each server that is out of touch has been silent, in ms, by its enrolled name or else its address.
@@ -179,6 +179,9 @@ pub struct Receipt {
     pub pending: u32,
     /// Those of the pending whose caches ignore purges.
     pub unguarded: u32,
+    /// The name of one of them.
+    #[serde(skip)]
+    pub held_by: Option<String>,
     /// Cities with servers that have not reported it applied.
     pub lagging: Vec<String>,
 }

@@ -188,7 +188,8 @@ fn progress(
     wait: Option<ReceiptWait>,
 ) -> ApiReply {
     let gave_up = wait.is_some_and(|wait| !wait.is_met(&receipt));
-    let Receipt { done, connected, applied, barred, pending, unguarded, lagging, is_repeated } = receipt;
+    let Receipt { done, connected, applied, barred, pending, unguarded, held_by, lagging, is_repeated } =
+        receipt;
     let covers = has_repeat.then_some(if is_repeated { Covers::Both } else { Covers::First });
     let servers = Servers { applied, barred, pending, unguarded: NonZeroU32::new(unguarded) };
     let message = gave_up.then(|| {
@@ -196,7 +197,10 @@ fn progress(
             true => "an old copy may still be served",
             false => "not yet known to be applied everywhere",
         };
-        format!("the purge is saved, but {state}; ask again at /v1/purges/{id}")
+        let hold = held_by.map_or_else(String::new, |name| {
+            format!(", since the cache of {name} ignores purges: an operator must mend it or run `larkspur node revoke {name}`")
+        });
+        format!("the purge is saved, but {state}{hold}; ask again at /v1/purges/{id}")
     });
     let status = if gave_up { StatusCode::ACCEPTED } else { StatusCode::OK };
     json_reply(status, &ReceiptBody { id, done, covers, connected, servers, lagging, understood, message })

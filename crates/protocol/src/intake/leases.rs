@@ -297,6 +297,9 @@ impl Intake {
         if sighting.network == self.node.network() && !self.node.cx.revoked.contains(&sighting.edge) {
             let asker = EdgeProcess { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
             let is_unguarded = sighting.about.is_unguarded(sighting.edge);
+            if is_unguarded && self.unguarded.has_heard(&sighting) {
+                return;
+            }
             let progress =
                 if is_unguarded { &without_purges(&sighting.progress) } else { &sighting.progress };
             let is_newest =
@@ -356,7 +359,7 @@ impl Intake {
     ) -> bool {
         self.granter.hear(now, asker, sent, progress, dated);
         let is_newest = self.granter.has_heard(asker, sent);
-        if is_newest && self.unguarded.hear(now, asker, is_unguarded && sent != Time::NEVER) {
+        if is_newest && self.unguarded.hear(asker, sent, is_unguarded && sent != Time::NEVER) {
             self.fleet.end_hold(asker.edge, asker.incarnation);
         }
         is_newest
@@ -375,6 +378,9 @@ impl Intake {
             self.aliases.forget(asker);
         } else if is_newest && let Some(key) = self.node.cx.key_of(asker.edge) {
             self.aliases.learn(now, asker, sighting.nonce.sent, ShortKey::of(&key));
+        }
+        if is_newest && sighting.dated != Time::NEVER && sighting.about.is_unguarded(sighting.edge) {
+            self.unguarded.hold(now, sighting.clone());
         }
         // No gate bars a cache that skips it, so that hold lasts until the new process has had time to report it.
         let ended = sighting.about.ended.map(|incarnation| EdgeProcess { incarnation, ..asker });

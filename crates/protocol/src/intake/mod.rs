@@ -9,6 +9,7 @@
 //!
 //! Besides, it grants leases only while it is recovered and holds one itself, from a majority's answers.
 
+mod holds;
 mod leases;
 mod network;
 mod origins;
@@ -477,7 +478,7 @@ impl Intake {
         self.send_asks(now, host);
         self.share_sightings(now, host);
         self.tick_origins(now);
-        self.unguarded.expire(now);
+        self.tick_holds(now);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
             self.overlay.hear_load(now, &load.purges_per_s);

@@ -345,18 +345,69 @@ fn it_holds_them_from_its_first_word_and_holds_no_change_to_the_table() {
     assert_eq!(net.table_done(), version);
 }
 
+fn assert_holder_is_named(net: &mut Net, intake: NodeId, purge: PurgeId) {
+    let cities = net.intake_status(intake).cities;
+    assert_eq!(Vec::from_iter(cities.iter().flat_map(|city| &city.unguarded)), ["bare"]);
+    let receipt = net.with_intake(intake, |intake, now, _| intake.receipt(now, purge, None, 0));
+    assert_eq!((receipt.pending, receipt.unguarded), (1, 1));
+}
+
 #[test]
-fn its_hold_ends_with_the_lease_of_an_agent_that_has_died_and_leaves_nothing_behind() {
+fn its_hold_outlasts_its_agent_until_that_server_or_an_operator_ends_it_and_leaves_nothing_behind() {
+    type Step = fn(&mut Net, NodeId);
+    let cases: [(Step, Step); 3] = [
+        (|net, edge| net.crash(edge), |net, edge| net.restart(edge)),
+        (
+            |net, edge| net.isolate(&[edge]),
+            |net, edge| {
+                net[edge].edge_mut().unwrap().set_symptoms([]);
+                net.heal();
+            },
+        ),
+        (
+            |net, edge| net.crash(edge),
+            |net, _| {
+                for intake in 0..3 {
+                    net.with_intake(intake, |it, _, _| it.set_revoked([EdgeId::named("bare")].into()));
+                }
+            },
+        ),
+    ];
+    for (silence, end) in cases {
+        let mut net = Net::new(3);
+        let edge = add_unguarded_cache(&mut net);
+        let purge = saved_purge(&mut net);
+        net.run(secs(15));
+        silence(&mut net, edge);
+        net.run_while(secs(40), |net| is_held(net, purge));
+        assert_holder_is_named(&mut net, 0, purge);
+        end(&mut net, edge);
+        net.run_until(secs(3), |net| !is_held(net, purge));
+        net.run(secs(1));
+        assert!((0..3).all(|intake| net.intake_status(intake).cities[0].unguarded.is_empty()));
+        assert_receipts_are_prompt(&mut net);
+    }
+}
+
+#[test]
+fn a_silent_agents_hold_reaches_intakes_that_missed_it_or_have_restarted() {
     let mut net = Net::new(3);
+    net.isolate(&[0]);
     let edge = add_unguarded_cache(&mut net);
+    net.run(secs(5));
     let purge = saved_purge(&mut net);
-    net.run(secs(15));
     net.crash(edge);
-    net.run_while(secs(7), |net| is_held(net, purge));
-    net.run_until(secs(3), |net| !is_held(net, purge));
-    net.run(secs(1));
-    assert!(net.intake_status(0).cities[0].unguarded.is_empty());
-    assert_receipts_are_prompt(&mut net);
+    net.run(secs(15));
+    net.heal();
+    for intake in 0..3 {
+        net.run_while(secs(15), |net| is_held(net, purge));
+        assert_holder_is_named(&mut net, 0, purge);
+        net.restart(intake);
+    }
+    net.run_while(secs(15), |net| is_held(net, purge));
+    net.restart(edge);
+    net.run(secs(3));
+    assert!((0..3).all(|it| net.with_intake(it, |intake, now, _| intake.receipt(now, purge, None, 0).done)));
 }
 
 #[test]
