@@ -3,8 +3,10 @@
 import contextlib
 import gzip
 import http.client
+import itertools
 import json
 import os
+import random
 import socket
 import subprocess
 import tempfile
@@ -21,7 +23,6 @@ from typing import Any
 from urllib.parse import urlsplit
 
 PATIENCE_S = 60
-MOST_RESERVATIONS = 200
 LARKSPUR = Path(os.environ["LARKSPUR"])
 SMALL_WORLD = "--servers 6 --intakes london,frankfurt,paris"
 # As the value of a header that the origin would otherwise send.
@@ -144,18 +145,16 @@ def eventually(what: str, holds: Callable[..., object], *arguments: object) -> N
         time.sleep(0.02)
 
 
-RESERVATIONS: list[socket.socket] = []
+# These lie below the ports of the kernel's choice, of `larkspur up`, and of the defaults.
+PORTS = itertools.cycle(random.sample(range(1100, 7400), 6300))
 
 
 def free_port() -> int:
-    """It stays bound for a while, so that the kernel gives it to nobody else. A server can still listen on it."""
-    reservation = socket.socket()
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    RESERVATIONS.append(reservation)
-    if len(RESERVATIONS) > MOST_RESERVATIONS:
-        RESERVATIONS.pop(0).close()
-    return int(reservation.getsockname()[1])
+    """Nobody else gets it later, since an agent takes whatever listens where a cache did for an unguarded cache."""
+    while True:
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port := next(PORTS)))
+            return port
 
 
 def port_of(node: dict[str, Any]) -> int:

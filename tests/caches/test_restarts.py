@@ -274,12 +274,35 @@ class Site(unittest.TestCase):
             lambda: file.exists() and len(file.read_text().splitlines()) == count,
         )
 
-    def start_other_cache(self) -> None:
+    def start_other_cache(self, sockets: int = 1) -> None:
+        more = "".join(f"listen 127.0.0.1:{free_port()};" for _ in range(sockets - 1))
         self.other = sites.write_nginx(
-            sites.Place(self.folder, self.folder / "run" / "gate", free_port()), ""
+            sites.Place(self.folder, self.folder / "run" / "gate", free_port()), more
         )
         self.start_on_machine("other", *sites.nginx_command(self.other))
-        self.await_caches(2)
+        self.await_caches(1 + sockets)
+
+    def drop_module(self) -> None:
+        config = self.folder / CONFIGS[self.cache][0]
+        config.write_text(
+            "\n".join(line for line in config.read_text().splitlines() if "larkspur" not in line)
+        )
+
+    def assert_is_waited_for(self) -> None:
+        eventually("the agent knows", lambda: f"port {self.port}" in (self.details()["cache_fault"] or ""))
+        eventually("a receipt waits", lambda: self.receipt(1)["servers"].get("unguarded"))
+        self.assertFalse(self.receipt()["done"])
+        self.assertEqual(self.other.get("/readyz", "balancer").body, b"unguarded\n")
+
+    def processes_of_cache(self) -> list[int]:
+        """The first is the one that `start_on_machine` began, and the rest are its children."""
+
+        def children(pid: int) -> list[int]:
+            lists = Path(f"/proc/{pid}/task").glob("*/children")
+            return [int(child) for file in lists for child in file.read_text().split()]
+
+        (first,) = children(self.processes["cache"].pid)
+        return [first, *children(first)]
 
     def drop_module_and_move(self) -> None:
         for config in (self.folder / name for name in CONFIGS[self.cache]):
@@ -396,6 +419,16 @@ class AgentRestarts(Site):
         self.start_cache()
         await_servers(applied=1)
 
+    def test_a_cache_that_loses_the_module_is_waited_for_beside_one_with_many_sockets(self) -> None:
+        self.await_caches(1)
+        self.start_other_cache(sockets=40)
+        self.stop("cache", signal.SIGKILL)
+        eventually("a receipt is done while it is down", lambda: self.receipt()["done"])
+        self.drop_module()
+        self.start_cache()
+        self.assert_is_waited_for()
+        self.assertFalse(self.receipt(10)["done"])
+
     def test_an_agent_that_starts_before_its_first_cache_holds_up_no_receipt(self) -> None:
         self.shut_down()
         (self.folder / "checkpoint.listeners").unlink(missing_ok=True)
@@ -463,15 +496,24 @@ class AgentRestarts(Site):
 class Varnish(AgentRestarts):
     cache = "varnish"
 
+    def test_with_no_checkpoint_it_is_waited_for_after_a_reboot_in_which_another_came_first(self) -> None:
+        self.shut_down()
+        config = self.folder / "agent.toml"
+        config.write_text(config.read_text().replace('"checkpoint"', '""'))
+        (self.folder / "checkpoint.listeners").unlink(missing_ok=True)
+        self.boot()
+        self.start_other_cache()
+        self.stop("other", signal.SIGKILL)
+        self.shut_down()
+        self.boot_without_cache()
+        self.start_on_machine("other", *sites.nginx_command(self.other))
+        eventually("the other attends", lambda: self.details()["cache_fault"] is None)
+        self.drop_module()
+        self.start_cache()
+        self.assert_is_waited_for()
+
 
 class Reboots(AgentRestarts):
-    def test_a_cache_that_loses_the_module_is_waited_for_beside_another(self) -> None:
-        self.start_other_cache()
-        self.stop("cache", signal.SIGKILL)
-        with socket.create_server(("127.0.0.1", self.port)):
-            eventually("a receipt waits", lambda: self.receipt()["servers"].get("unguarded"))
-            self.assertFalse(self.receipt(10)["done"])
-
     def test_a_cache_that_freezes_beside_another_makes_the_server_unready(self) -> None:
         def readiness() -> Reply:
             return send(self.admin, "GET", "/readyz", {})
@@ -622,6 +664,12 @@ class PastRetention(Site):
 class Nginx(Reboots):
     cache = "nginx"
 
+    def test_a_reload_that_drops_the_module_is_waited_for_beside_another_cache(self) -> None:
+        self.start_other_cache()
+        self.drop_module()
+        os.kill(self.processes_of_cache()[0], signal.SIGHUP)
+        self.assert_is_waited_for()
+
 
 class NginxPastRetention(PastRetention):
     cache = "nginx"
@@ -629,6 +677,30 @@ class NginxPastRetention(PastRetention):
 
 class TrafficServer(Reboots):
     cache = "trafficserver"
+
+    def start_under_manager(self) -> None:
+        """The manager keeps one socket open for each server that it starts."""
+        self.stop("cache", signal.SIGKILL)
+        words = map(str, traffic_server.command(self.folder / "cache"))
+        self.start_on_machine("cache", *(word.replace("traffic_server", "traffic_manager") for word in words))
+        eventually("it serves", lambda: is_listening(self.port) and self.passes_health_check())
+
+    def test_a_manager_whose_server_cannot_start_holds_up_no_receipt(self) -> None:
+        self.start_under_manager()
+        (self.folder / "cache" / "remap.config").write_text("mistyped / http://origin.example/\n")
+        os.kill(self.processes_of_cache()[1], signal.SIGKILL)
+        eventually("it counts as barred", lambda: self.receipt()["servers"]["barred"])
+        self.assertTrue(self.receipt(20)["done"])
+        self.assertTrue(is_listening(self.port))
+
+    def test_one_that_its_manager_starts_without_the_plugin_is_waited_for_beside_another(self) -> None:
+        self.start_under_manager()
+        self.start_other_cache()
+        self.drop_module()
+        os.kill(self.processes_of_cache()[1], signal.SIGKILL)
+        eventually("it has gone", lambda: self.details()["cache_fault"])
+        self.assertFalse(self.passes_health_check())
+        self.assert_is_waited_for()
 
 
 class TrafficServerPastRetention(PastRetention):

@@ -1,46 +1,56 @@
 //! Tells a dead cache from one that runs without the module. Neither *attends* the gate, as a cache with the module
 //! does. But only the dead one serves nobody, and so only it may be left out of receipts.
 //!
-//! A cache that attends names its listening sockets, and the agent remembers their addresses. Once nobody attends, the
-//! cache counts as dead if nothing listens there, and otherwise as unguarded. An unnamed socket at such an address
-//! counts as unguarded even while another cache attends. A cache that has never attended, or listens elsewhere, is left
-//! to the load balancer's health check.
+//! A cache that attends vouches for each of its listening sockets, and the agent records their addresses. Only an operator
+//! removes one, since a cache that has moved looks like one that is down beside a new one. Any socket at such an address
+//! is unguarded, unless a cache vouches for it now or nothing takes its connections. A cache that has never attended, or
+//! listens elsewhere, is left to the load balancer's health check.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use larkspur_shm::Attendance;
+use larkspur_shm::{Attendance, SocketGuard};
 
 use crate::cache_state::CacheState;
+use crate::knock::Knock;
 use crate::list_file::ListFile;
 use crate::listeners::{self, Listener};
 use crate::place::ListenAddress;
 use crate::shared::SharedGateOwner;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// Reading the kernel's tables takes milliseconds, so it is done less often while a cache attends.
+/// Reading the kernel's tables takes milliseconds, so it is done less often while every place is guarded.
 const GUARDED_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct CacheWatch {
     gate: Arc<SharedGateOwner>,
     /// Keeps `places` on disk, since after a reboot the agent starts before the cache.
     file: ListFile,
+    path: PathBuf,
     places: BTreeSet<ListenAddress>,
-    /// The inodes that `places` was made from.
-    sockets: Vec<u64>,
-    /// When the places were last looked at while a cache attended, and what that showed.
-    last_look: Option<(Instant, CacheState)>,
+    listeners: Vec<Listener>,
+    /// When those were read, and which sockets caches had named last.
+    last_read: Option<(Instant, Vec<u64>)>,
+    /// For the sockets that nobody vouches for, by the lowest inode at each address.
+    knocks: BTreeMap<u64, Knock>,
 }
 
 impl CacheWatch {
-    /// Keeps [`SharedGateOwner::cache`] current from now on. Its file lies beside `lasting`.
-    pub fn start(gate: &Arc<SharedGateOwner>, lasting: &Path) -> io::Result<()> {
-        let file = ListFile::open(lasting.with_added_extension("listeners"), "where the cache listens")?;
-        let places = file.read().lines().filter_map(ListenAddress::parse).collect();
-        let mut watch = Self { gate: Arc::clone(gate), file, places, sockets: Vec::new(), last_look: None };
+    /// Keeps [`SharedGateOwner::cache`] current from now on, and its record at `path`.
+    pub fn start(gate: &Arc<SharedGateOwner>, path: &Path) -> io::Result<()> {
+        let file = ListFile::open(path.into(), "where the cache listens")?;
+        let mut watch = Self {
+            gate: Arc::clone(gate),
+            places: file.read().lines().filter_map(ListenAddress::parse).collect(),
+            file,
+            path: path.into(),
+            listeners: Vec::new(),
+            last_read: None,
+            knocks: BTreeMap::new(),
+        };
         watch.update();
         let run = move || {
             loop {
@@ -52,78 +62,86 @@ impl CacheWatch {
     }
 
     fn update(&mut self) {
-        let attendance = self.attendance();
-        let state = match &attendance {
-            Attendance::Guarded => self.learn().and_then(|()| self.look_beside_cache()).map(|state| {
-                let is_frozen = state == CacheState::Guarded && self.gate.writer.lock().is_cache_frozen();
-                if is_frozen { CacheState::Down } else { state }
-            }),
-            Attendance::Unguarded(reason) => Ok(CacheState::Unguarded(reason.clone())),
-            Attendance::Absent => self.look_for_impostor(),
-        };
-        // If the cache came or went while its sockets were being read, the finding is void.
-        if self.attendance() == attendance {
-            *self.gate.cache.lock() = state.unwrap_or_else(|error| {
-                CacheState::Unguarded(format!("the agent cannot read /proc: {error}"))
-            });
-        }
+        let state = self.look().unwrap_or_else(|error| {
+            CacheState::Unguarded(format!("the agent cannot see who listens: {error}"))
+        });
+        self.gate.writer.lock().set_unguarded(matches!(state, CacheState::Unguarded(_)));
+        *self.gate.cache.lock() = state;
     }
 
-    fn attendance(&self) -> Attendance {
-        self.gate.writer.lock().attendance()
+    /// One for each of `listeners`.
+    fn guards(&self) -> io::Result<Vec<SocketGuard>> {
+        self.listeners.iter().map(|listener| self.gate.writer.lock().guard_of(listener.inode)).collect()
+    }
+
+    fn guarded_places(&self, guards: &[SocketGuard]) -> BTreeSet<ListenAddress> {
+        let guarded = self.listeners.iter().zip(guards).filter(|(_, guard)| **guard != SocketGuard::Absent);
+        guarded.map(|(listener, _)| listener.place.clone()).collect()
     }
 
     /// A cache in another network namespace leaves no places, since the agent could not see it start there again.
-    fn learn(&mut self) -> io::Result<()> {
-        let sockets = self.gate.writer.lock().cache_sockets();
-        if sockets == self.sockets {
-            return Ok(());
+    fn refresh(&mut self) -> io::Result<Vec<SocketGuard>> {
+        let named = self.gate.writer.lock().cache_sockets();
+        if self.last_read.as_ref().is_some_and(|(at, then)| at.elapsed() < GUARDED_INTERVAL && *then == named)
+        {
+            let guards = self.guards()?;
+            if self.knocks.is_empty() && self.guarded_places(&guards) == self.places {
+                return Ok(guards);
+            }
         }
-        let named = listeners::all()?.into_iter().filter(|listener| sockets.contains(&listener.inode));
-        let places: BTreeSet<_> = named.map(|listener| listener.place).collect();
-        if self.attendance() != Attendance::Guarded {
-            return Ok(());
+        (self.listeners, self.last_read) = (listeners::all()?, Some((Instant::now(), named)));
+        let (guards, known) = (self.guards()?, self.places.len());
+        self.places.extend(self.guarded_places(&guards));
+        if self.places.len() > known {
+            self.file.save(&self.places);
         }
-        (self.sockets, self.last_look) = (sockets, None);
-        if places != self.places {
-            self.file.save(&places);
-            self.places = places;
-        }
-        Ok(())
+        Ok(guards)
     }
 
-    fn look_for_impostor(&self) -> io::Result<CacheState> {
-        if self.places.is_empty() {
-            return Ok(CacheState::NeverSeen);
-        }
-        Ok(find_impostor(self.places.iter(), &listeners::all()?).unwrap_or(CacheState::Down))
+    fn look(&mut self) -> io::Result<CacheState> {
+        let guards = self.refresh()?;
+        let impostor = self.find_impostor(&guards);
+        let writer = self.gate.writer.lock();
+        // Readers hang at a socket that is frozen or idle, whatever another cache does.
+        let hangs =
+            writer.is_cache_frozen() || guards.contains(&SocketGuard::Frozen) || !self.knocks.is_empty();
+        Ok(match (writer.attendance(), impostor) {
+            (Attendance::Unguarded(reason), _) => CacheState::Unguarded(reason),
+            (_, Some(place)) => CacheState::Unguarded(format!(
+                "something listens at {place}, where a cache did, and does not consult the gate \
+                 (if that is no cache, delete its line from {} and restart the agent)",
+                self.path.display()
+            )),
+            (Attendance::Guarded, None) if !hangs => CacheState::Guarded,
+            (Attendance::Absent, None) if self.places.is_empty() => CacheState::NeverSeen,
+            _ => CacheState::Down,
+        })
     }
 
-    /// Several caches may share the agent, and one of them freeze, or come back without the module.
-    fn look_beside_cache(&mut self) -> io::Result<CacheState> {
-        if self.places.len() < 2 {
-            return Ok(CacheState::Guarded);
+    fn find_impostor(&mut self, guards: &[SocketGuard]) -> Option<ListenAddress> {
+        let guarded = self.guarded_places(guards);
+        let is_suspect = |found: &ListenAddress| {
+            self.places.contains(found) || self.places.difference(&guarded).any(|place| found.overlaps(place))
+        };
+        let mut suspects = BTreeMap::<_, Vec<_>>::new();
+        for (listener, &guard) in self.listeners.iter().zip(guards) {
+            if guard == SocketGuard::Absent && is_suspect(&listener.place) {
+                suspects.entry(&listener.place).or_default().push(listener);
+            }
         }
-        if let Some((_, state)) = self.last_look.as_ref().filter(|(at, _)| at.elapsed() < GUARDED_INTERVAL) {
-            return Ok(state.clone());
+        let (mut earlier, mut impostor) = (std::mem::take(&mut self.knocks), None);
+        for (place, sockets) in suspects {
+            let inode = sockets.iter().map(|socket| socket.inode).min().expect("each place has one");
+            let mut knock = earlier.remove(&inode).unwrap_or_else(|| {
+                // A cache may have opened it since it last listed its own.
+                self.gate.writer.lock().call_roll();
+                Knock::Due
+            });
+            if !knock.finds_idle(place, &sockets) {
+                impostor.get_or_insert_with(|| place.clone());
+            }
+            self.knocks.insert(inode, knock);
         }
-        let (named, others): (Vec<_>, Vec<_>) =
-            listeners::all()?.into_iter().partition(|listener| self.sockets.contains(&listener.inode));
-        let left = self.places.iter().filter(|place| !named.iter().any(|listener| listener.place == **place));
-        let silent = self.gate.writer.lock().silent_sockets();
-        let is_frozen = named.iter().any(|listener| silent.contains(&listener.inode));
-        let state = find_impostor(left, &others).or(is_frozen.then_some(CacheState::Down));
-        let state = state.unwrap_or(CacheState::Guarded);
-        Ok(self.last_look.insert((Instant::now(), state)).1.clone())
+        impostor
     }
-}
-
-fn find_impostor<'a>(
-    mut places: impl Iterator<Item = &'a ListenAddress>,
-    listeners: &[Listener],
-) -> Option<CacheState> {
-    let found = places.find_map(|place| listeners.iter().find(|listener| listener.place.overlaps(place)))?;
-    let reason =
-        format!("something listens at {}, where the cache did, and does not consult the gate", found.place);
-    Some(CacheState::Unguarded(reason))
 }

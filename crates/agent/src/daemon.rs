@@ -40,6 +40,9 @@ pub struct AgentSettings {
     pub ledger_mib: Option<usize>,
     /// Where the gate is saved for after a reboot. Empty for nowhere.
     pub checkpoint: PathBuf,
+    /// The record of where caches listen, which must outlast a reboot even if the gate does not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub listeners: Option<PathBuf>,
 }
 
 impl AgentSettings {
@@ -55,6 +58,7 @@ impl Default for AgentSettings {
             index_mib: None,
             ledger_mib: None,
             checkpoint: "/var/lib/larkspur/checkpoint".into(),
+            listeners: None,
         }
     }
 }
@@ -77,6 +81,17 @@ impl RoleSettings for AgentSettings {
         self.gate = folder.join(&self.gate);
         self.checkpoint = self.checkpoint().map(|path| folder.join(path)).unwrap_or_default();
         ensure!(self.checkpoint != self.gate, "`checkpoint` and `gate` must be different files");
+        let listeners = self.listeners.take().unwrap_or_else(|| match self.checkpoint() {
+            Some(checkpoint) => checkpoint.with_added_extension("listeners"),
+            None => Path::new(&std::env::var_os("STATE_DIRECTORY").unwrap_or_default())
+                .join("checkpoint.listeners"),
+        });
+        let listeners = folder.join(listeners);
+        ensure!(
+            listeners != self.gate && listeners != self.checkpoint,
+            "`listeners` must be a file of its own"
+        );
+        self.listeners = Some(listeners);
         Ok(())
     }
 }
@@ -103,8 +118,7 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
     agent.succeed(&config.role.gate.with_added_extension("process"), Some(&config.role.gate));
     writer.set_name(&agent.guard().name);
     let gate = Arc::new(SharedGateOwner::new(writer, fingerprinter));
-    let lasting = config.role.checkpoint().unwrap_or(&config.role.gate);
-    CacheWatch::start(&gate, lasting)?;
+    CacheWatch::start(&gate, open_listeners(&config.role)?)?;
     let keyed = Arc::clone(&gate);
     follow_keys(agent.node_keys(), move |keys| {
         let writer = keyed.writer.lock();
@@ -142,7 +156,7 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
     if let Some(reason) = fault {
         tracing::warn!(
             reason,
-            "the cache serves on without the gate, and no receipt waits for it until an agent runs here again"
+            "the cache serves on without the gate, so no receipt is done until an agent here finds it mended or stopped"
         );
     } else {
         running.leave().await;
@@ -154,6 +168,17 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
         config.role.gate.display()
     );
     Ok(ending)
+}
+
+/// With no checkpoint, nothing else would show that the record cannot be kept.
+fn open_listeners(settings: &AgentSettings) -> Result<&Path> {
+    let path = settings.listeners.as_deref().context("`listeners` is not set")?;
+    if settings.checkpoint().is_none() {
+        std::fs::File::options().append(true).create(true).open(path).with_context(|| {
+            format!("cannot write {}: set `listeners` to a file that outlasts a reboot", path.display())
+        })?;
+    }
+    Ok(path)
 }
 
 fn start_upkeep(purger: Purger) -> std::io::Result<()> {

@@ -30,6 +30,7 @@ mod figures;
 mod holdings;
 mod inquiries;
 mod kept_gate;
+mod knock;
 mod late;
 mod list_file;
 mod listeners;

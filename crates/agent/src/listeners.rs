@@ -12,6 +12,8 @@ const UNIX_LISTENING: &str = "00010000";
 pub struct Listener {
     pub inode: u64,
     pub place: ListenAddress,
+    /// A connection is known to wait for something to accept it.
+    pub has_queue: bool,
 }
 
 pub fn all() -> io::Result<Vec<Listener>> {
@@ -31,13 +33,15 @@ fn tcp(table: &str) -> io::Result<Vec<Listener>> {
 }
 
 fn parse_tcp(line: &str) -> Option<Listener> {
-    let [_, local, _, TCP_LISTENING, _, _, _, _, _, inode, ..] = Vec::from_iter(line.split_whitespace())[..]
+    let [_, local, _, TCP_LISTENING, queues, _, _, _, _, inode, ..] =
+        Vec::from_iter(line.split_whitespace())[..]
     else {
         return None;
     };
     let (address, port) = local.split_once(':')?;
     let address = SocketAddr::new(parse_address(address)?, u16::from_str_radix(port, 16).ok()?);
-    Some(Listener { inode: inode.parse().ok()?, place: ListenAddress::Tcp(address) })
+    let has_queue = u32::from_str_radix(queues.split_once(':')?.1, 16).ok()? > 0;
+    Some(Listener { inode: inode.parse().ok()?, place: ListenAddress::Tcp(address), has_queue })
 }
 
 /// The kernel prints each 32 bits as a number in the machine's byte order.
@@ -55,7 +59,11 @@ fn parse_unix(line: &str) -> Option<Listener> {
     else {
         return None;
     };
-    Some(Listener { inode: inode.parse().ok()?, place: ListenAddress::Unix(path.join(" ")) })
+    Some(Listener {
+        inode: inode.parse().ok()?,
+        place: ListenAddress::Unix(path.join(" ")),
+        has_queue: false,
+    })
 }
 
 #[cfg(test)]

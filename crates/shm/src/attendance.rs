@@ -28,6 +28,15 @@ pub enum Attendance {
     Absent,
 }
 
+/// Whether a cache says that it consults the gate for the readers of one listening socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SocketGuard {
+    Running,
+    /// It does, but has not run for seconds.
+    Frozen,
+    Absent,
+}
+
 /// The latest reason that any cache has given for serving readers without the gate.
 #[repr(C)]
 pub struct Fault {
@@ -66,8 +75,8 @@ impl Heartbeat {
         self.0.store(boot_time().as_nanos(), Relaxed);
     }
 
-    pub fn forget(&self) {
-        self.0.store(0, Relaxed);
+    fn is_running(&self) -> bool {
+        self.0.load(Relaxed) != 0 && !self.has_stopped()
     }
 
     pub fn has_stopped(&self) -> bool {
@@ -76,7 +85,7 @@ impl Heartbeat {
     }
 }
 
-/// The inodes of the listening sockets that caches have named last. Some of a cache's are enough to find it by.
+/// The inodes of the listening sockets that caches have named last. A change has the agent look again.
 #[repr(C)]
 pub struct Sockets {
     count: AtomicU64,
@@ -84,19 +93,14 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    /// Returns those of this process.
-    pub fn add_own(&self) -> Vec<u64> {
-        let numbers = fs::read_dir("/proc/self/fd").into_iter().flatten();
-        let numbers = numbers.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-        let own = Vec::from_iter(numbers.filter_map(inode_if_listening));
-        for &inode in &own {
+    pub fn add(&self, own: &[u64]) {
+        for &inode in own {
             // Every worker names the same ones, and would push out those of another cache.
             if !self.inodes().contains(&inode) {
                 let place = self.count.fetch_add(1, Relaxed) as usize % self.inodes.len();
                 self.inodes[place].store(inode, Relaxed);
             }
         }
-        own
     }
 
     pub fn inodes(&self) -> Vec<u64> {
@@ -104,34 +108,49 @@ impl Sockets {
     }
 }
 
-/// When each of [`Sockets`] last had a process that ran, so that one cache cannot hide that another is frozen. Each
-/// has its inode again, since its place may go to another socket.
+/// When a process last ran for each cache, so that one cannot hide that another is frozen. A cache goes by the lowest of
+/// its inodes, and a new one takes the place that has been still for longest.
 #[repr(C)]
-pub struct SocketBeats([SocketBeat; MAX_SOCKETS]);
+pub struct CacheBeats([SocketBeat; 32]);
 
 #[repr(C)]
 struct SocketBeat(AtomicU64, Heartbeat);
 
+impl CacheBeats {
+    fn find(&self, inode: u64) -> Option<&SocketBeat> {
+        self.0.iter().find(|SocketBeat(owner, _)| owner.load(Acquire) == inode)
+    }
+
+    pub fn beat(&self, inode: u64) {
+        let stillest = || self.0.iter().min_by_key(|SocketBeat(_, heartbeat)| heartbeat.0.load(Relaxed));
+        let SocketBeat(owner, heartbeat) = self.find(inode).or_else(stillest).expect("there are places");
+        heartbeat.beat();
+        owner.store(inode, Release);
+    }
+
+    pub fn has_stopped(&self, inode: u64) -> bool {
+        self.find(inode).is_some_and(|SocketBeat(_, heartbeat)| heartbeat.has_stopped())
+    }
+}
+
+/// A module of release 0.5.0 locks no sockets, and beats here for each of [`Sockets`] that it has. It may run beside a
+/// newer agent during an upgrade.
+#[repr(C)]
+pub struct SocketBeats([SocketBeat; MAX_SOCKETS]);
+
 impl SocketBeats {
-    pub fn beat(&self, sockets: &Sockets, own: &[u64]) {
-        for (named, SocketBeat(inode, heartbeat)) in
-            sockets.inodes.iter().map(|it| it.load(Relaxed)).zip(&self.0)
-        {
-            if own.contains(&named) {
-                heartbeat.beat();
-                inode.store(named, Release);
-            }
-        }
+    pub fn is_running(&self, inode: u64) -> bool {
+        self.0
+            .iter()
+            .any(|SocketBeat(owner, heartbeat)| owner.load(Acquire) == inode && heartbeat.is_running())
     }
+}
 
-    pub fn forget(&self, own: &[u64]) {
-        self.0.iter().filter(|it| own.contains(&it.0.load(Relaxed))).for_each(|it| it.1.forget());
-    }
-
-    pub fn stopped(&self) -> Vec<u64> {
-        let beats = self.0.iter().map(|SocketBeat(inode, heartbeat)| (inode.load(Acquire), heartbeat));
-        beats.filter(|(_, heartbeat)| heartbeat.has_stopped()).map(|(inode, _)| inode).collect()
-    }
+/// The inodes of this process's listening sockets.
+pub fn own_sockets() -> Vec<u64> {
+    let numbers = fs::read_dir("/proc/self/fd").into_iter().flatten();
+    let numbers = numbers.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    numbers.filter_map(inode_if_listening).collect()
 }
 
 fn inode_if_listening(number: i32) -> Option<u64> {
@@ -150,7 +169,8 @@ mod tests {
         let sockets = Sockets { count: 1.into(), inodes: Default::default() };
         sockets.inodes[0].store(u64::MAX, Relaxed);
         let _listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        assert!((0..32).all(|_| !sockets.add_own().is_empty()));
+        assert!(!own_sockets().is_empty());
+        (0..32).for_each(|_| sockets.add(&own_sockets()));
         assert!(sockets.inodes().contains(&u64::MAX));
     }
 }

@@ -55,11 +55,12 @@ mod seat;
 mod shield;
 mod sightings;
 mod slices;
+mod socket_locks;
 mod stamp;
 mod volumes;
 mod writer;
 
-pub use attendance::Attendance;
+pub use attendance::{Attendance, SocketGuard};
 pub use checkpoint::Checkpoints;
 pub use child::Wishes;
 pub use commit::CheckpointCommit;

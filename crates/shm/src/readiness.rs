@@ -12,7 +12,7 @@ pub enum Readiness {
     Ready,
     /// The agent is away, cut off or catching up, so every read goes to an origin.
     Unconfirmed,
-    /// A cache of this agent says that some of its readers skip the gate.
+    /// Some readers of one of this agent's caches skip the gate.
     Unguarded,
     Draining,
 }
@@ -23,7 +23,8 @@ impl SharedGate {
         let now = boot_time();
         let region = self.region(now);
         let Some(region) = region.as_deref() else { return Some(Readiness::Unconfirmed) };
-        let readiness = if region.header().fault.is_current() {
+        let readiness = if region.header().fault.is_current() || region.header().unguarded.load(Relaxed) != 0
+        {
             Readiness::Unguarded
         } else if region.confirmed_for(now).is_zero() {
             Readiness::Unconfirmed

@@ -18,7 +18,7 @@ use larkspur_tier::Holdings;
 use larkspur_types::{Fingerprint, Time};
 use rustc_hash::FxBuildHasher;
 
-use crate::attendance::{Fault, Heartbeat, SocketBeats, Sockets};
+use crate::attendance::{CacheBeats, Fault, Heartbeat, SocketBeats, Sockets};
 use crate::file_arena::{CONTENTS_END, FileArena, allocate};
 use crate::file_id::FileId;
 use crate::hosts::{HOST_TABLES, HostEntry, Hosts};
@@ -80,6 +80,11 @@ pub struct RegionHeader {
     pub socket_beats: SocketBeats,
     /// 1 while an operator has the server out of service.
     pub draining: AtomicU64,
+    /// 1 while the agent knows of a cache that does not consult the gate.
+    pub unguarded: AtomicU64,
+    /// The agent raises it to have each cache list its sockets again.
+    pub roll_calls: AtomicU64,
+    pub cache_beats: CacheBeats,
 }
 
 impl RegionHeader {

@@ -1,17 +1,47 @@
-//! A cache's side of [`crate::attendance`]: the shared lock that it holds on the gate's file.
+//! A cache's side of [`crate::attendance`]: the shared locks that it holds on the gate's file.
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
+use crate::attendance::own_sockets;
 use crate::file_id::FileId;
 use crate::region::Region;
+use crate::socket_locks;
+
+/// A cache that is starting may open its sockets one by one. Listing them takes too long to do all the time.
+const LISTS_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 struct Taken {
     file: File,
-    region: Arc<Region>,
-    /// The inodes that it has named.
-    sockets: Vec<u64>,
+    /// The lowest inode that it has vouched for.
+    first_socket: Option<u64>,
+    next_listing: Option<Instant>,
+    /// How many of the agent's roll calls it has answered.
+    roll_calls: u64,
+}
+
+impl Taken {
+    fn vouch(&mut self, region: &Region) {
+        let (header, now) = (region.header(), Instant::now());
+        let roll_calls = header.roll_calls.load(Relaxed);
+        let is_called = std::mem::replace(&mut self.roll_calls, roll_calls) != roll_calls;
+        let is_due = self.next_listing.take_if(|at| *at <= now).is_some();
+        // Varnish loads its VCL before it listens.
+        if self.first_socket.is_none() || is_called || is_due {
+            let sockets = own_sockets();
+            let failures =
+                sockets.iter().filter(|&&inode| socket_locks::take(&self.file, inode).is_err()).count();
+            if failures > 0 || self.first_socket.is_none() {
+                self.next_listing = Some(now + LISTS_AGAIN_AFTER);
+            }
+            header.cache_sockets.add(&sockets);
+            self.first_socket = self.first_socket.or(sockets.into_iter().min());
+        }
+        self.first_socket.inspect(|&inode| header.cache_beats.beat(inode));
+    }
 }
 
 /// A cache's handle on the file, while it holds the lock.
@@ -24,25 +54,20 @@ impl CacheSeat {
     }
 
     /// Locks `path`, if that is still the region's file.
-    pub fn take(&self, path: &Path, region: &Arc<Region>) {
+    pub fn take(&self, path: &Path, region: &Region) {
         let is_it = |file: &File| file.metadata().is_ok_and(|file| FileId::of(&file) == region.file);
         region.header().heartbeat.beat();
         let mut taken = self.taken();
         if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {
             let file = File::open(path).ok().filter(|file| is_it(file) && file.try_lock_shared().is_ok());
-            *taken = file.map(|file| Taken { file, region: Arc::clone(region), sockets: Vec::new() });
+            *taken = file.map(|file| Taken { file, first_socket: None, next_listing: None, roll_calls: 0 });
         }
-        let (Some(Taken { sockets, .. }), header) = (taken.as_mut(), region.header()) else { return };
-        // Varnish loads its VCL before it listens.
-        if sockets.is_empty() {
-            *sockets = header.cache_sockets.add_own();
+        if let Some(taken) = taken.as_mut() {
+            taken.vouch(region);
         }
-        header.socket_beats.beat(&header.cache_sockets, sockets);
     }
 
     pub fn leave(&self) {
-        if let Some(taken) = self.taken().take() {
-            taken.region.header().socket_beats.forget(&taken.sockets);
-        }
+        self.taken().take();
     }
 }

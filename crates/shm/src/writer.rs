@@ -17,7 +17,7 @@ use larkspur_tier::{HeldStream, Holdings, TierKeys};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::attendance::Attendance;
+use crate::attendance::{Attendance, SocketGuard};
 use crate::checkpoint::Checkpoints;
 use crate::chunks::DRAFT;
 use crate::commit::CheckpointCommit;
@@ -25,6 +25,7 @@ use crate::purger::Purger;
 use crate::region::{Layout, Region, no_room};
 use crate::restore::SavedGate;
 use crate::sightings::JudgedSighting;
+use crate::socket_locks;
 use crate::stamp::StoredStamp;
 
 /// The gate's one writer. Every time that it is given must come from [`boot_time`].
@@ -287,12 +288,30 @@ impl GateWriter {
         self.region.header().heartbeat.has_stopped()
     }
 
-    /// The inodes of sockets for which no process has run for seconds. Their caches are frozen, or gone.
-    pub fn silent_sockets(&self) -> Vec<u64> {
-        self.region.header().socket_beats.stopped()
+    /// What the caches say of the listening socket with this inode. It takes a system call.
+    pub fn guard_of(&self, inode: u64) -> io::Result<SocketGuard> {
+        let header = self.region.header();
+        Ok(match socket_locks::is_held(&self.file, inode)? {
+            true if header.cache_beats.has_stopped(inode) => SocketGuard::Frozen,
+            true => SocketGuard::Running,
+            false if header.socket_beats.is_running(inode) && self.attendance() == Attendance::Guarded => {
+                SocketGuard::Running
+            }
+            false => SocketGuard::Absent,
+        })
     }
 
-    /// The inodes of listening sockets whose caches attend, or did.
+    /// Has each cache list its sockets again.
+    pub fn call_roll(&self) {
+        self.region.header().roll_calls.fetch_add(1, Relaxed);
+    }
+
+    /// While it is set, every cache fails its health check.
+    pub fn set_unguarded(&self, is_unguarded: bool) {
+        self.region.header().unguarded.store(is_unguarded.into(), Relaxed);
+    }
+
+    /// The inodes of the last few listening sockets that caches have named.
     pub fn cache_sockets(&self) -> Vec<u64> {
         self.region.header().cache_sockets.inodes()
     }

@@ -35,6 +35,7 @@ pub fn agent_settings() -> larkspur_agent::AgentSettings {
         index_mib: None,
         ledger_mib: Some(4),
         checkpoint: "checkpoint".into(),
+        listeners: None,
     }
 }
 
