@@ -112,6 +112,11 @@ static ngx_int_t add_operators_url(ngx_http_request_t *r, ngx_array_t *urls, ngx
     if (ngx_http_complex_value(r, source, &url) != NGX_OK)
         return NGX_ERROR;
     u_char *end = url.data + url.len, *slash = ngx_strlchr(url.data, end, '/');
+    /* The scheme makes no difference to a purge. */
+    if (slash && end - slash >= 2 && slash[1] == '/' && (slash == url.data || slash[-1] == ':')) {
+        url = (ngx_str_t){end - slash - 2, slash + 2};
+        slash = ngx_strlchr(url.data, end, '/');
+    }
     if (!slash)
         return add_url(urls, url, current_target(r));
     return add_url(urls, (ngx_str_t){slash - url.data, url.data}, text((ngx_str_t){end - slash, slash}));
@@ -134,5 +139,27 @@ ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *req
     request->front_host = value_of(first_line(&r->headers_in.headers, "X-Forwarded-Host"));
     if (trail)
         request->headers = (larkspur_lines){trail->headers.elts, trail->headers.nelts};
+    return NGX_OK;
+}
+
+ngx_int_t ngx_larkspur_name_reader(ngx_http_request_t *r, larkspur_request *request) {
+    const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
+    ngx_http_request_t *page = r;
+    while (is_clone(page))
+        page = page->parent;
+    /* A fragment, or the text of an error, is purged by its own URL. */
+    bool is_part = page != r->main || page->err_status >= NGX_HTTP_BAD_REQUEST;
+    bool is_sent_as_page = r->upstream->uri.len == r->unparsed_uri.len &&
+                           !ngx_memcmp(r->upstream->uri.data, r->unparsed_uri.data, r->unparsed_uri.len);
+    ngx_array_t urls;
+    if (ngx_array_init(&urls, r->pool, 2, sizeof(larkspur_url)) != NGX_OK ||
+        add_url(&urls, r->headers_in.server, is_part && !is_sent_as_page ? current_target(r) : text(r->unparsed_uri)) != NGX_OK ||
+        (location->url && add_operators_url(r, &urls, location->url) != NGX_OK))
+        return NGX_ERROR;
+    *request = (larkspur_request){
+        .urls = urls.elts,
+        .url_count = urls.nelts,
+        .front_host = value_of(first_line(&r->headers_in.headers, "X-Forwarded-Host")),
+    };
     return NGX_OK;
 }

@@ -113,6 +113,14 @@ class Keys(ConfigTest):
         self.cluster.purge("p1", urls=["p1.example/shared.css"])
         self.assertEqual(site.get("/shared.css?v=2", "p1.example").body, b"2")
 
+    def test_the_operators_url_may_have_a_scheme(self) -> None:
+        for number, url in enumerate(["https://p0.example$uri", "http://p0.example", "//p0.example$uri"]):
+            site = self.nginx(f"location / {{ proxy_pass http://origin; larkspur_url {url}; }}")
+            site.warm(path := f"/with-scheme/{number}", "p1.example")
+            PAGES[path].version = 2
+            self.cluster.purge(urls=[f"https://p0.example{path}"])
+            self.assertEqual(site.get(path, "p1.example").body, b"2", url)
+
     def test_a_purge_reaches_readers_of_a_list_of_forwarded_hosts(self) -> None:
         site, forwarded = self.nginx(), "p0.example, balancer.internal"
         site.warm("/listed", "cache.internal", X_Forwarded_Host=forwarded)

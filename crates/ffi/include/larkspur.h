@@ -305,6 +305,13 @@ bool larkspur_may_be_anothers(const larkspur_refill *refill, double lifetime_s);
 // Call it whenever a cache that has a shield asks the origin. It forgets any earlier reply.
 void larkspur_pass_over_shield(larkspur_refill *refill);
 
+// Whether this line of a reply shows that another Larkspur cache had a part in it.
+bool larkspur_is_from_cache(larkspur_header line);
+
+// Why the reader must get 502 in place of such a reply, unless it is a shield's. It is empty if the reply may pass.
+// `sent` begins with the HTTP/1 request that the other cache got.
+larkspur_text larkspur_escapes_purges(const larkspur_gate *gate, larkspur_text sent, const larkspur_request *reader);
+
 // Call it once for each request, after that has arrived.
 larkspur_visit larkspur_arrive(void);
 

@@ -5,6 +5,7 @@ mod files;
 mod handles;
 mod notes;
 mod refill;
+mod stacked;
 mod visit;
 
 use std::ffi::OsStr;

@@ -31,6 +31,7 @@ pub mod head;
 pub mod note;
 mod refill;
 mod request;
+pub mod stacked;
 mod stale;
 mod status;
 pub mod syntax;

@@ -188,7 +188,7 @@ impl Visit {
     /// it must see such a read as a hit.
     pub fn is_reuse(&self, gate: &SharedGate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
         let fetched = gate.check(request, stamp);
-        let was_in_doubt = self.found.is_none_or(|found| matches!(found.verdict, Verdict::Revalidate(_)));
+        let was_in_doubt = self.found.is_none() || self.is_in_doubt();
         fetched.is_shared || was_in_doubt && fetched.is_second_hand
     }
 

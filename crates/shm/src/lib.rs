@@ -56,6 +56,7 @@ mod shield;
 mod sightings;
 mod slices;
 mod socket_locks;
+mod stacked;
 mod stamp;
 mod volumes;
 mod writer;
