@@ -14,7 +14,7 @@ fn main() {
             .header_contents("all.h", &headers.map(|name| format!("#include <{name}>\n")).concat())
             .clang_args(varnish.include_paths.iter().map(|path| format!("-I{}", path.display())))
             .allowlist_item("(BAN|EXP|H|HTTP|http|OC|OEV|THR|VCF|VCL|VFP|VMOD|VRT|VSHA256|VTIM|WS|vcl)_.*")
-            .allowlist_item("Obj.*|VSLb.*|cache_param|oc_flags")
+            .allowlist_item("Obj.*|Lck__.*|VSLb.*|cache_param|oc_flags")
             .prepend_enum_name(false)
             .derive_default(true)
             .parse_callbacks(Box::new(bindgen::CargoCallbacks::new()))

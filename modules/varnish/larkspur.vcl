@@ -53,6 +53,7 @@ sub vcl_pipe {
 }
 
 sub vcl_pass {
+    larkspur.begin_pass();
     call larkspur_keep_from_origin;
     if (larkspur.is_relay()) {
         return (fetch);

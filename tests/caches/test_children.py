@@ -297,6 +297,15 @@ class Varnish(Children):
         self.child("rewrites_and_passes").get(self.path, **{"User-Agent": "passes"})
         self.assertEqual([request["Trail"] for request in self.page.requests], ["x", "x"])
 
+    def test_vcl_that_drops_its_hit_and_restarts_gets_the_origins_page(self) -> None:
+        for rollback in "", "std.rollback(req);":
+            refreshes = f"if (req.http.Refresh) {{ purge.hard(); {rollback} return (restart); }}"
+            vcl = f"import purge; import std; sub vcl_hit {{ {refreshes} }}"
+            with self.subTest(rollback), self.start(self.shield, vcl) as child:
+                child.warm(self.path)
+                self.page.version += 1
+                self.assertEqual(child.get(self.path, Refresh="1").body, b"%d" % self.page.version)
+
     def test_a_shields_copy_comes_whole_only_if_its_headers_have_changed(self) -> None:
         first, second, got = self.child(), self.child("shows_304"), []
         for edition in "112":

@@ -16,9 +16,23 @@ NGINX = f"""proxy_set_header Host $host;
 VCL = """sub vcl_recv { if (req.url !~ "^/cached") { return (pass); } }
     sub vcl_backend_response { set beresp.do_esi = bereq.url ~ "^/assembled"; }
     sub vcl_deliver { if (req.url ~ "^/cached") { unset resp.http.Cache-Status; } }"""
-FRONT_NGINX = """rewrite ^/renamed(.*) /cached$1;
-    location / { proxy_pass http://origin; proxy_set_header Host $host; }"""
-FRONT_VCL = 'sub vcl_recv { set req.url = regsub(req.url, "^/renamed", "/cached"); }'
+FRONT_NGINX = """rewrite ^/renamed(.*) /cached$1; rewrite ^/moved(.*) /uncached/moved$1;
+    proxy_cache_key $host$uri;
+    location / { proxy_pass http://origin; proxy_set_header Host $host; }
+    location /uncached/whole { proxy_pass http://origin; proxy_set_header Host $host; ssi on; }
+    location /passed { proxy_pass http://origin/cached; proxy_set_header Host $host; proxy_cache off; }
+    location /cached/hostless { proxy_pass http://origin; proxy_cache off; }
+    location /cached/forwarded { proxy_pass http://origin; proxy_set_header X-Forwarded-Host $host; }"""
+FRONT_VCL = """sub vcl_recv {
+        if (req.url ~ "^/passed") { set req.url = regsub(req.url, "^/passed", "/cached"); return (pass); }
+        set req.url = regsub(regsub(req.url, "^/renamed", "/cached"), "^/moved", "/uncached/moved");
+    }
+    sub vcl_backend_fetch {
+        if (bereq.url ~ "/forwarded") { set bereq.http.X-Forwarded-Host = bereq.http.Host; }
+        if (bereq.url ~ "/forwarded|/hostless") { set bereq.http.Host = "origin"; }
+    }
+    sub vcl_backend_response { set beresp.do_esi = bereq.url ~ "/whole"; }"""
+CAUSE = "must get the reader's URL unchanged"
 INCLUDES = {
     "nginx": '<!--# include virtual="/cached/part" -->',
     "varnish": '<esi:include src="/cached/part"/>',
@@ -63,23 +77,36 @@ class Stacked(unittest.TestCase):
         behind_nginx = {pair for pair in self.pairs if pair[1] == "nginx"}
         self.assertEqual(self.kept("/uncached/tagged", xkey="red"), behind_nginx)
 
-    def test_a_page_that_is_renamed_in_front_is_purged_only_by_its_inner_url_or_its_tags(self) -> None:
-        """The guarantees assume no such renaming, since the cache behind never sees the reader's URL."""
+    def test_a_cached_page_that_is_renamed_in_front_is_refused_with_the_cause(self) -> None:
+        """No purge of the reader's URL would reach the cache behind."""
         for (outer, inner), site in self.pairs.items():
-            asked, stored = (f"/{start}/{outer}/{inner}/page" for start in ("renamed", "cached"))
-            page = PAGES[stored] = Page(headers={"Surrogate-Key": "page"})
-            versions = [site.get(asked).body]
-            for urls, tags in ([f"p0.example{stored}"], []), ([], ["page"]):
+            for start in "renamed", "renamed", "passed":
+                reply = site.get(f"/{start}/{outer}/{inner}/page")
+                self.assertEqual(reply.status, 502, (outer, inner, start))
+                self.assertIn(CAUSE, site.log() if outer == "nginx" else reply.body.decode())
+            self.assertEqual(site.get(f"/passed/{outer}/{inner}/page", If_None_Match='"1"').status, 502)
+
+    def test_a_page_that_is_renamed_but_not_cached_behind_is_served(self) -> None:
+        self.assertEqual(self.kept("/moved"), set(self.pairs))
+
+    def test_the_cache_behind_must_learn_the_readers_host_and_purges_then_reach_it(self) -> None:
+        for (outer, inner), site in self.pairs.items():
+            self.assertEqual(site.get("/cached/hostless").status, 502, (outer, inner))
+            eventually("a host with no publisher is served", self.serves_unlisted, site)
+            page = PAGES[path := f"/cached/forwarded/{outer}/{inner}"] = Page(headers={"xkey": "page"})
+            versions = [site.get(path).body]
+            for urls, tags in ([f"p0.example{path}"], []), ([], ["page"]):
                 page.version += 1
                 self.cluster.purge(urls=urls, tags=tags)
-                versions.append(site.get(asked).body)
+                versions.append(site.get(path).body)
             self.assertEqual(versions, [b"1", b"2", b"3"], (outer, inner))
+            self.assertIsNone(site.get(path).headers["Larkspur-Asked"])
 
-            def is_cached(site: Site = site, asked: str = asked, page: Page = page) -> bool:
-                page.requests.clear()
-                return site.get(asked).status == 200 and not page.requests
+    def serves_unlisted(self, site: Site) -> bool:
+        return site.get("/cached/hostless", "unlisted.test").status == 200
 
-            eventually("the cache behind has it", is_cached)
-            page.version += 1
-            self.cluster.purge(urls=[f"p0.example{asked}"])
-            self.assertEqual(site.get(asked).body, b"3", (outer, inner))
+    def test_a_fragment_may_come_from_the_cache_behind_by_its_own_url(self) -> None:
+        PAGES["/cached/part"].text = "part"
+        for (outer, inner), site in self.pairs.items():
+            PAGES[path := f"/uncached/whole/{outer}/{inner}"] = Page(text=f"<p>{INCLUDES[outer]}")
+            self.assertEqual(site.get(path).body, b"<p>part", (outer, inner))

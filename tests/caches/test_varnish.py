@@ -502,6 +502,45 @@ class Varnish(contract.Contract):
         self.change("/guarded")
         self.assertEqual(self.get("/guarded").body, b"2")
 
+    def test_a_labelled_vcl_that_skips_the_gate_is_reported_until_the_label_moves(self) -> None:
+        def admin(*words: str | Path) -> None:
+            subprocess.check_output(["varnishadm", "-t", "60", "-n", self.folder / "state", *words])
+
+        def load(name: str, text: str) -> None:
+            (self.folder / name).write_text(text)
+            admin("vcl.load", name, self.folder / name)
+
+        paths = (f"/by-label/{number}" for number in itertools.count())
+        guarded = VCL.replace("ORIGIN", str(self.cluster.origin_port)).replace("GATE", str(self.cluster.gate))
+        load("mended", guarded)
+        admin("vcl.label", "site", "mended")
+        self.use(above="sub vcl_recv { return (vcl(site)); }")
+        # The second time, the label goes back to a VCL that has had readers before.
+        for name in "bare", "bare_again":
+            load(name, f'vcl 4.1; backend origin {{ .host = "127.0.0.1:{self.cluster.origin_port}"; }}')
+            admin("vcl.label", "site", name)
+            eventually("the agent knows", lambda: self.get(next(paths)) and self.fault())
+            admin("vcl.label", "site", "mended")
+            eventually("the report ends", lambda: self.get(next(paths)) and not self.fault())
+
+    def test_a_variant_that_was_wholly_hidden_does_not_outlive_the_copy_that_hid_it(self) -> None:
+        self.use(above="sub vcl_backend_response { set beresp.http.Path = bereq.url; }")
+        for number, vary in enumerate([{}, {"Vary": "device"}]):
+            page = PAGES[path := f"/outlived/{number}"] = Page(headers={"Vary": "Language, Device"})
+            for device in "phone", "desk":
+                self.get(path, Language="en", Device=device)
+            page.version, page.headers = 2, vary
+            self.get(path, Language="fr", Device="phone")
+            log = ["varnishlog", "-n", str(self.folder / "state"), "-d", "-b", "-i", "End", "-q"]
+            log.append(f'BereqURL eq "{path}" and BereqHeader:Language eq "fr"')
+            eventually("the fetch has ended", subprocess.check_output, log)
+            page.version = 3
+            # A ban stands for any way in which Varnish drops a copy by itself.
+            ban = f"ban obj.http.Path == {path} && obj.http.ETag ~ 2"
+            subprocess.check_output(["varnishadm", "-t", "60", "-n", self.folder / "state", *ban.split()])
+            self.assertEqual(self.get(path, Language="en", Device="phone").body, b"3")
+            self.assertEqual(self.get(path, Language="en", Device="desk").body, b"1" if vary else b"3")
+
     def test_a_fetch_that_outlasts_an_unguarded_vcl_leaves_no_copy_and_no_fault(self) -> None:
         self.use(has_include=False)
         eventually("the agent knows", lambda: self.get("/outlasted") and self.fault())

@@ -13,6 +13,7 @@ use crate::watch;
 
 pub struct VclSettings {
     pub gate: Arc<SharedGate>,
+    pub lookups: Arc<watch::Lookups>,
     pub reading: VclInputs,
     pub default_backend: Ptr<VCL_BACKEND>,
     pub intakes: Vec<VCL_BACKEND>,
@@ -52,13 +53,14 @@ extern "C" fn vmod_event(ctx: Ctx, mut vcl: Vcl, event: vcl_event_e) -> i32 {
         let sources = unsafe { std::slice::from_raw_parts(compiled.srcbody, compiled.nsrc as usize) };
         let settings = Box::new(VclSettings {
             gate: SharedGate::new(DEFAULT_GATE.into()).into(),
+            lookups: Arc::default(),
             reading: VclInputs::of(&Vec::from_iter(sources.iter().copied().map(text))),
             default_backend: Ptr(compiled.default_director),
             intakes: Vec::new(),
         });
         (vcl.priv_, vcl.methods) = (Box::into_raw(settings).cast(), &KIND.0);
     } else if event == VCL_EVENT_WARM {
-        watch::add(ctx.vcl, Arc::clone(&vcl.settings().gate));
+        watch::add(ctx.vcl, Arc::clone(&vcl.settings().gate), Arc::clone(&vcl.settings().lookups));
     } else if event == VCL_EVENT_COLD {
         watch::remove(ctx.vcl);
     }

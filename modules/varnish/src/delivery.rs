@@ -3,10 +3,13 @@
 use larkspur_policy::{Served, head, is_failure, is_tag_header, reader_has_date};
 
 use crate::config::Vcl;
+use crate::handover::Handover;
 use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, VarnishHeaderName, X_VARNISH};
 use crate::object::StoredObject;
 use crate::reader::{ClientTask, FallbackStage};
 use crate::relay::is_for_intake;
+use crate::restart::{self, Purpose};
+use crate::stacked;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr};
 
@@ -51,26 +54,18 @@ fn turn_into_hit(ctx: Ctx, mut task: Ptr<ClientTask>, mut object: Ptr<objcore>) 
         // Only this takes a return back, so that `vcl_deliver` goes on.
         unsafe { VCL_Req2Ctx(&mut vrt_ctx { magic: VRT_CTX_MAGIC, ..Default::default() }, req.0) };
     }
-    if action == VCL_RET_PASS {
-        // `vcl_deliver` cannot pass. The start of `vcl_recv` can, before the operator's has rewritten the request again.
-        task.owes_pass = true;
-        unsafe { VRT_handling(ctx.0, VCL_RET_RESTART) };
+    // `vcl_deliver` cannot pass. The start of `vcl_recv` can, before the operator's has rewritten the request again.
+    let passes = |request| restart::begin(ctx, task, Purpose::Pass(request));
+    if action == VCL_RET_PASS && !Ptr(req.http).copy().is_some_and(passes) {
+        ctx.fail(c"this request cannot pass: raise max_restarts or workspace_client");
     }
 }
 
 /// Restarts a request whose fetch has failed, if a stale copy may stand in.
 fn falls_back(ctx: Ctx, mut task: Ptr<ClientTask>) -> bool {
-    if task.fallback != FallbackStage::Possible {
-        return false;
-    }
-    let is_owed =
-        is_failure(Ptr(ctx.http_resp).status()) && task.req.restarts < unsafe { (*cache_param).max_restarts };
-    task.fallback = if is_owed { FallbackStage::Owed } else { FallbackStage::None };
-    if is_owed {
-        task.as_looked_up.inspect(|copy| unsafe { HTTP_Dup(ctx.http_req, copy.0) });
-        unsafe { VRT_handling(ctx.0, VCL_RET_RESTART) };
-    }
-    is_owed
+    std::mem::replace(&mut task.fallback, FallbackStage::None) == FallbackStage::Possible
+        && is_failure(Ptr(ctx.http_resp).status())
+        && restart::begin(ctx, task, Purpose::Lookup)
 }
 
 #[unsafe(no_mangle)]
@@ -90,11 +85,17 @@ fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
         false if object.is_any(OC_F_HFM | OC_F_HFP) => Served::Fetched,
         false => Served::FetchedAndStored,
     };
+    // No reply of another cache is ever a hit.
+    if served != Served::Hit
+        && Handover::read_from(reply).is_some_and(|sent| stacked::refuses(ctx, gate, task, sent))
+    {
+        return;
+    }
     let (is_assembled, mut had_tags) = (object.is_template() && req.disable_esi() == 0, false);
     reply.retain(|name| {
         let has_tags = is_tag_header(name);
         had_tags |= has_tags;
-        !has_tags && name != b"Larkspur-Stamp"
+        !has_tags && name != b"Larkspur-Stamp" && name != b"Larkspur-Asked"
     });
     if had_tags || served != Served::Bypass || is_assembled || req.restarts > 0 {
         unsafe { http_SetHeader(reply.0, c"Larkspur-Tags: hidden".as_ptr()) };

@@ -12,6 +12,7 @@ use crate::http::{ASKED, DEMAND, IF_MODIFIED_SINCE, IF_NONE_MATCH, VarnishHeader
 use crate::object::StoredObject;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, text};
+use crate::variants::discard_unreachable;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Leg {
@@ -50,8 +51,14 @@ extern "C" fn end(ctx: *const vrt_ctx, state: *mut c_void) {
     let mut state = unsafe { Box::from_raw(state.cast::<TaskSlot>()) };
     let Some(task) = &mut *state else { return };
     task.return_spared();
+    if Ptr(ctx.cast_mut()).method != 0 {
+        return ROLLED_BACK.set(Some(state));
+    }
     // After a 304 nothing runs sooner than this.
-    if Ptr(ctx.cast_mut()).method == 0 { task.backdate() } else { ROLLED_BACK.set(Some(state)) }
+    task.backdate();
+    if let Some(new) = StoredObject::new(task.bo.wrk, task.bo.fetch_objcore) {
+        discard_unreachable(new, task.asked.is_forced);
+    }
 }
 
 fn state<'a>(ctx: Ctx, methods: u32) -> Option<&'a mut TaskSlot> {

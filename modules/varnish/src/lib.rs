@@ -15,8 +15,11 @@ mod object;
 mod reader;
 mod relay;
 mod reply;
+mod restart;
 mod shield;
+mod stacked;
 mod task;
+mod variants;
 mod watch;
 
 #[allow(warnings, unsafe_op_in_unsafe_fn, clippy::all, reason = "it is generated")]

@@ -6,6 +6,7 @@ use crate::config::Vcl;
 use crate::http::{ASKED, VARY};
 use crate::object::StoredObject;
 use crate::reader::{ClientTask, FallbackStage};
+use crate::restart;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr};
 
@@ -74,7 +75,7 @@ fn judge(mut task: Ptr<ClientTask>, object: StoredObject) -> FilterStep {
         Pick::Allow if is_error && task.fallback == FallbackStage::Taken => {}
         Pick::Allow => {
             if is_error {
-                note_fallback(task, pages_behind(object));
+                note_fallback(task, object.pages_behind());
             } else if met != Candidate::PassMarker && object.ttl_left_s(task.req.t_req) <= 0.0 {
                 discard_hidden(object);
             }
@@ -88,14 +89,10 @@ fn judge(mut task: Ptr<ClientTask>, object: StoredObject) -> FilterStep {
     &raw const VCF_CONTINUE
 }
 
-fn pages_behind(newer: StoredObject) -> impl Iterator<Item = StoredObject> {
-    std::iter::successors(newer.older(), StoredObject::older)
-        .filter(|it| it.core.boc.is_null() && !it.is_any(OC_F_DYING | OC_F_FAILED | OC_F_HFM | OC_F_HFP))
-}
-
 /// A lookup meets only its own reader's variants, and not the others that would come back once an object is replaced.
 fn discard_hidden(newer: StoredObject) {
-    pages_behind(newer)
+    newer
+        .pages_behind()
         .filter(|older| vary::may_hide(newer.value(VARY), older.value(VARY)))
         .for_each(StoredObject::discard);
 }
@@ -153,6 +150,8 @@ extern "C" fn vmod_guard_lookup(ctx: Ctx, vcl: Vcl) {
     if !req.vcf.is_null() && req.vcf != &raw mut task.filter {
         return ctx.fail(c"another module filters this lookup, and Varnish allows only one");
     }
+    vcl.settings().lookups.note();
+    restart::before_hash(task);
     (task.settings, task.has_fresh_object) = (Some(vcl.settings()), false);
     task.visit.begin_lookup();
     task.filter = vcf { magic: VCF_MAGIC, func: Some(filter), priv_: task.0.cast() };
@@ -168,6 +167,15 @@ extern "C" fn vmod_guard_lookup(ctx: Ctx, vcl: Vcl) {
 #[unsafe(no_mangle)]
 extern "C" fn vmod_prepare_fetch(ctx: Ctx) -> VCL_BOOL {
     let Some(mut task) = ClientTask::of(ctx, VCL_MET_MISS | VCL_MET_HIT) else { return 0 };
+    // VCL may not return once the task has failed.
+    if !restart::after_hash(ctx, task) {
+        return 1;
+    }
+    let digest = Some(task.req.digest);
+    task.has_spurned_hit = task.last_hit == digest;
+    if ctx.method == VCL_MET_HIT {
+        task.last_hit = digest;
+    }
     if ctx.method == VCL_MET_HIT && task.has_fresh_object {
         return 1;
     }

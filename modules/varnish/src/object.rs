@@ -28,8 +28,21 @@ impl StoredObject {
 
     /// Each line ends in a zero.
     pub fn head<'a>(self) -> &'a [u8] {
+        self.attribute(OA_HEADERS)
+    }
+
+    /// What `Vary` demands of a request, in Varnish's own encoding.
+    pub fn variant<'a>(self) -> &'a [u8] {
+        if unsafe { ObjHasAttr(self.worker, self.core.0, OA_VARY) } == 0 {
+            &[]
+        } else {
+            self.attribute(OA_VARY)
+        }
+    }
+
+    fn attribute<'a>(self, name: obj_attr) -> &'a [u8] {
         let mut length = 0;
-        let start = unsafe { ObjGetAttr(self.worker, self.core.0, OA_HEADERS, &mut length) };
+        let start = unsafe { ObjGetAttr(self.worker, self.core.0, name, &mut length) };
         if start.is_null() {
             &[]
         } else {
@@ -59,9 +72,14 @@ impl StoredObject {
         unsafe { ObjHasAttr(self.worker, self.core.0, OA_ESIDATA) != 0 }
     }
 
-    /// The next under the same hash. Only a lookup holds the lock for this, and for [`Self::discard`].
-    pub fn older(&self) -> Option<Self> {
+    /// The next under the same hash. This needs the lock of that hash, as does [`Self::discard`].
+    fn older(&self) -> Option<Self> {
         Self::new(self.worker, self.core.hsh_list.vtqe_next)
+    }
+
+    pub fn pages_behind(self) -> impl Iterator<Item = Self> {
+        std::iter::successors(self.older(), Self::older)
+            .filter(|it| it.core.boc.is_null() && !it.is_any(OC_F_DYING | OC_F_FAILED | OC_F_HFM | OC_F_HFP))
     }
 
     /// What a lookup does with a banned object.

@@ -10,6 +10,7 @@ use crate::config::{Vcl, VclSettings};
 use crate::handover::Handover;
 use crate::http::{ASKED, DEMAND, Http};
 use crate::object::StoredObject;
+use crate::restart::OwnRestart;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, text};
 
@@ -20,10 +21,11 @@ pub enum FallbackStage {
     /// Its lookup has met a copy that could stand in.
     Possible,
     /// Its fetch has failed, and it was restarted only to look again.
-    Owed,
-    /// This is that lookup.
     Taken,
 }
+
+/// What `vcl_hash` makes of a request.
+pub type RequestHash = [u8; 32];
 
 /// It lies in the request's workspace.
 #[derive(Clone, Copy)]
@@ -43,18 +45,27 @@ pub struct ClientTask {
     pub is_walking: bool,
     /// If not, even a hit may begin a fetch.
     pub has_fresh_object: bool,
+    /// The request before `vcl_hash` could change it, if there was room.
+    pub before_hash: Option<Http>,
     /// The request before `vcl_miss` could change it.
     pub as_looked_up: Option<Http>,
     pub answer: Option<OwnAnswer>,
     has_decided_answer: bool,
-    /// The request was restarted only so that it can pass.
-    pub owes_pass: bool,
+    /// The module's own restart, up to `vcl_hash` and then just beyond it.
+    pub owed: Option<OwnRestart>,
+    pub resumed: Option<OwnRestart>,
     pub fallback: FallbackStage,
+    /// The hash under which `vcl_hit` last ran.
+    pub last_hit: Option<RequestHash>,
+    /// VCL had a hit under this very hash, and has restarted. So it wants no other cache's copy either.
+    pub has_spurned_hit: bool,
 }
 
 thread_local! {
     /// `std.rollback(req)` ends a task's state. It waits here for the next call, which comes on the same thread.
     static ROLLED_BACK: Cell<Option<(RequestIdentity, *mut ClientTask)>> = const { Cell::new(None) };
+    /// A restart after that begins afresh but for `last_hit`. It has a new ID, so the request's first time names it.
+    static ROLLED_BACK_HIT: Cell<Option<((*mut req, f64), RequestHash)>> = const { Cell::new(None) };
 }
 
 /// A request's address and its transaction's ID, whose type differs by release.
@@ -75,6 +86,9 @@ extern "C" fn end(ctx: *const vrt_ctx, state: *mut c_void) {
         req.ws_req = unsafe { WS_Snapshot(ctx.ws) };
         task.is_last_url_canonical = false;
         ROLLED_BACK.set(Some((identity(req), task.0)));
+    }
+    if ctx.method != 0 {
+        ROLLED_BACK_HIT.set(task.last_hit.map(|digest| ((req.0, req.t_first), digest)));
     }
     // A pass never reaches the lookup, which would otherwise clear the filter.
     if req.vcf == &raw mut task.filter {
@@ -105,8 +119,10 @@ impl ClientTask {
 
     fn new(ctx: Ctx) -> Self {
         let urls = [Ptr(ctx.req().http0).url(); 2];
+        let req = ctx.req();
+        let rolled_back = (req.restarts > 0).then(|| ROLLED_BACK_HIT.take()).flatten();
         Self {
-            req: ctx.req(),
+            req,
             visit: Visit::arrive(),
             asked: Handover { urls, front_host: front_hosts(ctx), is_forced: false },
             is_last_url_canonical: false,
@@ -116,11 +132,17 @@ impl ClientTask {
             own_terms: None,
             is_walking: false,
             has_fresh_object: false,
+            before_hash: None,
             as_looked_up: None,
             answer: None,
             has_decided_answer: false,
-            owes_pass: false,
+            owed: None,
+            resumed: None,
             fallback: FallbackStage::None,
+            last_hit: rolled_back
+                .filter(|(owner, _)| *owner == (req.0, req.t_first))
+                .map(|(_, digest)| digest),
+            has_spurned_hit: false,
         }
     }
 
@@ -143,7 +165,7 @@ impl ClientTask {
 
     /// Returns whether there was room.
     pub fn hand_over(&self, request: Http) -> bool {
-        let is_forced = self.req.hash_always_miss() != 0 || self.req.d_ttl >= 0.0;
+        let is_forced = self.req.hash_always_miss() != 0 || self.req.d_ttl >= 0.0 || self.has_spurned_hit;
         Handover { is_forced, ..self.asked }.write_to(request)
     }
 }
@@ -169,19 +191,6 @@ extern "C" fn vmod_own_status(ctx: Ctx, vcl: Vcl) -> VCL_INT {
 extern "C" fn vmod_own_text(ctx: Ctx) -> *const c_char {
     let answer = ClientTask::of(ctx, VCL_MET_SYNTH).and_then(|task| task.answer);
     ctx.string(answer.map_or("", |answer| answer.body).as_bytes())
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn vmod_owes_pass(ctx: Ctx) -> VCL_BOOL {
-    ClientTask::of(ctx, VCL_MET_RECV).is_some_and(|mut task| std::mem::take(&mut task.owes_pass)).into()
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn vmod_owes_lookup(ctx: Ctx) -> VCL_BOOL {
-    let Some(mut task) = ClientTask::of(ctx, VCL_MET_RECV) else { return 0 };
-    task.fallback =
-        if task.fallback == FallbackStage::Owed { FallbackStage::Taken } else { FallbackStage::None };
-    (task.fallback == FallbackStage::Taken).into()
 }
 
 #[unsafe(no_mangle)]

@@ -3,8 +3,9 @@
 use larkspur_policy::{Fate, Sent, vary};
 
 use crate::fetch::{BackendTask, Leg};
-use crate::http::{EDGE, IF_NONE_MATCH, STAMP, VARY, split};
+use crate::http::{ASKED, EDGE, IF_NONE_MATCH, STAMP, VARY, split};
 use crate::object::{SIZE_DIGITS, StoredObject};
+use crate::stacked;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, some};
 
@@ -75,8 +76,12 @@ extern "C" fn vmod_stamp(ctx: Ctx) {
         return;
     }
     let (bo, reply) = (ctx.bo(), Ptr(ctx.http_beresp));
-    [STAMP, c"\x0fLarkspur-Label:", EDGE].into_iter().for_each(|name| reply.unset(name));
-    let Some(task) = BackendTask::of(ctx, ctx.method) else { return };
+    [STAMP, c"\x0fLarkspur-Label:", EDGE, ASKED].into_iter().for_each(|name| reply.unset(name));
+    let task = BackendTask::of(ctx, ctx.method);
+    if task.as_ref().is_none_or(|task| task.leg != Leg::ShieldAnswered) {
+        stacked::note_request(ctx);
+    }
+    let Some(task) = task else { return };
     // A subroutine above the include may have removed tags. Varnish has ended each line in its buffer with a zero.
     if let Some(htc) =
         some(bo.htc).filter(|it| ctx.method == VCL_MET_BACKEND_RESPONSE && !it.rxbuf_b.is_null())

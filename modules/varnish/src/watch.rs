@@ -6,6 +6,8 @@
 
 use std::ffi::c_void;
 use std::ptr::null_mut;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once};
 use std::thread;
 
@@ -19,20 +21,57 @@ use crate::task::some;
 const FAULT: &[u8] =
     b"Varnish caches pages without the gate: include larkspur.vcl above all other subroutines of each VCL";
 
+/// Whether a VCL has guarded a lookup since the last report.
+#[derive(Default)]
+pub struct Lookups(AtomicBool);
+
+impl Lookups {
+    pub fn note(&self) {
+        // A write for each would have all cores contend.
+        if !self.0.load(Relaxed) {
+            self.0.store(true, Relaxed);
+            // The next report would do this too, but its ban would cost the pages fetched meanwhile.
+            if let Some(mut strays) = STRAYS.try_lock().filter(|strays| strays.oldest.is_some()) {
+                strays.follow_labels();
+                strays.start_afresh();
+            }
+        }
+    }
+}
+
+struct WarmVcl {
+    address: usize,
+    gate: Arc<SharedGate>,
+    lookups: Arc<Lookups>,
+    /// It has had readers since the latest culprit's first stray.
+    is_in_use: bool,
+}
+
 /// A VCL is named by its address, which is only ever compared.
 struct Strays {
-    warm: Vec<(usize, Arc<SharedGate>)>,
+    warm: Vec<WarmVcl>,
     /// When the origin sent the oldest. It is zero if some may have come unseen.
     oldest: Option<f64>,
-    /// A VCL has been made active, or loaded for a label, since they were last banned.
+    /// A VCL has been made active, or loaded, or has come into use, since they were last banned.
     is_vcl_new: bool,
+    /// When that was last found to be so.
+    fresh_start: f64,
     /// The active VCL as it was last seen, and the one before.
     active: usize,
     former: usize,
+    /// The VCLs that have fetched any since one with the module was last loaded.
+    culprits: Vec<usize>,
 }
 
-static STRAYS: Mutex<Strays> =
-    Mutex::new(Strays { warm: Vec::new(), oldest: None, is_vcl_new: false, active: 0, former: 0 });
+static STRAYS: Mutex<Strays> = Mutex::new(Strays {
+    warm: Vec::new(),
+    oldest: None,
+    is_vcl_new: false,
+    fresh_start: 0.0,
+    active: 0,
+    former: 0,
+    culprits: Vec::new(),
+});
 
 /// The one that a request would get, even through a label. It is zero until the first VCL is in use.
 fn vcl_in_use() -> usize {
@@ -59,6 +98,14 @@ impl Strays {
         }
     }
 
+    /// Nor does it show where a label points. But a VCL that has been given one begins to have readers.
+    fn follow_labels(&mut self) {
+        for vcl in self.warm.iter_mut().filter(|vcl| vcl.lookups.0.swap(false, Relaxed)) {
+            let is_labelled = vcl.address != self.active && !self.culprits.contains(&vcl.address);
+            self.is_vcl_new |= !std::mem::replace(&mut vcl.is_in_use, true) && is_labelled;
+        }
+    }
+
     /// A ban cannot ask for a missing header, so it goes by age.
     fn ban(&mut self) {
         let Some(oldest) = self.oldest else { return };
@@ -74,18 +121,24 @@ impl Strays {
         }
     }
 
-    fn report(&mut self) {
-        self.follow_active();
-        let in_force =
-            self.warm.iter().find(|(vcl, _)| *vcl == self.active).map(|(_, gate)| Arc::clone(gate));
-        let fault = self.oldest.map(|_| FAULT);
-        // A new VCL gets a fresh start. If it skips the gate too, its first object will show that.
-        if std::mem::take(&mut self.is_vcl_new) && in_force.is_some() {
+    /// A new VCL gets a fresh start. If it skips the gate too, its first object will show that.
+    fn start_afresh(&mut self) {
+        if std::mem::take(&mut self.is_vcl_new) && self.warm.iter().any(|vcl| vcl.address == self.active) {
+            self.fresh_start = unsafe { VTIM_real() };
             self.ban();
         }
+    }
+
+    fn report(&mut self) {
+        self.follow_active();
+        self.follow_labels();
+        let in_force =
+            self.warm.iter().find(|vcl| vcl.address == self.active).map(|vcl| Arc::clone(&vcl.gate));
+        let fault = self.oldest.map(|_| FAULT);
+        self.start_afresh();
         // First, so that the agent sees no gap at a reload.
         in_force.iter().for_each(|gate| gate.attend(fault));
-        for (_, gate) in self.warm.iter().filter(|(vcl, _)| *vcl != self.active) {
+        for WarmVcl { gate, .. } in self.warm.iter().filter(|vcl| vcl.address != self.active) {
             if in_force.is_none() && fault.is_some() { gate.attend(fault) } else { gate.leave() }
         }
     }
@@ -98,11 +151,20 @@ extern "C" fn note_object(worker: *mut worker, _: *mut c_void, core: *mut objcor
     let mut strays = STRAYS.lock();
     strays.oldest = Some(stray.core.t_origin.min(strays.oldest.unwrap_or(f64::INFINITY)));
     strays.follow_active();
+    let Some(bo) = some(unsafe { THR_GetBusyobj() }) else { return };
     // A fetch can outlast its VCL, and then says nothing against the new one.
-    strays.is_vcl_new |= some(unsafe { THR_GetBusyobj() }).is_some_and(|bo| bo.vcl.addr() == strays.former);
+    if bo.vcl.addr() == strays.former || bo.t_first < strays.fresh_start {
+        strays.is_vcl_new = true;
+    } else if !strays.culprits.contains(&bo.vcl.addr()) {
+        strays.culprits.push(bo.vcl.addr());
+        for vcl in &mut strays.warm {
+            vcl.lookups.0.store(false, Relaxed);
+            vcl.is_in_use = false;
+        }
+    }
 }
 
-pub fn add(vcl: *mut vcl, gate: Arc<SharedGate>) {
+pub fn add(vcl: *mut vcl, gate: Arc<SharedGate>, lookups: Arc<Lookups>) {
     // The module is never unloaded, so the watch need never end.
     static START: Once = Once::new();
     START.call_once(|| {
@@ -117,10 +179,11 @@ pub fn add(vcl: *mut vcl, gate: Arc<SharedGate>) {
         });
     });
     let mut strays = STRAYS.lock();
-    strays.warm.push((vcl.addr(), gate));
+    strays.culprits.clear();
+    strays.warm.push(WarmVcl { address: vcl.addr(), gate, lookups, is_in_use: false });
     strays.is_vcl_new = true;
 }
 
 pub fn remove(vcl: *mut vcl) {
-    STRAYS.lock().warm.extract_if(.., |(warm, _)| *warm == vcl.addr()).for_each(|(_, gate)| gate.leave());
+    STRAYS.lock().warm.extract_if(.., |warm| warm.address == vcl.addr()).for_each(|warm| warm.gate.leave());
 }

@@ -1,0 +1,13 @@
+# An expired copy uncovered an older variant in Varnish
+
+**Found by** a model tester of the guarantees' assumptions. A copy with no `Vary` hid an older variant, was purged by a tag that only it had, and expired unread. Readers went back to the variant.
+
+**Cause.** Hidden variants went only [when a lookup met the copy that hid them](a-purge-uncovered-an-older-copy.md).
+
+**Fix.** When a fetch ends, Varnish drops each older object whose readers all match the new one. No request could reach those, so variants cannot push each other out.
+
+**Cost.** One walk of a page's objects for each fetch.
+
+**What is left.** A variant that is hidden only in part stays for its other readers, and comes back if the newer copy expires unread. nginx and the built-in edge were not changed.
+
+**Test.** `test_a_variant_that_was_wholly_hidden_does_not_outlive_the_copy_that_hid_it`.
