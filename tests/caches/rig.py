@@ -173,6 +173,13 @@ def running(*command: str | Path, **options: Any) -> Iterator["subprocess.Popen[
             yield process
         finally:
             process.terminate()
+            try:
+                process.wait(PATIENCE_S)
+            except subprocess.TimeoutExpired:
+                # traffic_manager can deadlock in its handler of the signal.
+                process.kill()
+                if command[0] == LARKSPUR:
+                    raise
 
 
 class Cluster:

@@ -684,11 +684,16 @@ class TrafficServer(Reboots):
         words = map(str, traffic_server.command(self.folder / "cache"))
         self.start_on_machine("cache", *(word.replace("traffic_server", "traffic_manager") for word in words))
         eventually("it serves", lambda: is_listening(self.port) and self.passes_health_check())
+        eventually("a receipt counts it", lambda: self.receipt()["servers"]["applied"])
+        self.await_caches(1)
 
     def test_a_manager_whose_server_cannot_start_holds_up_no_receipt(self) -> None:
         self.start_under_manager()
-        (self.folder / "cache" / "remap.config").write_text("mistyped / http://origin.example/\n")
+        (self.folder / "cache" / "remap.config").write_text("mapp / http://origin.example/\n")
         os.kill(self.processes_of_cache()[1], signal.SIGKILL)
+        logs = [self.folder / "cache.log", *(self.folder / "cache").glob("*.log")]
+        eventually("it gives up", lambda: any(b"remap.config failed" in log.read_bytes() for log in logs))
+        eventually("the agent says so", lambda: b"cache_down" in send(self.admin, "GET", "/readyz", {}).body)
         eventually("it counts as barred", lambda: self.receipt()["servers"]["barred"])
         self.assertTrue(self.receipt(20)["done"])
         self.assertTrue(is_listening(self.port))
