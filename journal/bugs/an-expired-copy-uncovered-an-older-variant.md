@@ -5,9 +5,10 @@
 **Cause.** Hidden variants went only [when a lookup met the copy that hid them](a-purge-uncovered-an-older-copy.md).
 
 **Fix.** When a fetch ends, Varnish drops each older object whose readers all match the new one. No request could reach those, so variants cannot push each other out.
+The built-in edge had a twin, when a reply that it may not store removed the newer copy. It now does the same.
 
 **Cost.** One walk of a page's objects for each fetch.
 
-**What is left.** A variant that is hidden only in part stays for its other readers, and comes back if the newer copy expires unread. nginx and the built-in edge were not changed.
+**What is left.** A variant that is hidden only in part stays for its other readers, and comes back if the newer copy expires unread. nginx was not changed. By reading, its variants come back only if the main copy is evicted and the origin returns to the same `Vary`.
 
-**Test.** `test_a_variant_that_was_wholly_hidden_does_not_outlive_the_copy_that_hid_it`.
+**Test.** `test_a_variant_that_was_wholly_hidden_does_not_outlive_the_copy_that_hid_it`, and the same in `crates/proxy`.

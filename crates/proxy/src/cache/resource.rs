@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::Object;
 use crate::rules::credentials;
+use crate::rules::freshness::is_failure;
 
 /// Newest first.
 pub type Objects = SmallVec<[Arc<Object>; 1]>;
@@ -32,6 +33,13 @@ pub struct Unshared {
     pub had_credentials: bool,
 }
 
+fn hides(newer: &Object, older: &Object) -> bool {
+    let (wide, narrow) = (&newer.variant, &older.variant);
+    let is_wholly = || narrow.lies_within(wide) && (narrow.is_for_guests() || !wide.is_for_guests());
+    wide.overlaps(narrow)
+        && (!newer.stamp.may_store() || newer.content().is_some() && !is_failure(newer.status) && is_wholly())
+}
+
 impl Resource {
     pub fn select(&self, request: &HeaderMap) -> Option<&Arc<Object>> {
         self.objects.iter().find(|object| object.variant.matches(request))
@@ -41,12 +49,13 @@ impl Resource {
         self.displaced.iter().find(|(new, _)| Arc::ptr_eq(new, object)).map(|(_, old)| old)
     }
 
-    /// Drops older variants that a purged one overlaps, so that its readers cannot go back to them.
+    /// Drops older variants that a purged one overlaps, so that its readers cannot go back to them. Those that no request
+    /// can reach go too, or they would come back once the copy that hides them had gone.
     pub(super) fn drop_hidden(&mut self) {
-        let mut purged = Objects::new();
+        let mut newer = Objects::new();
         self.objects.retain(|object| {
-            let is_hidden = purged.iter().any(|newer| newer.variant.overlaps(&object.variant));
-            purged.extend((!object.stamp.may_store()).then(|| Arc::clone(object)));
+            let is_hidden = newer.iter().any(|newer| hides(newer, object));
+            newer.push(Arc::clone(object));
             !is_hidden
         });
     }

@@ -58,3 +58,13 @@ async fn a_name_that_vary_repeats_counts_once_and_too_many_names_are_not_stored(
     let names: String = (0..65).map(|number| format!("h{number}, ")).collect();
     assert!(!rig.reuses("", "", 200, &format!("{FRESH}\nVary: {names}")).await);
 }
+
+#[tokio::test]
+async fn a_variant_that_was_wholly_hidden_does_not_outlive_the_copy_that_hid_it() {
+    let (rig, translated) = (Rig::new().await, format!("{FRESH}\nVary: Accept-Language"));
+    rig.miss_as("Accept-Language: de", "/", &translated, "first").await;
+    rig.miss("/", "Cache-Control: public, max-age=0\nETag: \"2\"", "second").await;
+    rig.miss("/", "Cache-Control: no-store", "third").await;
+    let got = rig.read("Accept-Language: de", "/", 200, &translated).await.0;
+    assert_ne!(got.body, "first");
+}
