@@ -67,6 +67,12 @@ impl Operation {
             || role == OperatorRole::Join && matches!(self, Self::Note(AuditAction::JoinEdge, _))
     }
 
+    /// Whether it can be needed again once it has been made. Revocations are for good.
+    pub fn is_reversible(&self) -> bool {
+        use Operation::{Expect, RevokeEdges, RevokeOperator, RevokeToken};
+        !matches!(self, Expect { .. } | RevokeToken { .. } | RevokeOperator { .. } | RevokeEdges { .. })
+    }
+
     /// The least that an operator needs for it.
     pub fn role(&self) -> OperatorRole {
         use Operation::{Add, AddToken, Expect, Put, Remove, RevokeToken, Set};

@@ -37,7 +37,7 @@ impl Publishers {
     }
 
     fn is_open_to(&self, request: &ChangeRequest) -> bool {
-        self.plan_alone(request).is_ok_and(|alone| !alone.is_empty())
+        self.plan_alone(request).is_ok_and(|alone| !request.is_needless(&alone))
     }
 
     /// Extends an encoded change to version `base`, which must be this one, by each request that can follow it.

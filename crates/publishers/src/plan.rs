@@ -54,7 +54,11 @@ fn dated_plan(draft: &Draft, request: &ChangeRequest) -> Result<Change> {
 impl Publishers {
     /// Checks operations that have no author against this version.
     pub fn plan(&self, number: u64, operations: &[Operation]) -> Result<Change> {
-        Draft::new(self).plan(&ChangeRequest { number, author: None, operations: operations.to_vec() })
+        Draft::new(self).plan(&ChangeRequest {
+            number,
+            operations: operations.to_vec(),
+            ..Default::default()
+        })
     }
 
     pub(crate) fn plan_alone(&self, request: &ChangeRequest) -> Result<Change> {
@@ -68,7 +72,7 @@ impl Publishers {
         for request in requests {
             match (self.plan_alone(request), &first) {
                 (Err(error), _) => outcomes.push((request.number, Err(error))),
-                (Ok(alone), _) if alone.is_empty() => outcomes.push((request.number, Ok(()))),
+                (Ok(alone), _) if request.is_needless(&alone) => outcomes.push((request.number, Ok(()))),
                 (Ok(_), Some(_)) => gathering.iter_mut().for_each(|gathering| gathering.join(request)),
                 (Ok(alone), None) => match self.encode_checked(&alone) {
                     Ok(encoded) => (first, gathering) = (Some(encoded), Gathering::new(self, alone)),

@@ -35,8 +35,8 @@ impl TableProvenance {
         let requests = Arc::make_mut(&mut self.requests);
         requests.extend(change.requests.iter().map(|&request| (request, version)));
         requests.drain(..requests.len().saturating_sub(REQUESTS_KEPT));
-        // A mere note outdates no file.
-        if change.alters_nothing() && !change.is_empty() {
+        // A mere note outdates no file, and nor does the number of a needless request.
+        if change.alters_nothing() && (!change.is_empty() || change.file.is_none() && !change.is_legacy) {
             return;
         }
         self.changed_at = version;

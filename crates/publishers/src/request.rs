@@ -5,10 +5,10 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Operation, TokenHash};
+use crate::{Change, Operation, TokenHash};
 
 /// It holds all that its outcome depends on, so every intake plans it alike.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ChangeRequest {
     /// Random, and the same in every retry.
     pub number: u64,
@@ -16,6 +16,16 @@ pub struct ChangeRequest {
     pub author: Option<Author>,
     /// They take effect together or not at all.
     pub operations: Vec<Operation>,
+    /// Its number is saved even if the table needs no change, since a repeat could otherwise undo a later one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_remembered: bool,
+}
+
+impl ChangeRequest {
+    /// Whether it needs no version, if this is what it comes to.
+    pub(crate) fn is_needless(&self, change: &Change) -> bool {
+        change.is_empty() && !self.is_remembered
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

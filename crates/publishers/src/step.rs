@@ -48,7 +48,7 @@ struct Planner<'a> {
 }
 
 impl Draft<'_> {
-    pub fn plan(&self, ChangeRequest { number, author, operations }: &ChangeRequest) -> Result<Change> {
+    pub fn plan(&self, ChangeRequest { number, author, operations, .. }: &ChangeRequest) -> Result<Change> {
         let mut planner = Planner {
             draft: self,
             rights: self.rights(author.as_ref())?,

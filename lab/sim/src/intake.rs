@@ -286,7 +286,7 @@ fn offer(core: &mut Intake, edit: TableEdit, host: &mut DiskHost) {
     }
     let (table, request) = (&host.daemon.table, edit.request());
     let operations = table::operations(&host.host.env.shared.plan.table, edit);
-    let requests = [ChangeRequest { number: request, author: None, operations }.into()];
+    let requests = [ChangeRequest { number: request, operations, ..Default::default() }.into()];
     if table.version_made_by(request).is_none() {
         table
             .offers(&requests, MAX_OFFER_BYTES)

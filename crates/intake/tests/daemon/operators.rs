@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_publishers::TokenHash;
+use larkspur_publishers::{Operation, TokenHash};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, eventually};
@@ -220,6 +220,52 @@ fn a_request_with_the_same_key_is_made_once() {
     };
     let replies = [set(5, "Idempotency-Key: a"), set(6, "Idempotency-Key: b"), set(5, "Idempotency-Key: a")];
     assert_eq!(replies.map(|reply| reply["purges_per_s"].clone()), [5, 6, 6]);
+}
+
+#[test]
+fn a_request_that_changed_nothing_undoes_no_later_change_when_it_is_repeated() {
+    let api = Api::start();
+    let set = |rate: u32, key| {
+        api.send(&api.admin, "PATCH publishers/p2", key, json!({"purges_per_s": rate})).json()
+    };
+    let replies = [set(100, "Idempotency-Key: a"), set(6, "Accept: */*"), set(100, "Idempotency-Key: a")];
+    assert_eq!(replies.map(|reply| reply["purges_per_s"].clone()), [100, 6, 6]);
+
+    // Nor does it outdate a file.
+    let (commands, removal) = (api.intake.commands(), Operation::Remove { id: "p1".into() });
+    let edited = commands.read().unwrap().unwrap().1.edited(removal, 1).unwrap();
+    set(6, "Idempotency-Key: b");
+    commands.push(&edited, None, 0).unwrap();
+}
+
+#[test]
+fn a_repeated_request_brings_back_no_intake_that_has_been_removed_since() {
+    let api = Api::start();
+    let address = json!({"address": format!("{}:6500", api.intake.config.address.ip())});
+    let add = |key| api.send(&api.admin, "PUT intakes/oslo", key, address.clone()).status;
+    let keys = ["Idempotency-Key: needed", "Idempotency-Key: needless"];
+    assert_eq!(keys.map(add), [200; 2]);
+    api.expect(200, &api.admin, "DELETE intakes/oslo", NONE);
+    let standing = || api.expect(200, &api.admin, "GET intakes", NONE)["intakes"][1]["standing"].take();
+    eventually("it has left", || standing() == "removed");
+    assert_eq!((keys.map(add), standing()), ([409; 2], "removed".into()));
+}
+
+#[test]
+fn a_change_that_cannot_honour_a_condition_is_refused() {
+    let api = Api::start();
+    let token = &api.intake.tokens[0];
+    for condition in ["If-Match: \"outdated\"", "If-None-Match: *"] {
+        for (line, body) in [
+            ("POST changes", json!({"operations": [{"remove": {"id": "p0"}}]})),
+            (&format!("DELETE publishers/p0/tokens/{}", id(token)), NONE),
+            ("POST publishers/p0/tokens", NONE),
+            ("PUT table?force=2", site("only")),
+        ] {
+            api.send(&api.admin, line, condition, body).expect(400, "`expect`");
+        }
+    }
+    assert_eq!(api.works([token]), [true]);
 }
 
 #[test]

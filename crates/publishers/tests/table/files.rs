@@ -108,6 +108,11 @@ proptest! {
         for (kind, copy, operation) in steps {
             let (before, (file, pulled_at)) = (network.intake.clone(), &mut copies[copy]);
             match kind {
+                // A version that holds only a request's number outdates no copy.
+                0 if before.plan(0, std::slice::from_ref(&operation)).is_ok_and(|it| it.is_empty()) => {
+                    network.run(&[operation]).unwrap();
+                    copies.iter_mut().filter(|it| it.1 == before.version()).for_each(|it| it.1 += 1);
+                }
                 0 => _ = network.run(&[operation]),
                 1 => (*file, *pulled_at) = (network.pull(), before.version()),
                 2 => *file = file.edited(operation, 0).unwrap_or(file.clone()),

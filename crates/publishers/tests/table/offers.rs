@@ -4,7 +4,7 @@ use crate::{Network, add_token, publisher, revoke, set_bound, set_hosts};
 
 impl Network {
     fn offer(&self, request: u64, operation: Operation) -> Vec<u8> {
-        let request = ChangeRequest { number: request, author: None, operations: vec![operation] };
+        let request = ChangeRequest { number: request, operations: vec![operation], ..Default::default() };
         self.intake.offers(&[request.into()], 1000).remove(0)
     }
 
@@ -89,4 +89,13 @@ fn a_carried_request_that_reuses_an_id_begins_a_new_tenure() {
     network.run(&[Operation::Remove { id: "a".into() }]).unwrap();
     network.run_carrying(set_bound("b", 2), &[network.offer(1, again())]);
     assert!(network.intake.by_id("a").is_some() && network.intake.tenure_began_ms("a") > 0);
+}
+
+#[test]
+fn a_needless_request_that_may_be_repeated_is_carried_for_its_number() {
+    let mut network = Network::with(&["a", "b"]);
+    let operations = vec![set_hosts("a", &["a.example"])];
+    let request = ChangeRequest { number: 1, author: None, operations, is_remembered: true };
+    network.run_carrying(set_bound("b", 2), &network.intake.offers(&[request.into()], 1000));
+    assert_eq!(network.made([1]), [Some(2)]);
 }

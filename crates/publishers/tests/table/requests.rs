@@ -36,6 +36,7 @@ impl Network {
                     number,
                     author: Some(Author { credential, from: None, at_ms: 1 }),
                     operations,
+                    is_remembered: false,
                 })
             },
         ));

@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 
+use anyhow::anyhow;
 use http::{Method, StatusCode};
 use larkspur_protocol::{PeerStatus, RosterChange, Standing};
-use larkspur_publishers::{AuditAction, OperatorRole};
+use larkspur_publishers::{AuditAction, OperatorRole, Publishers};
 use larkspur_types::Time;
 use serde::Deserialize;
 use serde_json::json;
@@ -16,6 +17,7 @@ use crate::api::common::{ApiReply, json_reply};
 use crate::body::RequestBody;
 use crate::failure::ApiError;
 use crate::machine::IntakeMachine;
+use crate::publishers::on;
 use crate::roster;
 
 #[derive(Deserialize)]
@@ -50,8 +52,9 @@ pub async fn change(
             && matches!(it.standing, Standing::Joining | Standing::Voting) == adds
     };
     // The note comes first, since an intake that has been removed can save none.
-    if !ask(visit, roster::list).await?.iter().any(is_done) {
-        visit.note(AuditAction::ChangeIntakes, detail).await?;
+    let is_needed = !ask(visit, roster::list).await?.iter().any(is_done);
+    if is_needed || visit.idempotency_key().is_some() {
+        note_once(visit, city, detail, is_needed).await?;
     }
     loop {
         let (rules, change) = (rules.clone(), change.clone());
@@ -61,6 +64,31 @@ pub async fn change(
         }
         pause(visit, deadline).await?;
     }
+}
+
+/// Saves the request's number, and a note if it `is_needed`. It refuses a repeat that would undo a later request.
+async fn note_once(
+    visit: &OperatorRequest<'_>,
+    city: &str,
+    detail: String,
+    is_needed: bool,
+) -> Result<(), ApiError> {
+    let (number, author) = (visit.request_number(&detail), Some(visit.author()));
+    let operations =
+        Vec::from_iter(is_needed.then(|| Operation::Note(AuditAction::ChangeIntakes, detail.clone())));
+    let table = visit.save(&ChangeRequest { number, author, operations, is_remembered: true }.into()).await?;
+    let name = format!("{city:?}").to_lowercase();
+    let is_latest = move |table: &Publishers| {
+        let notes = table.audit().filter(|it| it.action == AuditAction::ChangeIntakes);
+        let latest = notes.filter(|it| it.detail.to_lowercase().contains(&name)).max_by_key(|it| it.number);
+        latest.is_some_and(|it| it.detail == detail)
+    };
+    if is_needed && !on(&table, is_latest).await? {
+        return Err(conflict(anyhow!(
+            "a later request for this city has overtaken this one. To make it anew, use a new Idempotency-Key"
+        )));
+    }
+    Ok(())
 }
 
 pub async fn give_up(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {

@@ -7,6 +7,7 @@ mod table;
 mod tokens;
 mod visit;
 
+use http::header::{IF_MATCH, IF_NONE_MATCH};
 use larkspur_publishers::{Operation, OperatorRole};
 use larkspur_types::DrainKind;
 use percent_encoding::percent_decode;
@@ -30,6 +31,9 @@ const ROOTS: [&[u8]; 9] = [
     b"drains",
 ];
 
+const UNCONDITIONAL: &str =
+    "only /v1/publishers/ID takes If-Match or If-None-Match. In /v1/changes, use the operation `expect`";
+
 pub fn has_path(path: &[u8]) -> bool {
     let root = path.strip_prefix(b"/v1/").and_then(|rest| rest.split(|byte| b"/?".contains(byte)).next());
     root.is_some_and(|root| ROOTS.contains(&root))
@@ -47,6 +51,10 @@ pub async fn answer(
     let joins = head.method == "POST" && parts == ["servers"];
     let least = if joins { OperatorRole::Join } else { OperatorRole::ReadOnly };
     let visit = &OperatorRequest::begin(service, head, query, least).await?;
+    let is_conditional = head.headers.contains_key(IF_MATCH) || head.headers.contains_key(IF_NONE_MATCH);
+    if is_conditional && head.method != "GET" && !matches!(&parts[..], [root, _] if root == "publishers") {
+        return Err(ApiError::BadRequest(UNCONDITIONAL.into()));
+    }
     let only = |allow| Err(ApiError::WrongMethod { allow });
     match (head.method.as_str(), &Vec::from_iter(parts.iter().map(|part| &**part))[..]) {
         ("GET", ["publishers"]) => publishers::list(visit).await,

@@ -155,9 +155,13 @@ impl<'a> OperatorRequest<'a> {
         Author { credential, from: Some(self.head.peer), at_ms: wall_ms() }
     }
 
+    pub fn idempotency_key(&self) -> Option<&[u8]> {
+        self.head.header("idempotency-key")
+    }
+
     /// The same at any intake, for the same sender, `Idempotency-Key` and content.
     pub fn request_number(&self, content: &impl Serialize) -> u64 {
-        let Some(key) = self.head.header("idempotency-key") else { return random_u64() };
+        let Some(key) = self.idempotency_key() else { return random_u64() };
         let named = to_json(&(key, Some(self.token).filter(|_| !self.is_local()), content));
         let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &named);
         u64::from_le_bytes(*digest.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
@@ -189,8 +193,8 @@ impl<'a> OperatorRequest<'a> {
 
     /// Puts on record what is done outside the table.
     pub async fn note(&self, action: AuditAction, detail: String) -> Result<Arc<Publishers>, ApiError> {
-        let operations = vec![Operation::Note(action, detail)];
-        self.save(&Arc::new(ChangeRequest { number: random_u64(), author: Some(self.author()), operations }))
+        let (author, operations) = (Some(self.author()), vec![Operation::Note(action, detail)]);
+        self.save(&Arc::new(ChangeRequest { number: random_u64(), author, operations, is_remembered: false }))
             .await
     }
 
@@ -201,7 +205,10 @@ impl<'a> OperatorRequest<'a> {
         let former = operations.iter().filter_map(routed).filter_map(|id| before.by_id(id));
         let (hosts, ()) =
             (Vec::from_iter(former.flat_map(|publisher| publisher.hosts.clone())), drop(before));
-        let request = Arc::new(ChangeRequest { number, author: Some(self.author()), operations });
+        let is_remembered =
+            self.idempotency_key().is_some() && operations.iter().any(Operation::is_reversible);
+        let request =
+            Arc::new(ChangeRequest { number, author: Some(self.author()), operations, is_remembered });
         let table = self.save(&request).await?;
         // A request that is repeated changes nothing, and so waits for the same servers.
         let heirs = hosts.iter().filter_map(|host| table.by_host(host)).map(|site| &site.publisher.id);
