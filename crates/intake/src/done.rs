@@ -5,19 +5,39 @@
 
 use larkspur_history::Exceptions;
 use larkspur_protocol::{Intake, IntakeStatus, Positions, PurgeId, Receipt, Terms};
-use larkspur_publishers::Publishers;
+use larkspur_publishers::{Publishers, RevokedEdges};
 use larkspur_service::LivePublishers;
 use larkspur_types::Time;
+
+use crate::publishers::{EdgeRevocation, TableProgress};
 
 pub struct DoneTracker {
     publishers: LivePublishers,
     /// The cached result of [`Self::exceptions`], keyed by the table's version, `routes_done` and the current second.
     exceptions: ([u64; 3], Exceptions),
+    revoked: (RevokedEdges, Option<EdgeRevocation>),
 }
 
 impl DoneTracker {
     pub fn new(publishers: LivePublishers) -> Self {
-        Self { publishers, exceptions: Default::default() }
+        Self { publishers, exceptions: Default::default(), revoked: Default::default() }
+    }
+
+    /// Call it for each table that is installed.
+    pub fn notice_table(&mut self, now: Time) {
+        let table = self.publishers.current();
+        if *table.revoked_edges() != self.revoked.0 {
+            let revocation = EdgeRevocation { version: table.version(), saved_by: now };
+            self.revoked = (table.revoked_edges().clone(), Some(revocation));
+        }
+    }
+
+    pub fn table_progress(&self, intake: &Intake) -> TableProgress {
+        TableProgress {
+            table_done: intake.table_done(),
+            routes_done: intake.routes_done(),
+            last_revocation: self.revoked.1,
+        }
     }
 
     pub fn positions(&self, intake: &Intake, now: Time, publisher: &str, is_soft: bool) -> Positions {

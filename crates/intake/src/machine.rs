@@ -273,7 +273,7 @@ impl IntakeMachine {
     }
 
     fn free_waiters(&mut self, now: Time) {
-        let in_force = [self.intake.table_done(), self.intake.routes_done()];
+        let in_force = self.done.table_progress(&self.intake);
         self.table
             .confirmation
             .in_force
@@ -363,6 +363,7 @@ impl Machine for IntakeMachine {
             IntakeCommand::TableSynced => self.intake.handle_table_synced(now),
             IntakeCommand::OriginLeasesWritten => self.intake.handle_origin_write(now),
             IntakeCommand::TableInstalled { snapshot } => {
+                self.done.notice_table(now);
                 self.intake.set_revoked(self.table.publishers.current().revoked_edges().ids());
                 self.intake.set_drains(Arc::clone(&self.table.publishers.current().drains));
                 self.intake.handle_table_installed(now, snapshot);

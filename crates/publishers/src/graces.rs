@@ -1,5 +1,5 @@
-//! Notes each version that lowers `serve_stale_s` for a host. An edge that is cut off goes by the former value, and so
-//! must the receipts of whoever has the host now.
+//! Notes each version that lowers `serve_stale_s` for a host, or gives it another publisher or origin. An edge that is
+//! cut off goes by the former value, and so must the receipts of whoever has the host now.
 
 use std::sync::Arc;
 
@@ -8,6 +8,14 @@ use crate::{Change, FormerGrace, Publishers};
 impl FormerGrace {
     fn includes(self, other: Self) -> bool {
         self.version >= other.version && self.seconds >= other.seconds
+    }
+
+    /// Keeps only the graces that no other includes.
+    pub(crate) fn add_to(self, graces: &mut Vec<Self>) {
+        if !graces.iter().any(|known| known.includes(self)) {
+            graces.retain(|&known| !self.includes(known));
+            graces.push(self);
+        }
     }
 }
 
@@ -25,8 +33,10 @@ impl Publishers {
     pub(crate) fn note_lower_graces(&mut self, old: &Self, change: &Change) {
         for (id, new) in &change.updates {
             let Some(was) = old.by_id(id) else { continue };
-            if new.as_ref().is_none_or(|new| new.serve_stale_s < was.serve_stale_s || new.hosts != was.hosts)
-            {
+            if new.as_ref().is_none_or(|new| {
+                new.serve_stale_s < was.serve_stale_s
+                    || (&new.hosts, &new.origin) != (&was.hosts, &was.origin)
+            }) {
                 self.note_grace(
                     id,
                     FormerGrace { version: self.version, seconds: was.serve_stale_s.unwrap_or(0) },
@@ -51,9 +61,7 @@ impl Publishers {
 
     pub(crate) fn note_grace(&mut self, id: &str, grace: FormerGrace) {
         if grace.seconds > 0 && !self.former_graces(id).iter().any(|known| known.includes(grace)) {
-            let graces = Arc::make_mut(&mut self.former_graces).entry(id.into()).or_default();
-            graces.retain(|&known| !grace.includes(known));
-            graces.push(grace);
+            grace.add_to(Arc::make_mut(&mut self.former_graces).entry(id.into()).or_default());
         }
     }
 }

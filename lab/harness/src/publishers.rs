@@ -52,8 +52,9 @@ fn update(blueprint: &Blueprint) -> Result<()> {
     }
     let (_, table) = intakes.pull(true)?.context("the intakes have stopped")?;
     publishers_file::write(&blueprint.publishers_path(), &table)?;
-    // Unlike the push, this does not wait for an earlier run's edges, whose leases on its origin may still run.
-    let changed = intakes.change(Vec::new(), PATIENCE_S)?.context("the intakes have stopped")?;
+    // This names no origin, so it does not wait for an earlier run's edges, whose leases on theirs may still run.
+    let always_met = Operation::Expect { id: String::new(), etags: Vec::new() };
+    let changed = intakes.change(vec![always_met], PATIENCE_S)?.context("the intakes have stopped")?;
     ensure!(changed.error.is_none(), "some nodes do not take them up");
     Ok(())
 }

@@ -33,8 +33,23 @@ pub(crate) struct TableFreshness {
     clock: Clock,
     /// Whether the intake has been shown a newer table than it holds. It only chooses the wording of a refusal.
     pub lacks_table: AtomicBool,
-    /// The version that is in force everywhere, and the one through which changes of origin are done.
-    pub in_force: watch::Sender<[u64; 2]>,
+    pub in_force: watch::Sender<TableProgress>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct TableProgress {
+    /// No node without this version has a lease.
+    pub table_done: u64,
+    /// Changes of origin are done through this version.
+    pub routes_done: u64,
+    pub last_revocation: Option<EdgeRevocation>,
+}
+
+/// The first version in which this process found the present list of revoked edges, and when.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct EdgeRevocation {
+    pub version: u64,
+    pub saved_by: Time,
 }
 
 impl TableFreshness {

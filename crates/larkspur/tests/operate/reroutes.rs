@@ -237,3 +237,46 @@ fn revoking_an_edge_that_is_cut_off_does_not_end_the_wait_for_it() {
     machines.site.ok(&format!("node revoke lima-1 --admin {}", machines.site.admin(0)));
     assert_reroute_waits(&machines);
 }
+
+#[test]
+fn a_request_waits_for_the_changes_of_origin_that_it_names_however_often_it_is_sent() {
+    let machines = start(Machines::prepare());
+    machines.run(0, "publisher add wide --host *.example --origin http://127.0.0.1:9");
+    let admin = machines.run(0, "operator add --role administrator");
+    let url = |intake, path| format!("http://{}:7402/v1/{path}?timeout_s=2", machines.site.ip(intake));
+    let status = |request: RequestBuilder| {
+        request.bearer_auth(&admin).header("idempotency-key", "once").send().unwrap().status().as_u16()
+    };
+    let remove = |intake| status(client().delete(url(intake, "publishers/a")));
+    let await_all = || status(client().post(url(2, "changes")).json(&json!({"operations": []})));
+    machines.signal(EDGE, Signal::STOP);
+    assert_eq!(remove(0), 504);
+
+    // This push names no origin. By its end the edge's lease has run out, so only origins are waited for.
+    machines.run(0, "publisher pull");
+    machines.put_file(EDGE, &machines.file(0));
+    machines.run(EDGE, &format!("token revoke {} --file-only", machines.tokens[1]));
+    let push = machines.on(EDGE, &format!("publisher push {}", machines.site.remotely(0, &admin)));
+    machines.site.ok(&push);
+
+    assert_eq!([remove(0), remove(1), await_all()], [504; 3]);
+    assert_eq!(machines.site.run(&format!("{push} --timeout-s 2")).status.code(), Some(1));
+    machines.signal(EDGE, Signal::CONT);
+    eventually("it is in force", || [remove(1), await_all()] == [200; 2]);
+}
+
+#[test]
+fn a_host_has_not_moved_while_a_server_may_serve_its_former_owners_copies_stale() {
+    let machines = start(Machines::prepare());
+    machines.run(0, "publisher set a --serve-stale-s 3600");
+    machines.signal(EDGE, Signal::STOP);
+    machines.run(0, "publisher set p0 --host p0.example,more.example");
+    let steps = ["publisher set a --host a.example", "publisher set b --host b.example,moving.example"];
+    for step in steps {
+        let said = machines.site.run(&machines.on(0, &format!("{step} --timeout-s 2")));
+        let (code, said) = (said.status.code(), String::from_utf8_lossy(&said.stderr));
+        assert!(code == Some(1) && said.contains("`serve_stale_s` of 3600"), "{step}: {said}");
+    }
+    machines.signal(EDGE, Signal::CONT);
+    steps.iter().for_each(|step| _ = machines.run(0, step));
+}

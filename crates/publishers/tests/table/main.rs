@@ -1,6 +1,7 @@
 mod changes;
 mod files;
 mod formats;
+mod former_terms;
 mod graces;
 mod limits;
 mod offers;

@@ -5,14 +5,15 @@ use std::net::SocketAddr;
 use anyhow::anyhow;
 use http::{Method, StatusCode};
 use larkspur_protocol::{PeerStatus, RosterChange, Standing};
-use larkspur_publishers::{AuditAction, OperatorRole, Publishers};
+use larkspur_publishers::{AuditAction, ChangeRequest, Operation, OperatorRole, Publishers};
 use larkspur_types::Time;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::visit::{OperatorRequest, POLL_INTERVAL};
+use super::in_force::POLL_INTERVAL;
+use super::visit::OperatorRequest;
 use crate::api::common::{ApiReply, json_reply};
 use crate::body::RequestBody;
 use crate::failure::ApiError;

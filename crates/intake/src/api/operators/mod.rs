@@ -1,5 +1,6 @@
 //! The operators' API, and the part of it by which publishers look after their own tokens.
 
+mod in_force;
 mod intakes;
 mod publishers;
 mod servers;

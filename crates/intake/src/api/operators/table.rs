@@ -11,6 +11,7 @@ use larkspur_service::files::MAX_INPUT_MIB;
 use serde::Deserialize;
 use serde_json::json;
 
+use super::in_force::Awaited;
 use super::visit::{OperatorRequest, changed_reply, denied, patience, unsaved};
 use crate::api::common::{ApiReply, json_bytes_reply};
 use crate::body::RequestBody;
@@ -78,7 +79,6 @@ pub async fn push(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result
         .map_err(|error| denied(&error))?;
     let (came, request) = (visit.service.clock.now(), visit.request_number(&file.fingerprint()));
     desk.watcher.catch_up().await?;
-    let revoked = desk.editor.table().revoked_edges().clone();
     let plan = move |table: &Publishers| {
         let is_first = force.is_none_or(|version| version == table.version());
         Objection::Conflict.unless(is_first, || "another change came first: run this again")?;
@@ -90,11 +90,8 @@ pub async fn push(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result
     let (editor, author) = (Arc::clone(&desk.editor), visit.author());
     let work = tokio::spawn(async move { editor.commit(author, came, request, plan).await });
     let table = work.await.map_err(|_| ApiError::ShuttingDown)?.map_err(unsaved)?;
-    let bars_edges = *table.revoked_edges() != revoked;
-    Ok(changed_reply(
-        &visit.follow(table.version(), table.last_rerouted_at(), bars_edges, patience).await?,
-        json!({}),
-    ))
+    let awaited = move |table: &Publishers| Awaited::of_file(table, request);
+    Ok(changed_reply(&visit.follow(&table, awaited, patience).await?, json!({})))
 }
 
 /// Newest first.

@@ -1,25 +1,23 @@
 //! What every request to this API goes through: who sent it, and the one way to have a change made and see it in force.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use http::StatusCode;
 use larkspur_history::wall_ms;
-use larkspur_protocol::{IntakeStatus, Refusal};
+use larkspur_protocol::Refusal;
 use larkspur_publishers::{
     AuditAction, Author, ChangeRequest, Credential, Denial, Objection, Operation, OperatorRole, Publishers,
     TokenHash,
 };
-use larkspur_runtime::{CoreReport, Machine};
 use larkspur_service::servers::page_size;
 use larkspur_service::{random_u64, redact};
-use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
+use larkspur_types::Time;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::time::timeout;
 
+use super::in_force::Awaited;
 use crate::api::common::{ApiReply, BEARER_HEADER, bearer_token, json_reply, to_json};
 use crate::api::json::parse_object;
 use crate::body::RequestBody;
@@ -35,11 +33,6 @@ const MAX_OPERATIONS: usize = 2000;
 const USUAL_TIMEOUT_S: u32 = 30;
 /// An intake that has not heard from a majority for this long leaves changes to the others.
 const SILENCE: Duration = Duration::from_millis(1500);
-/// Far longer than a connected node takes to report a change, and well short of a lease.
-const ABSENT_AFTER: Duration = Duration::from_secs(4);
-const ABSENT: &str =
-    "Edges that are out of touch serve nothing from cache until they have it. See `larkspur status`.";
-pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct OperatorRequest<'a> {
     pub service: &'a Service,
@@ -199,63 +192,29 @@ impl<'a> OperatorRequest<'a> {
     }
 
     pub async fn change(&self, operations: Vec<Operation>) -> Result<(Changed, Arc<Publishers>), ApiError> {
-        let (patience, before) = (self.patience()?, self.service.desk.editor.table());
-        let number = self.request_number(&operations);
-        // A wildcard's owner can inherit a host, and with it a wait.
-        let former = operations.iter().filter_map(routed).filter_map(|id| before.by_id(id));
-        let (hosts, ()) =
-            (Vec::from_iter(former.flat_map(|publisher| publisher.hosts.clone())), drop(before));
+        let (patience, number) = (self.patience()?, self.request_number(&operations));
         let is_remembered =
             self.idempotency_key().is_some() && operations.iter().any(Operation::is_reversible);
         let request =
             Arc::new(ChangeRequest { number, author: Some(self.author()), operations, is_remembered });
         let table = self.save(&request).await?;
-        // A request that is repeated changes nothing, and so waits for the same servers.
-        let heirs = hosts.iter().filter_map(|host| table.by_host(host)).map(|site| &site.publisher.id);
-        let present = request.operations.iter().filter_map(routed).filter(|id| table.by_id(id).is_some());
-        let rerouted_at = present.chain(heirs).map(|id| table.rerouted_at(id)).max().unwrap_or(0);
-        let bars_edges = request.operations.iter().any(|it| matches!(it, Operation::RevokeEdges { .. }));
-        Ok((self.follow(table.version(), rerouted_at, bars_edges, patience).await?, table))
+        let routes_done = self.service.confirmation.in_force.borrow().routes_done;
+        let awaited = move |table: &Publishers| Awaited::of_request(table, &request.operations, routes_done);
+        Ok((self.follow(&table, awaited, patience).await?, table))
+    }
+
+    /// Waits until a change that `table` has is in force.
+    pub async fn follow(
+        &self,
+        table: &Arc<Publishers>,
+        awaited: impl FnOnce(&Publishers) -> Awaited + Send + 'static,
+        patience: Duration,
+    ) -> Result<Changed, ApiError> {
+        on(table, awaited).await.map_err(unsaved)?.follow(self.service, patience).await.map_err(unsaved)
     }
 
     pub async fn answer(&self, operations: Vec<Operation>) -> Result<ApiReply, ApiError> {
         Ok(changed_reply(&self.change(operations).await?.0, json!({})))
-    }
-
-    /// Waits until no node can serve a copy or take a token without `version`, and until each edge that is out of touch
-    /// has had `rerouted_at`, without which it would go on asking a former origin.
-    pub async fn follow(
-        &self,
-        version: u64,
-        rerouted_at: u64,
-        bars_edges: bool,
-        patience: Duration,
-    ) -> Result<Changed, ApiError> {
-        let Service { clock, confirmation, protocol, shutdown, .. } = self.service;
-        let (saved_at, mut progress) = (clock.now(), confirmation.in_force.subscribe());
-        loop {
-            let (now, [table_done, routes_done]) = (clock.now(), *progress.borrow_and_update());
-            // A revoked edge is granted no lease that it asked for after the save.
-            let has_leases = bars_edges && now < saved_at + lease_wait(STALENESS_BOUND);
-            if table_done >= version && routes_done >= rerouted_at && !has_leases {
-                let message = (now - saved_at > ABSENT_AFTER && !bars_edges).then(|| ABSENT.into());
-                return Ok(Changed { version, error: None, message });
-            }
-            if now >= saved_at + patience {
-                let awaited = match protocol.call(|machine, now| machine.report(now)).await {
-                    Some(CoreReport::Intake(status)) => lagging(&status, version, rerouted_at > routes_done),
-                    _ => String::new(),
-                };
-                let error = format!(
-                    "Saved as version {version}, but not yet known to be in force everywhere.{awaited}"
-                );
-                return Ok(Changed { version, error: Some(error), message: None });
-            }
-            if shutdown.is_cancelled() || !confirmation.holds(now) {
-                return Err(unsaved(EditError::Unavailable));
-            }
-            _ = timeout(POLL_INTERVAL, progress.changed()).await;
-        }
     }
 }
 
@@ -276,38 +235,6 @@ pub fn changed_reply(changed: &Changed, mut result: Value) -> ApiReply {
         result["code"] = "not_in_force".into();
     }
     json_reply(if changed.error.is_some() { StatusCode::GATEWAY_TIMEOUT } else { StatusCode::OK }, &result)
-}
-
-/// The publisher whose hosts or origin it may change.
-fn routed(operation: &Operation) -> Option<&String> {
-    match operation {
-        Operation::Add(publisher) | Operation::Put(publisher) => Some(&publisher.id),
-        Operation::Set { id, fields } if fields.hosts.is_some() || fields.origin.is_some() => Some(id),
-        Operation::Remove { id } => Some(id),
-        _ => None,
-    }
-}
-
-fn lagging(status: &IntakeStatus, version: u64, reroutes: bool) -> String {
-    let cities =
-        status.cities.iter().filter(|city| city.servers > city.barred && city.table_version < version);
-    let intakes = status.present().filter(|peer| peer.table_version < version);
-    let misrouting = status.misrouting.iter().filter(|_| reroutes);
-    let cities = BTreeSet::from_iter(cities.map(|city| &city.name).chain(misrouting));
-    let names: Vec<_> = (cities.into_iter().map(|name| name.escape_debug().to_string()))
-        .chain(intakes.map(|peer| format!("the intake at {}", peer.address)))
-        .collect();
-    let mut text =
-        if names.is_empty() { String::new() } else { format!(" Waiting for {}.", names.join(", ")) };
-    if reroutes {
-        let minutes = Some(status.misrouting_for_s.div_ceil(60)).filter(|&it| it > 0);
-        let limit = minutes.map(|it| format!(", in about {it} minutes at most")).unwrap_or_default();
-        text += &format!(
-            " Edges that are out of touch may go on asking the old origin, so keep it current or shut it. That \
-             publisher's purges are done once they return or their leases run out{limit}."
-        );
-    }
-    text
 }
 
 /// Errors quote their input, and people paste tokens into the wrong field.
