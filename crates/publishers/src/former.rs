@@ -14,7 +14,8 @@ pub(crate) struct FormerPublisher {
     pub id: String,
     /// See [`crate::Publishers::tenure_began_ms`].
     pub reused_at_ms: u64,
-    /// Those that it had when a file left it out. They work again if it comes back with them.
+    /// Those that it had when a file left it out. They work again if it comes back with them. Their order and
+    /// repeats tell [who made each](crate::families).
     #[serde(with = "raw_hashes")]
     pub stopped_tokens: Vec<TokenHash>,
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 
 use crate::change::Descent;
-use crate::{Change, OperatorToken, Publishers, PublishersFile, TokenHash};
+use crate::{Change, OperatorToken, Publishers, PublishersFile, TokenHash, Update};
 
 const TOKENS_NAMED: usize = 10;
 
@@ -22,7 +22,7 @@ impl Publishers {
         let revived = wanted
             .tokens()
             .chain(wanted.operators.keys())
-            .find(|token| self.is_revoked(token))
+            .find(|token| self.is_revoked(token) || change.revoked.binary_search(token).is_ok())
             .filter(|_| !is_forced);
         let revision = file.revision.unwrap_or_default();
         // A generator knows nothing of operators, and must not lock them out.
@@ -38,6 +38,9 @@ impl Publishers {
             None if is_forced || self.is_unused() || change.is_empty() || revision.is_current_in(self) => {
                 return Ok(change);
             }
+            Some(token) if revision.is_current_in(self) && !self.is_revoked(token) => {
+                format!("it revokes a token from which {} was made: take that out too", token.id())
+            }
             Some(token) if revision.is_current_in(self) || change.is_empty() => {
                 format!("it has the token {}, which is revoked for good", token.id())
             }
@@ -52,9 +55,11 @@ impl Publishers {
     /// The change that makes this table equal to `wanted`, except that what is revoked or former stays so.
     pub fn plan_replacement(&self, request: u64, wanted: &Self) -> Result<Change> {
         let mut updates = wanted.updates_since(self);
+        let revoked = self.revocations(&updates, wanted);
+        let is_revoked = |hash: &TokenHash| self.is_revoked(hash) || revoked.binary_search(hash).is_ok();
         for publisher in updates.iter_mut().flat_map(|(_, publisher)| publisher) {
-            if publisher.tokens.iter().any(|token| self.is_revoked(&token.hash)) {
-                Arc::make_mut(publisher).take_tokens(|token| self.is_revoked(&token.hash));
+            if publisher.tokens.iter().any(|token| is_revoked(&token.hash)) {
+                Arc::make_mut(publisher).take_tokens(|token| is_revoked(&token.hash));
             }
         }
         updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
@@ -69,30 +74,30 @@ impl Publishers {
             old.is_none_or(|old| new.owners.iter().any(|owner| !old.owners.contains(owner)))
         });
         let is_news = |new: &&OperatorToken| {
-            self.operator(&new.token.hash) != Some(new) && !self.is_revoked(&new.token.hash)
+            self.operator(&new.token.hash) != Some(new) && !is_revoked(&new.token.hash)
         };
         Ok(Change {
             revoked_edges: wanted.revoked_edges.without(&self.revoked_edges),
             former_publishers: former_publishers.into_iter().cloned().collect(),
             former_hosts: former_hosts.into_iter().cloned().collect(),
-            revoked: self.revocations(&change, wanted),
             operators: wanted.operators().filter(is_news).cloned().collect(),
+            revoked,
             ..change
         })
     }
 
     /// Each token that a change takes from a publisher is revoked too. Those of a publisher that it removes are only
-    /// stopped, since a line can go missing by accident.
-    fn revocations(&self, change: &Change, wanted: &Self) -> Vec<TokenHash> {
+    /// stopped, since a line can go missing by accident. They are sorted.
+    fn revocations(&self, updates: &[Update], wanted: &Self) -> Vec<TokenHash> {
         let mut revoked = wanted.revoked_tokens();
-        for (id, _) in change.updates.iter().filter(|(_, new)| new.is_some()) {
+        for (id, _) in updates.iter().filter(|(_, new)| new.is_some()) {
             match self.by_id(id) {
                 Some(old) => revoked.extend(old.tokens.iter().map(|token| token.hash)),
                 None => revoked.extend(self.stopped_tokens(id)),
             }
         }
         revoked.retain(|token| wanted.by_token_hash(token).is_none() && !self.is_revoked(token));
-        revoked
+        self.with_descendants(revoked).into_iter().filter(|token| !self.is_revoked(token)).collect()
     }
 
     /// The version that this very file made, if it is the last that the table took.

@@ -25,6 +25,7 @@ mod checksum;
 mod deeds;
 mod draft;
 mod encoding;
+mod families;
 mod file;
 mod former;
 mod former_terms;

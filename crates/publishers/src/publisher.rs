@@ -86,7 +86,7 @@ impl Publisher {
     }
 
     /// Some tokens, and all that were made from them. A token comes after its maker.
-    fn families(&self, is_named: impl Fn(&Token) -> bool) -> impl Iterator<Item = &Token> {
+    pub(crate) fn families(&self, is_named: impl Fn(&Token) -> bool) -> impl Iterator<Item = &Token> {
         let mut makers = FxHashSet::default();
         self.tokens.iter().filter(move |token| {
             let belongs = is_named(token) || token.parent.as_ref().is_some_and(|id| makers.contains(id));
@@ -161,7 +161,7 @@ impl Publisher {
             let is_earlier = |id: &String| self.tokens[..index].iter().any(|it| it.hash.id() == *id);
             ensure!(
                 token.parent.as_ref().is_none_or(is_earlier),
-                "the `parent` of the token {} is no earlier token of {id}: take that token out too, or its `parent`",
+                "the `parent` of the token {} is no earlier token of {id}: take that token out too, or put its parent back",
                 token.hash.id()
             );
         }

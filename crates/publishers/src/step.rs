@@ -3,7 +3,7 @@
 //! Rights are read from the draft. So nothing is done in a token's name in a version after the one that revokes it.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -307,12 +307,12 @@ impl Planner<'_> {
     fn finish(mut self) -> Result<Change> {
         self.touched.values_mut().flat_map(|(_, record)| record).try_for_each(Publisher::normalise)?;
         self.touched.values().flat_map(|(_, record)| record).try_for_each(|it| self.check_prefixes(it))?;
+        self.revoke_unclaimed();
+        self.revoke_descendants();
         self.change.revoked.sort_unstable();
-        let unclaimed = self.check_claims()?;
+        self.check_claims()?;
         let Self { draft, touched, mut change, .. } = self;
-        change.revoked.extend(unclaimed);
         change.revoked.retain(|token| !draft.is_revoked(token));
-        change.revoked.sort_unstable();
         change.revoked.dedup();
         let mut touched = Vec::from_iter(touched);
         touched.sort_unstable_by_key(|(_, (order, _))| *order);
@@ -320,6 +320,28 @@ impl Planner<'_> {
         change.updates.retain(|(id, publisher)| draft.by_id(id) != publisher.as_ref());
         change.revoked_edges = change.revoked_edges.without(&draft.table.revoked_edges);
         Ok(if change.is_approval { draft.table.provenance.approving(change) } else { change })
+    }
+
+    /// Revokes the stopped tokens whose publishers have come back without them.
+    fn revoke_unclaimed(&mut self) {
+        let (draft, records) = (self.draft, self.touched.values().flat_map(|(_, record)| record));
+        let operators = self.change.operators.iter().map(|it| &it.token);
+        let claimed = records.clone().flat_map(|record| &record.tokens).chain(operators);
+        let claimed = LazyCell::new(|| FxHashSet::from_iter(claimed.map(|token| token.hash)));
+        let stopped = records.flat_map(|record| draft.table.stopped_tokens(&record.id));
+        self.change.revoked.extend(stopped.filter(|it| !claimed.contains(it) && draft.holder(it).is_none()));
+    }
+
+    fn revoke_descendants(&mut self) {
+        let draft = self.draft;
+        let mut family = draft.table.with_descendants(self.change.revoked.iter().copied());
+        self.change.revoked.iter().for_each(|named| _ = family.remove(named));
+        for id in BTreeSet::from_iter(family.iter().filter_map(|hash| Some(&draft.holder(hash)?.id))) {
+            let taken =
+                self.record(id).as_mut().map(|it| it.take_tokens(|token| family.contains(&token.hash)));
+            self.revoke_taken(id, taken.unwrap_or_default());
+        }
+        self.change.revoked.extend(family);
     }
 
     /// A new prefix must be on a host that the publisher can purge. An older one may outlast its host.
@@ -349,8 +371,8 @@ impl Planner<'_> {
         Ok(())
     }
 
-    /// Each host and token must have one owner. Returns the stopped tokens whose publishers have come back without them.
-    fn check_claims(&self) -> Result<Vec<TokenHash>> {
+    /// Each host and token must have one owner.
+    fn check_claims(&self) -> Result<()> {
         let (draft, mut hosts, mut tokens) = (self.draft, FxHashMap::default(), FxHashMap::default());
         let records = self.touched.values().flat_map(|(_, record)| record);
         let untouched = |owner: Option<&Arc<Publisher>>| {
@@ -362,7 +384,7 @@ impl Planner<'_> {
                 return Err(taken("host", host, &owner).into());
             }
         }
-        let held = records.clone().flat_map(|it| it.tokens.iter().map(|token| (&*it.id, token.hash)));
+        let held = records.flat_map(|it| it.tokens.iter().map(|token| (&*it.id, token.hash)));
         for (claimant, hash) in
             held.chain(self.change.operators.iter().map(|it| ("an operator", it.token.hash)))
         {
@@ -374,7 +396,6 @@ impl Planner<'_> {
                 return Err(revoked_for_good(&hash).into());
             }
         }
-        let stopped = records.flat_map(|record| draft.table.stopped_tokens(&record.id));
-        Ok(stopped.filter(|it| !tokens.contains_key(it) && draft.holder(it).is_none()).copied().collect())
+        Ok(())
     }
 }

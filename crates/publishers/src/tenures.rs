@@ -64,7 +64,7 @@ impl Publishers {
             }
             let stopped_tokens = match (was, new) {
                 (Some(was), None) => {
-                    was.tokens.iter().map(|it| it.hash).filter(|it| !self.is_revoked(it)).collect()
+                    was.nested_tokens().into_iter().filter(|it| !self.is_revoked(it)).collect()
                 }
                 _ if !old.stopped_tokens(id).is_empty() => Vec::new(),
                 _ => continue,

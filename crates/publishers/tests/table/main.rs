@@ -1,4 +1,5 @@
 mod changes;
+mod families;
 mod files;
 mod formats;
 mod former_terms;

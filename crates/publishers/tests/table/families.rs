@@ -1,0 +1,83 @@
+//! A revocation takes every descendant along, by whichever path it comes and in whichever state they are.
+
+use larkspur_publishers::{Operation, Publisher, Publishers, PublishersFile, Token, TokenHash, TokenTerms};
+
+use crate::{Network, add_token, publisher, revoke};
+
+/// Each token with its maker. Families are interleaved, as when they are made over time.
+const TOKENS: [(&str, &str); 6] = [
+    ("a", ""),
+    ("other", ""),
+    ("child", "a"),
+    ("cousin", "other"),
+    ("sibling", "a"),
+    ("grandchild", "child"),
+];
+
+fn record(tokens: &[(&str, &str)]) -> Publisher {
+    let token = |&(text, maker): &(&str, &str)| {
+        let parent = (!maker.is_empty()).then(|| TokenHash::of(maker.as_bytes()).id());
+        Token::new(TokenHash::of(text.as_bytes()), TokenTerms { parent, ..TokenTerms::default() })
+    };
+    Publisher { tokens: tokens.iter().map(token).collect(), ..publisher("a") }
+}
+
+impl Network {
+    fn with_families() -> Self {
+        let mut network = Self::with(&["b"]);
+        network.run(&[Operation::Add(record(&TOKENS))]).unwrap();
+        network
+    }
+
+    /// A pulled file in which this is the line of `a`.
+    fn file_with(&self, line: Option<Publisher>) -> PublishersFile {
+        let publishers = Publishers::new([publisher("b")].into_iter().chain(line)).unwrap();
+        PublishersFile { publishers, ..self.pull() }
+    }
+
+    fn suspended() -> Self {
+        let mut network = Self::with_families();
+        network.push(&network.file_with(None), false).unwrap();
+        network.reload();
+        network
+    }
+
+    fn revoked(&self) -> String {
+        let is_revoked = |text: &&str| self.intake.is_revoked(&TokenHash::of(text.as_bytes()));
+        Vec::from_iter(TOKENS.iter().map(|token| token.0).filter(is_revoked)).join(" ")
+    }
+}
+
+#[test]
+fn revoking_a_stopped_token_revokes_its_descendants_and_no_others() {
+    for family in ["a child sibling grandchild", "other cousin", "child grandchild", "sibling", "cousin"] {
+        let mut network = Network::suspended();
+        network.run(&[revoke(family.split(' ').next().unwrap())]).unwrap();
+        assert_eq!(network.revoked(), family);
+    }
+}
+
+#[test]
+fn a_family_holds_though_a_stopped_token_is_given_to_another_publisher() {
+    for moved in ["other", "cousin"] {
+        let mut network = Network::suspended();
+        network.run(&[add_token("b", moved)]).unwrap();
+        network.run(&[revoke("other")]).unwrap();
+        assert_eq!(network.revoked(), "other cousin");
+        assert!(network.intake.by_token(moved.as_bytes()).is_none());
+    }
+}
+
+#[test]
+fn no_token_outlives_its_maker_by_dropping_its_parent() {
+    let orphaned = || record(&[("other", ""), ("cousin", "other"), ("child", "")]);
+    let refusal = Network::suspended().run(&[Operation::Put(orphaned())]).unwrap_err();
+    assert!(refusal.contains("has been revoked"), "{refusal}");
+    for mut network in [Network::with_families(), Network::suspended()] {
+        let file = network.file_with(Some(orphaned()));
+        assert!(network.push(&file, false).unwrap_err().contains("take that out too"));
+        network.push(&file, true).unwrap();
+        assert_eq!(network.revoked(), "a child sibling grandchild");
+        assert!(network.intake.by_token(b"child").is_none());
+    }
+}
