@@ -10,7 +10,7 @@ pub use http::Method;
 use http::StatusCode;
 use larkspur_intake::IntakeSettings;
 use larkspur_intake::publishers::messages::{
-    Changed, FileQuery, IN_DOUBT, LOCAL_TOKEN_FILE, ListPage, ListQuery, Operations,
+    CHOSEN_TOKEN, Changed, FileQuery, IN_DOUBT, LOCAL_TOKEN_FILE, ListPage, ListQuery, Operations,
 };
 use larkspur_publishers::{Operation, PublishersFile};
 use larkspur_service::servers::MAX_LISTED;
@@ -45,6 +45,11 @@ pub struct Intakes {
 #[derive(Debug, thiserror::Error)]
 #[error("no intake that can reach a majority has answered: see `larkspur status`{0}")]
 pub struct Unanswered(String);
+
+/// The intake takes no token that a publisher has drawn itself.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ChosenToken(String);
 
 impl Intakes {
     pub fn at(client: ClientBuilder, urls: impl IntoIterator<Item = String>, token: &str) -> Result<Self> {
@@ -186,6 +191,7 @@ impl Intakes {
                             Some(_) if status == StatusCode::GATEWAY_TIMEOUT => {
                                 return Ok(Some(bytes.into()));
                             }
+                            Some(error) if said["code"] == CHOSEN_TOKEN => bail!(ChosenToken(error)),
                             Some(error) if status.is_client_error() => bail!(error),
                             Some(error) => (error, said["code"] == IN_DOUBT),
                             None => (format!("{status}, and the reply is not an intake's"), true),

@@ -16,7 +16,7 @@ use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
 use larkspur_publishers::{Publishers, TokenHash};
 use larkspur_runtime::{Clock, Machine, Protocol};
 use larkspur_service::http::ConnectionBudget;
-use larkspur_service::{CancellationToken, LivePublishers};
+use larkspur_service::{CancellationToken, LivePublishers, has_token_form};
 use larkspur_types::{Purge, Time};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
@@ -141,9 +141,13 @@ impl Service {
         token: Option<&[u8]>,
         header: &'static str,
     ) -> Result<Caller, ApiError> {
-        let token = token.filter(|token| !token.is_empty()).ok_or(ApiError::NoToken { header })?;
+        let text = token.filter(|token| !token.is_empty()).ok_or(ApiError::NoToken { header })?;
         let table = self.publishers()?;
-        let (publisher, token) = table.token(&TokenHash::of(token)).ok_or(ApiError::WrongToken)?;
+        let (publisher, token) = table.token(&TokenHash::of(text)).ok_or(ApiError::WrongToken)?;
+        // Under release 0.5.0 a publisher could claim any word, such as one that another's client sends by mistake.
+        if token.parent.is_some() && !has_token_form(text) {
+            return Err(ApiError::WrongToken);
+        }
         if has_expired(token) {
             return Err(ApiError::ExpiredToken);
         }

@@ -38,7 +38,7 @@ pub use publishers::{Installer, LivePublishers, file as publishers_file, table_c
 pub use questions::Questions;
 pub use redact::redact;
 pub use rekeying::KeysInForce;
-pub use secrets::{EdgeSecrets, NodeKeys, SecretKey, Secrets, new_token, random_u64};
+pub use secrets::{EdgeSecrets, NodeKeys, SecretKey, Secrets, has_token_form, new_token, random_u64};
 pub use stopwatch::Stopwatch;
 pub use tls::TlsFiles;
 pub use tokio_util::sync::CancellationToken;

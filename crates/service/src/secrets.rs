@@ -28,6 +28,11 @@ pub fn new_token() -> (String, TokenHash) {
     (token, hash)
 }
 
+/// Whether [`new_token`] could have made it.
+pub fn has_token_form(text: &[u8]) -> bool {
+    text.strip_prefix(b"lk_").is_some_and(|rest| rest.len() == 64 && rest.iter().all(u8::is_ascii_hexdigit))
+}
+
 pub fn random_u64() -> u64 {
     u64::from_le_bytes(random_bytes())
 }

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub const LOCAL_TOKEN_FILE: &str = "local-token";
 /// The `code` of a 503 after which the change may still take effect.
 pub const IN_DOUBT: &str = "in_doubt";
+/// The `code` of a 403 for a publisher that has chosen a token itself, instead of having the intake draw one.
+pub const CHOSEN_TOKEN: &str = "chosen_token";
 pub const MAX_TIMEOUT_S: u32 = 7200;
 const MAX_EXPIRES_IN_S: u32 = 10 * 366 * 86_400;
 const USUAL_JOIN_S: u32 = 3600;
@@ -36,7 +38,7 @@ pub struct Changed {
     pub message: Option<String>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
     pub label: Option<String>,
@@ -69,6 +71,14 @@ impl NewToken {
             ),
         ))
     }
+}
+
+/// Part of the reply to a [`NewToken`].
+#[derive(Deserialize)]
+pub struct MadeToken {
+    pub token: String,
+    #[serde(flatten)]
+    pub changed: Changed,
 }
 
 #[derive(Serialize, Deserialize)]

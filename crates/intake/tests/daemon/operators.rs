@@ -362,7 +362,9 @@ fn a_token_makes_none_that_is_wider_or_lives_longer() {
     api.expect(400, &narrow, "POST publishers/p0/tokens", json!({"role": "manager"}));
     api.token(&narrow, NONE);
     let orphan = json!({"add_token": {"id": "p0", "token": {"hash": TokenHash::of(b"own"), "parent": null}}});
-    api.expect(200, &narrow, "POST changes", json!({"operations": [orphan]}));
+    api.expect(403, &narrow, "POST changes", json!({"operations": [orphan]}));
+    api.expect(400, &narrow, "POST publishers/p0/tokens", json!({"parent": null}));
+    api.token(&narrow, json!({"kinds": null, "prefixes": null, "expires_in_s": null}));
 
     let listed = &api.expect(200, &narrow, "GET publishers/p0/tokens", NONE)["tokens"];
     assert_eq!(listed.as_array().unwrap().len(), 3, "it sees itself and what it made");
@@ -377,6 +379,22 @@ fn a_token_makes_none_that_is_wider_or_lives_longer() {
         )
     }];
     eventually("they have expired", || api.works(brief.each_ref()) == [false; 2]);
+}
+
+#[test]
+fn no_publisher_gets_a_token_that_anothers_client_may_send_by_mistake() {
+    let api = Api::start();
+    let (own, placeholder) = (&api.intake.tokens[0], &format!("lk_{}", "0".repeat(64)));
+    let claim = |word: &str| {
+        let token = json!({"hash": TokenHash::of(word.as_bytes()), "parent": id(own)});
+        json!({"operations": [{"add_token": {"id": "p0", "token": token}}]})
+    };
+    for word in ["undefined", placeholder] {
+        assert_eq!(api.expect(403, own, "POST changes", claim(word))["code"], "chosen_token");
+    }
+    // As a publisher could have left it under release 0.5.0.
+    api.expect(200, &api.admin, "POST changes", claim("undefined"));
+    assert_eq!(api.works([&"undefined".into(), placeholder]), [false; 2]);
 }
 
 #[test]
@@ -484,15 +502,22 @@ fn every_limit_and_mistake_is_named() {
         (own, new_token, json!({"kinds": []}), 400, "is empty"),
         (own, new_token, json!({"prefixes": ["/blog"]}), 400, "shop.example/blog"),
         (own, new_token, json!({"prefixes": vec!["p0.example"; 33]}), 400, "1 to 32"),
-        (own, "POST changes", many(101, &add), 413, "limit of 100"),
-        (own, "POST changes", many(100, &add), 409, "until it has 100"),
-        (own, "POST changes", many(99, &add), 200, ""),
+        (
+            own,
+            "POST changes",
+            many(101, &|_| json!({"revoke_token": {"token_id": "0"}})),
+            413,
+            "limit of 100",
+        ),
+        (admin, "POST changes", many(98, &add), 200, ""),
+        (own, new_token, NONE, 200, ""),
         (own, new_token, NONE, 409, "until it has 100"),
-        (own, "POST changes", many(100, &add), 429, "300 tokens an hour"),
-        (own, &format!("DELETE publishers/p0/tokens/{}", id(own)), NONE, 200, ""),
     ] {
         let reply = api.send(token, line, "Accept: */*", body).expect(status, cause);
         assert!(!reply.text.contains(own));
     }
-    assert_eq!(api.expect(200, admin, "GET publishers/p0", NONE)["token_count"], 0);
+    let mut replies = (0..300).map(|_| api.send(own, new_token, "Accept: */*", NONE));
+    replies.find(|reply| reply.status != 409).unwrap().expect(429, "300 tokens an hour");
+    api.revoke(200, own, own);
+    assert_eq!(api.expect(200, admin, "GET publishers/p0", NONE)["token_count"], 98);
 }

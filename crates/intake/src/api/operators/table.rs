@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, StatusCode};
-use larkspur_publishers::{FileRevision, Objection, OperatorRole, Publishers, PublishersFile};
+use larkspur_publishers::{FileRevision, Objection, Operation, OperatorRole, Publishers, PublishersFile};
 use larkspur_service::files::MAX_INPUT_MIB;
 use serde::Deserialize;
 use serde_json::json;
@@ -17,14 +17,25 @@ use crate::api::common::{ApiReply, json_bytes_reply};
 use crate::body::RequestBody;
 use crate::failure::ApiError;
 use crate::machine::IntakeMachine;
-use crate::publishers::messages::{FileQuery, ListQuery, Operations};
+use crate::publishers::messages::{CHOSEN_TOKEN, FileQuery, ListQuery, Operations};
 use crate::publishers::on;
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const UNTAKEN_EDITS: &str = "it has edits that are not in force. `larkspur publisher push --dry-run` shows them, and `pull` drops them";
 
 pub async fn change(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result<ApiReply, ApiError> {
-    visit.answer(visit.json::<Operations>(body).await?.operations).await
+    let Operations { operations } = visit.json(body).await?;
+    // A publisher could otherwise claim what another's client sends by mistake, such as `undefined`, and get its purges.
+    if let Some(own) = &visit.publisher
+        && operations.iter().any(|it| matches!(it, Operation::AddToken { id, .. } if *id == own.id))
+    {
+        let text = format!(
+            "only an operator can add a token by its hash: use POST /v1/publishers/{}/tokens",
+            own.id
+        );
+        return Err(ApiError::Other(StatusCode::FORBIDDEN, CHOSEN_TOKEN, text));
+    }
+    visit.answer(operations).await
 }
 
 pub async fn pull(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use larkspur_client::publishers::{Intakes, Unanswered};
-use larkspur_intake::publishers::messages::{Changed, FileQuery, MAX_TIMEOUT_S};
+use larkspur_client::publishers::{Intakes, Method, Unanswered};
+use larkspur_intake::publishers::messages::{Changed, FileQuery, MAX_TIMEOUT_S, MadeToken, NewToken};
 use larkspur_publishers::{Operation, Publishers, PublishersFile};
 use larkspur_service::files::{self, FileWatch};
 use larkspur_service::publishers_file;
@@ -95,6 +95,14 @@ impl EditOptions {
             }
         }
         Ok(Made { saved, seconds, revokes })
+    }
+
+    /// Has an intake draw a token, as a publisher must.
+    pub fn ask_for_token(&self, publisher: &str, wanted: &NewToken) -> Result<(String, Made)> {
+        let (target, began) = (format!("/v1/publishers/{publisher}/tokens?"), Instant::now());
+        let reply = self.intakes()?.ask(Method::POST, &target, serde_json::to_vec(wanted)?, self.wait_s())?;
+        let MadeToken { token, changed } = reply.with_context(|| self.no_intake())?;
+        Ok((token, Made { saved: Some(changed), seconds: began.elapsed().as_secs_f64(), revokes: false }))
     }
 
     /// Once a network has a table, a file's edit may be refused. So it must not pass for a command's success.

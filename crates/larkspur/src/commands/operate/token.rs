@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
+use larkspur_client::publishers::ChosenToken;
 use larkspur_intake::publishers::messages::{NewToken, ShownToken};
 use larkspur_publishers::{
     Operation, OperatorRole, OperatorToken, Publishers, ScopeKind, ScopePrefix, Token, TokenHash,
@@ -116,8 +117,16 @@ impl TokenArgs {
         operation: impl FnOnce(Token) -> Operation,
     ) -> Result<ExitCode> {
         let wanted = NewToken { label: self.label, expires_in_s: self.expires_in_s, ..wanted };
-        let (text, token) = wanted.make(UNIX_EPOCH.elapsed()?.as_millis() as u64)?;
-        let (id, made) = (token.hash.id(), network.apply(operation(token))?);
+        let (text, token) = wanted.clone().make(UNIX_EPOCH.elapsed()?.as_millis() as u64)?;
+        let operation = operation(token);
+        // Sending the hash makes one token however often it is tried. Only an intake knows whether the sender may.
+        let (text, made) = match (network.apply(operation.clone()), operation) {
+            (Err(error), Operation::AddToken { id, .. }) if error.is::<ChosenToken>() => {
+                network.ask_for_token(&id, &wanted)?
+            }
+            (made, _) => (text, made?),
+        };
+        let id = id_of(&text);
         eprintln!("The token with ID {id} follows. It cannot be shown again.");
         let shown = if network.operator.json {
             made.json(json!({"id": id, "token": text})).to_string()
