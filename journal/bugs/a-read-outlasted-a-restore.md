@@ -11,4 +11,4 @@ Varnish and nginx choose their own origins, and look their host up for each fetc
 
 **Cost.** 8 bytes in each copy's key.
 
-**Test.** `a_read_that_outlasts_a_restore_leaves_no_copy_for_the_new_owner`, in `crates/proxy/tests`.
+**Test.** `a_read_that_outlasts_a_restore_leaves_no_copy_that_the_new_owner_cannot_purge`, in `crates/proxy/tests`.

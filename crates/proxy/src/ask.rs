@@ -153,7 +153,7 @@ impl OriginRequester<'_> {
         let Self { proxy, read, flight } = self;
         let request = async {
             proxy.metrics.fetches.inc();
-            proxy.origins.send(read, Method::GET, headers, ProxyBody::EMPTY).await
+            proxy.origins.send(read, Method::GET, headers, ProxyBody::EMPTY, || proxy.is_current(read)).await
         };
         proxy.throttles.send(read, flight, || proxy.begin_fetch(read, proxy.clock.now()), pin!(request)).await
     }

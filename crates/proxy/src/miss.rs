@@ -49,14 +49,15 @@ struct Miss {
     saw_failure: bool,
 }
 
-pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>) -> Response {
+/// `None` if the request must be routed again, since its origin may have changed while it waited.
+pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>) -> Option<Response> {
     let came = proxy.clock.now();
     let reader = proxy.gate.reader(came);
     let mut miss =
         Miss { proxy, read, reader, came, reason: None, place: None, variant: None, saw_failure: false };
     let mut recalled = miss.proxy.recall(&miss.read).await;
     if let Some(response) = recalled.as_ref().and_then(|resource| miss.hit_from_disk(resource)) {
-        return response;
+        return Some(response);
     }
     loop {
         let response = match miss.next_step(recalled.take()) {
@@ -70,7 +71,10 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>) -> Response {
         };
         if let Some(response) = response {
             miss.proxy.outlast_crash(&miss.read).await;
-            return response;
+            return Some(response);
+        }
+        if !miss.proxy.is_current(&miss.read) {
+            return None;
         }
     }
 }
@@ -95,6 +99,7 @@ impl Miss {
             }
         };
         match own {
+            _ if matches!(outcome, FlightOutcome::Failed { failure: OriginFailure::Outdated, .. }) => None,
             Some(own) => self.take_own(outcome, own.await.ok()),
             None => self.take_shared(outcome),
         }
@@ -338,9 +343,10 @@ impl Miss {
                 self.describe(forward, sparing_origin(refusal))
             }
             // The trouble may lie between this edge and the origin, so a child tries for itself.
-            OriginFailure::Unreachable | OriginFailure::BadReply | OriginFailure::Timeout => {
-                reply::label(refusal, forward)
-            }
+            OriginFailure::Unreachable
+            | OriginFailure::BadReply
+            | OriginFailure::Timeout
+            | OriginFailure::Outdated => reply::label(refusal, forward),
         })
     }
 }

@@ -43,7 +43,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming)
         ProxyBody::stream(body.into_data_stream().map_err(io::Error::other).inspect_ok(move |_| _ = &place))
     };
     proxy.metrics.fetches.inc();
-    match proxy.origins.send(&read, read.method.clone(), headers, body).await {
+    match proxy.origins.send(&read, read.method.clone(), headers, body, || proxy.is_current(&read)).await {
         Ok(mut reply) => {
             if !read.method.is_safe() {
                 invalidate(&proxy, &read, reply.status, &reply.headers).await;

@@ -9,10 +9,12 @@ use http::header::{HOST, IF_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
 use http::{HeaderName, Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
+use larkspur_publishers::Site;
 use larkspur_service::http::acknowledge_after;
 use larkspur_service::tls::TlsAcceptor;
 use larkspur_service::{CancellationToken, ORIGIN_LEASE_PATIENCE};
 use larkspur_tier::LABEL_HEADER;
+use larkspur_types::Time;
 use tokio::net::TcpListener;
 
 use crate::body::ProxyBody;
@@ -79,21 +81,46 @@ impl Proxy {
             },
         };
         let peer = Downstream::new(address, is_tls, &self.trusted_proxies, &request.headers);
-        let response = match self.route(&request, &body, peer, child.as_ref()) {
-            Ok(Dispatch::Answered(response)) => response,
-            Ok(Dispatch::Miss(read)) if child.is_some() => {
-                Box::pin(acknowledge_after(ACKNOWLEDGE_DELAY, miss::answer(Arc::clone(&self), read))).await
+        let response = loop {
+            let read = match self.route(&request, &body, peer, child.as_ref()) {
+                Ok(Dispatch::Answered(response)) => break response,
+                Ok(Dispatch::Miss(read)) => read,
+                Ok(Dispatch::Pass(read)) => {
+                    break Box::pin(pass::answer(Arc::clone(&self), read, body)).await;
+                }
+                Ok(Dispatch::Relay(read)) => {
+                    break Box::pin(relay::answer(Arc::clone(&self), *read, body)).await;
+                }
+                Err(refusal) if is_probe(&request, refusal) => return self.readiness(),
+                Err(refusal) => return self.refuse(refusal),
+            };
+            let answer = match child {
+                Some(_) => {
+                    Box::pin(acknowledge_after(ACKNOWLEDGE_DELAY, miss::answer(Arc::clone(&self), read)))
+                        .await
+                }
+                None => Box::pin(miss::answer(Arc::clone(&self), read)).await,
+            };
+            if let Some(response) = answer {
+                break response;
             }
-            Ok(Dispatch::Miss(read)) => Box::pin(miss::answer(Arc::clone(&self), read)).await,
-            Ok(Dispatch::Pass(read)) => Box::pin(pass::answer(Arc::clone(&self), read, body)).await,
-            Ok(Dispatch::Relay(read)) => Box::pin(relay::answer(Arc::clone(&self), *read, body)).await,
-            Err(refusal) if is_probe(&request, refusal) => return self.readiness(),
-            Err(refusal) => return self.refuse(refusal),
         };
         match child {
             Some(child) => child.finish(response),
             None => response,
         }
+    }
+
+    /// Ask before reading the table, which is then no older than the leases.
+    fn may_ask_origins(&self, now: Time) -> bool {
+        self.origin_lease.is_valid(now) || self.gate.is_confirmed(now)
+    }
+
+    /// Whether the request may still go to the origin that it was routed to.
+    pub(crate) fn is_current(&self, read: &ReaderRequest) -> bool {
+        let is_same = |site: Site| (site.lineage, site.generation) == read.routed_in;
+        self.may_ask_origins(self.clock.now())
+            && self.publishers.current().by_host(read.url.host().as_str()).is_some_and(is_same)
     }
 
     fn refuse(&self, refusal: ErrorReply) -> Response {
@@ -129,11 +156,9 @@ impl Proxy {
             return Err(ErrorReply(StatusCode::LOOP_DETECTED, "the origin of this host is a Larkspur edge"));
         }
         let aim = Aim::of(request)?;
-        // The leases are checked before the table is read, so that the table is no older than they are.
         let now = self.clock.now();
-        if !self.origin_lease.is_valid(now) && !self.gate.is_confirmed(now) {
-            let message = "this edge cannot confirm that its origins are current";
-            return Err(ErrorReply(StatusCode::SERVICE_UNAVAILABLE, message));
+        if !self.may_ask_origins(now) {
+            return Err(ErrorReply::ORIGIN_IN_DOUBT);
         }
         let publishers = self.publishers.current();
         let site = publishers.by_host(aim.host.as_str()).ok_or_else(|| match publishers.version() {

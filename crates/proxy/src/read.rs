@@ -83,6 +83,8 @@ pub struct ReaderRequest {
     pub key: CacheKey,
     pub url: Url,
     pub origin_uri: Uri,
+    /// The host's lineage and generation when the request was routed.
+    pub routed_in: (u64, u64),
     /// The headers that the origin is to get.
     pub headers: HeaderMap,
     pub publisher: PublisherKeys,
@@ -107,6 +109,7 @@ impl ReaderRequest {
             method: request.method.clone(),
             key: CacheKey::from(&aim.key(site, peer, child.map(Arc::as_ref))[..]),
             origin_uri: origin_uri(&site.publisher.origin, aim.target).ok_or(invalid)?,
+            routed_in: (site.lineage, site.generation),
             headers: match child {
                 None => forwarding::headers(request, authority, peer),
                 Some(_) => forwarding::childs_headers(request, authority),

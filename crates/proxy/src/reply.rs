@@ -37,6 +37,9 @@ fn ascii(text: String) -> HeaderValue {
 pub struct ErrorReply(pub StatusCode, pub &'static str);
 
 impl ErrorReply {
+    pub const ORIGIN_IN_DOUBT: Self =
+        Self(StatusCode::SERVICE_UNAVAILABLE, "this edge cannot confirm that its origins are current");
+
     pub fn of(failure: OriginFailure, reason: Reason) -> Self {
         match (failure, reason) {
             (OriginFailure::Overloaded, _) => {
@@ -45,6 +48,7 @@ impl ErrorReply {
             (OriginFailure::HeldBack, _) => {
                 Self(StatusCode::SERVICE_UNAVAILABLE, "the origin can take no more requests now")
             }
+            (OriginFailure::Outdated, _) => Self::ORIGIN_IN_DOUBT,
             (_, Reason::Unconfirmed) => Self(
                 StatusCode::SERVICE_UNAVAILABLE,
                 "this edge cannot confirm that it holds every purge, and the origin did not answer",

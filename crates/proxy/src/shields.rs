@@ -100,7 +100,12 @@ impl Shield {
         };
         let mut reply = match outcome {
             Ok(reply) => reply,
-            Err(failure @ (OriginFailure::Overloaded | OriginFailure::HeldBack | OriginFailure::Silent)) => {
+            Err(
+                failure @ (OriginFailure::Overloaded
+                | OriginFailure::HeldBack
+                | OriginFailure::Silent
+                | OriginFailure::Outdated),
+            ) => {
                 return Ok(Err(failure));
             }
             Err(OriginFailure::Timeout) => {

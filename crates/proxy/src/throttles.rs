@@ -145,7 +145,12 @@ async fn give_turns(shared: SharedThrottle, clock: Clock) {
 
 fn feedback(outcome: &Result<OriginReply, OriginFailure>) -> Feedback {
     match outcome {
-        Err(OriginFailure::Overloaded | OriginFailure::HeldBack | OriginFailure::Silent) => Feedback::Unsent,
+        Err(
+            OriginFailure::Overloaded
+            | OriginFailure::HeldBack
+            | OriginFailure::Silent
+            | OriginFailure::Outdated,
+        ) => Feedback::Unsent,
         Err(OriginFailure::Unreachable) => Feedback::Broken,
         Err(OriginFailure::Timeout) => Feedback::TimedOut,
         Err(OriginFailure::BadReply) => Feedback::Failed { retry_after: Duration::ZERO },

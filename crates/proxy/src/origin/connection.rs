@@ -65,14 +65,17 @@ impl Connections {
         })
     }
 
-    /// Returns when the reply's head has come.
+    /// Returns when the reply's head has come. `is_current` is asked just before each attempt, since connecting takes time.
     pub async fn send(
         &self,
         route: OriginRoute,
         publisher: Fingerprint,
         mut request: Request<ProxyBody>,
+        is_current: impl Fn() -> bool,
     ) -> Result<Response<Incoming>, OriginFailure> {
+        let check = || is_current().then_some(()).ok_or(OriginFailure::Outdated);
         let addresses = reach(&route, self.names.addresses(route.host())).await?;
+        check()?;
         if let Some(mut connection) = self.idle.take(&route, &addresses) {
             let (head, body) = request.into_parts();
             let spare = route.is_repeatable.then(|| Request::from_parts(head.clone(), ProxyBody::EMPTY));
@@ -91,6 +94,7 @@ impl Connections {
         }
         let opening = Box::pin(self.open(&route, addresses, publisher));
         let mut connection = reach(&route, opening).await?;
+        check()?;
         let reply =
             connection.sender.send_request(request).await.map_err(|error| bad_reply(&route, &error))?;
         Ok(self.release(route, connection, reply))

@@ -10,4 +10,6 @@ pub enum OriginFailure {
     HeldBack,
     /// The reader has given up. Its request goes on, for the cache.
     Silent,
+    /// The request was not sent, since the edge no longer knows that this is the host's origin.
+    Outdated,
 }

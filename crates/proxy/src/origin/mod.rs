@@ -93,15 +93,18 @@ impl OriginClient {
         self.connections.memory.resize(bytes);
     }
 
+    /// Sends nothing once `is_current` is false.
     pub async fn send(
         &self,
         read: &ReaderRequest,
         method: Method,
         headers: HeaderMap,
         body: ProxyBody,
+        is_current: impl Fn() -> bool,
     ) -> Result<OriginReply, OriginFailure> {
         let version = read.child.as_ref().map_or(Version::HTTP_11, |child| child.version);
-        self.send_in(version, read.publisher.everything(), &read.origin_uri, method, headers, body).await
+        let line = (method, &read.origin_uri, version);
+        self.send_in(read.publisher.everything(), line, headers, body, is_current).await
     }
 
     pub async fn send_to(
@@ -112,17 +115,16 @@ impl OriginClient {
         headers: HeaderMap,
         body: ProxyBody,
     ) -> Result<OriginReply, OriginFailure> {
-        self.send_in(Version::HTTP_11, publisher, uri, method, headers, body).await
+        self.send_in(publisher, (method, uri, Version::HTTP_11), headers, body, || true).await
     }
 
     async fn send_in(
         &self,
-        version: Version,
         publisher: Fingerprint,
-        uri: &Uri,
-        method: Method,
+        (method, uri, version): (Method, &Uri, Version),
         mut headers: HeaderMap,
         body: ProxyBody,
+        is_current: impl Fn() -> bool,
     ) -> Result<OriginReply, OriginFailure> {
         // Otherwise hyper would keep a connection that the origin is about to close.
         if version == Version::HTTP_10 {
@@ -141,7 +143,7 @@ impl OriginClient {
         (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, target, headers);
         *request.version_mut() = version;
         let reply = tokio::select! {
-            reply = self.connections.send(route, publisher, request) => reply?,
+            reply = self.connections.send(route, publisher, request, is_current) => reply?,
             () = silence(upload, self.timeout) => return Err(OriginFailure::Timeout),
         };
 

@@ -131,15 +131,16 @@ async fn tags_written_for_varnish_can_be_purged_and_stay_hidden() {
 
 /// A restored table counts its generations afresh, so another owner's can be the same.
 #[tokio::test]
-async fn a_read_that_outlasts_a_restore_leaves_no_copy_for_the_new_owner() {
+async fn a_read_that_outlasts_a_restore_leaves_no_copy_that_the_new_owner_cannot_purge() {
     let rig = Rig::new().await;
     let reader = rig.get("/");
     let asked = rig.asked().await;
     rig.publishers.replace(publishers(&format!("http://{}", rig.origin.local_addr().unwrap()), ["p2", "p1"]));
     rig.gate.invalidate_all();
     asked.reply(200, FRESH, "overtaken").await;
-    rig.asked().await.reply(200, FRESH, "first owner").await;
-    assert_eq!(reader.await.unwrap().body, "first owner");
+    rig.asked().await.reply(200, FRESH, "routed again").await;
+    assert_eq!(reader.await.unwrap().body, "routed again");
+    rig.purge(crate::rig::FINGERPRINTER.publisher("p2").everything(), false);
     rig.miss("/", FRESH, "second owner").await;
 }
 

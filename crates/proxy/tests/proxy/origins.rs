@@ -1,9 +1,9 @@
 //! Connections to origins. Their names and addresses are tested in `src/origin`.
 
 use futures_util::future::try_join_all;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::rig::{Asked, FRESH, Rig};
+use crate::rig::{Asked, FRESH, Got, Rig, publishers, tag};
 
 const KEEP_ALIVE: &str = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
 
@@ -57,4 +57,35 @@ async fn a_space_before_a_colon_and_a_folded_line_are_mended_and_obeyed() {
     for private in ["Cache-Control : private", "Cache-Control: public,\n private"] {
         assert!(!rig.reuses("", "", 200, &format!("{FRESH}\n{private}")).await);
     }
+}
+
+/// A purge overtakes the reader's first fetch, so that it needs another after `meanwhile`.
+async fn fetch_again_after(rig: &Rig, meanwhile: impl FnOnce()) -> Got {
+    let (reader, first) = (rig.get("/"), rig.asked().await);
+    meanwhile();
+    rig.purge(tag("t"), false);
+    first.reply(200, FRESH, "former").await;
+    tokio::select! {
+        _ = rig.asked() => panic!("the former origin was asked again"),
+        got = reader => got.unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn a_reader_who_waited_through_a_change_of_origin_goes_to_the_new_one() {
+    let (rig, new) = (Rig::new().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let wanted = publishers(&format!("http://{}", new.local_addr().unwrap()), ["p0", "p1"]);
+    tokio::spawn(
+        async move { Asked::read(new.accept().await.unwrap().0).await.reply(200, FRESH, "new").await },
+    );
+    let old = rig.publishers.current();
+    let change = || rig.publishers.replace(old.after(2, &old.plan_replacement(0, &wanted).unwrap()).unwrap());
+    assert_eq!(fetch_again_after(&rig, change).await.body, "new");
+}
+
+#[tokio::test]
+async fn a_reader_who_waited_past_the_origin_lease_asks_no_origin() {
+    let rig = Rig::unconfirmed(Default::default()).await;
+    let run_out = || rig.origin_lease.set_end(larkspur_runtime::boot_time());
+    assert_eq!(fetch_again_after(&rig, run_out).await.status, 503);
 }
