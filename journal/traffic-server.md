@@ -14,7 +14,7 @@ failed a test for each of them.
 | `CACHE_LOOKUP_COMPLETE` precedes every use of a copy, also of one that is still being written | Judges there, and needs nothing for read-while-writer | Yes |
 | It runs again for each followed redirect, and after a failure to get the write lock | Judges anew, and keeps the first fetch's date | The first |
 | `esi` and `compress` add their transform at that hook if the copy is fresh. Lua can make a stale copy fresh | Sets the status both first and last | Yes |
-| A failed connection or lookup of a name, a server marked down, failed parents, a 5xx and a lost write lock can each serve a stale copy. All of them ask `is_stale_cache_response_returnable`, and no hook runs after most | Sets `max_stale_age` to -1 for the transaction, which closes them all | All but the name and the parents |
+| A failed connection or lookup of a name, a server marked down, failed parents, a 5xx and a lost write lock can each serve a stale copy. All of them ask `is_stale_cache_response_returnable`, and no hook runs after most | Sets `max_stale_age` to -1 for the transaction, which closes them all, and judges the copy again at its delivery | Yes |
 | A stale hit keeps a reader's validators if the request has `Authorization` or `Range` | Leaves only the copy's own | Yes |
 | A 304 that may not be stored is answered with the copy, even if the request had no validator | Answers 502 | Yes |
 | A 304's lines replace the copy's, and any reply that cannot be stored deletes the copy, unless a plugin forbade storing | Puts the new stamp on the 304, and forbids storing a failure | Yes |
@@ -52,6 +52,7 @@ By the source, readers who waited for one revalidation all find the copy at once
 | Wait for the lock without end | A busy page's queue would grow without end |
 | Force a miss, with `open_write_fail_action` 5, which looks up again | A reader who then does get the lock has no copy to fall back on |
 | Serve the old copy once the wait is over | The origin may not have failed |
+| Redirect a reader who had no lock to its own URL, after the failure | Traffic Server aborts if a plugin redirects a transaction that has a transform, and nothing shows one in time |
 
 ## Wrong guesses
 

@@ -1,11 +1,7 @@
 """Traffic Server's validators and ranges, around a purge."""
 
 from contract import LONG_AGO
-from rig import (
-    WITHHELD,
-    port_of,
-    send,
-)
+from rig import WITHHELD, port_of, send
 from sites import Site
 from traffic_server import Config
 from traffic_server_case import PLAIN, SHIELDED, Case

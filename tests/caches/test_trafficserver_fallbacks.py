@@ -10,17 +10,7 @@ from dataclasses import replace
 
 import traffic_server
 from known_issue import known_issue
-from rig import (
-    HANGS_UP,
-    PAGES,
-    PATIENCE_S,
-    Origin,
-    OriginServer,
-    Page,
-    Reply,
-    eventually,
-    free_port,
-)
+from rig import HANGS_UP, PAGES, PATIENCE_S, Origin, OriginServer, Page, Reply, eventually, free_port
 from shielded import serving
 from sites import Site
 from traffic_server import Config

@@ -3,14 +3,7 @@
 import gzip
 
 import sites
-from known_issue import known_issue
-from rig import (
-    PAGES,
-    Page,
-    eventually,
-    port_of,
-    send,
-)
+from rig import PAGES, Page, eventually, port_of, send
 from sites import Site
 from traffic_server import FOLLOWING, Config
 from traffic_server_case import (
@@ -250,10 +243,22 @@ class Relays(Case):
             site.get(path, Accept_Encoding="gzip")
             self.assertIsNone(page.requests[-1]["Accept-Encoding"], f"{name}: the origin may compress")
 
-    @known_issue("two tiers are refused")
     def test_two_tiers_that_rename_nothing_can_have_nginx_behind_them(self) -> None:
         server = "location / { proxy_pass http://origin; }"
         parent = self.child_of(self.enterContext(sites.nginx(sites.beside(self.cluster), server)))
         path, _ = self.page()
         eventually("nginx keeps it", lambda: "hit" in parent.get(path).cache_status)
-        self.assertNotEqual(self.child_of(parent).get(path).status, 502, "two tiers are refused")
+        child = self.child_of(parent)
+        self.assertNotEqual(child.get(path).status, 502, "two tiers are refused")
+        self.change(path)
+        self.assertEqual(child.get(path).body, b"2")
+
+    def test_a_relay_hides_no_nginx_from_a_tier_that_renames(self) -> None:
+        nginx = self.enterContext(
+            sites.nginx(sites.beside(self.cluster), "location / { proxy_pass http://origin; }")
+        )
+        hiding = rewriting(
+            f"map / http://127.0.0.1:{nginx.port}/", "rm-header Cache-Status", "rm-header Larkspur-Tags"
+        )
+        child = self.start(Config(f"map / http://127.0.0.1:{self.start(hiding).port}/", RENAMING))
+        self.assertIn(b"must get the reader's URL", child.get(self.page()[0]).body)

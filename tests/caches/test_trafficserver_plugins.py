@@ -1,10 +1,11 @@
 """Traffic Server's other plugins, and the redirects that it follows."""
 
 import gzip
+import http.client
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
-from rig import (
-    eventually,
-)
+from rig import WITHHELD, eventually
 from traffic_server import FOLLOWING, Config
 from traffic_server_case import COMPRESSING, LUA_MISSES, LUA_ORIGIN, PLAIN, RENAMING, Case, rewriting
 
@@ -165,6 +166,23 @@ class OtherPlugins(Case):
             self.assertEqual(site.get(path, Range="bytes=5-6").body.decode(), page.text[5:7])
             self.assertEqual(site.get(path).body.decode(), page.text)
             site.warm(path)
+
+    def test_a_download_with_no_validators_is_cut_off_by_a_purge(self) -> None:
+        rule = f"{PLAIN} @plugin=slice.so @pparam=--blockbytes-test=4 @plugin=cache_range_requests.so"
+        site, (path, page) = self.start(Config(rule)), self.page(ETag=WITHHELD)
+        page.text = "a" * 12
+        site.warm(path, Range="bytes=0-3")
+        page.hold, asked = (release := threading.Event()), len(page.requests)
+        with ThreadPoolExecutor() as pool:
+            download = pool.submit(site.get, path)
+            eventually("a later slice is fetched", lambda: page.requests[asked:])
+            page.text = "b" * 12
+            self.change(path)
+            release.set()
+            with self.assertRaises((http.client.IncompleteRead, ConnectionError)):
+                download.result()
+        site.warm(path)
+        self.assertEqual(site.get(path).body.decode(), page.text)
 
     def test_slices_under_another_host_are_purged_by_the_readers(self) -> None:
         rules = """map http://p0.example/files/ ORIGIN/ @plugin=slice.so @pparam=--remap-host=slices

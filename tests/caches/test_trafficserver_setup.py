@@ -3,11 +3,7 @@
 import subprocess
 
 import traffic_server
-from rig import (
-    PATIENCE_S,
-    free_port,
-    send,
-)
+from rig import PATIENCE_S, free_port, send
 from traffic_server import PLUGIN, Config
 from traffic_server_case import PLAIN, SHIELDED, Case
 

@@ -1,6 +1,7 @@
 """Traffic Server as a shield's child."""
 
 import gzip
+import http.client
 import socket
 import ssl
 import subprocess
@@ -10,16 +11,7 @@ from dataclasses import replace
 
 import traffic_server
 from contract import LONG_AGO
-from rig import (
-    PAGES,
-    WITHHELD,
-    Origin,
-    OriginServer,
-    eventually,
-    free_port,
-    port_of,
-    send,
-)
+from rig import PAGES, WITHHELD, Origin, OriginServer, eventually, free_port, port_of, send
 from shielded import serving
 from sites import Site
 from traffic_server import FOLLOWING, Config
@@ -144,6 +136,30 @@ class Shields(Case):
                 self.assertTrue(reply.body.decode() == page.text, step)
                 site.warm(path)
                 self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+
+    def test_no_body_that_is_cut_short_is_stored_though_the_shield_has_refused(self) -> None:
+        class Unsteady(Origin):
+            def do_GET(self) -> None:
+                self.wfile.write(
+                    b"HTTP/1.1 200 OK\r\nConnection: close\r\nCache-Control: max-age=3600\r\n"
+                    + PAGES[self.path].text.encode()
+                )
+
+        origin = self.enterContext(serving(OriginServer(("127.0.0.1", 0), Unsteady)))
+        site = self.refused(Config(SHIELDED.replace("ORIGIN", f"http://127.0.0.1:{origin.server_port}")))
+        for name, start, end, body in (
+            ("sized", "Content-Length: 4\r\n\r\nab", "cd", b"abcd"),
+            ("chunked", "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n", "2\r\ncd\r\n0\r\n\r\n", b"abcd"),
+            ("empty", "Content-Length: 0\r\n\r\n", "", b""),
+        ):
+            with self.subTest(name):
+                path, page = self.page(name)
+                page.text = start
+                if end:
+                    self.assertRaises((http.client.IncompleteRead, ConnectionError), site.get, path)
+                page.text += end
+                self.assertEqual(site.get(path).body, body)
+                site.warm(path)
 
     def test_a_failure_is_escalated_though_the_shield_has_refused(self) -> None:
         (spare, _), (path, page) = self.page("spare"), self.page()

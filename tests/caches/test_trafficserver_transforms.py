@@ -6,19 +6,10 @@ import http.client
 import threading
 
 from contract import LONG_AGO
-from rig import (
-    PAGES,
-    PATIENCE_S,
-    Page,
-)
+from rig import PAGES, PATIENCE_S, Page
 from sites import Site
 from traffic_server import Config
-from traffic_server_case import (
-    COMPRESSING,
-    LUA_ORIGIN,
-    PLAIN,
-    Case,
-)
+from traffic_server_case import COMPRESSING, LUA_ORIGIN, PLAIN, Case
 
 LUA_JOINING = """function do_remap()
     ts.hook(TS_LUA_HOOK_POST_REMAP, function() ts.ctx.part = ts.fetch("http://p0.example/joined").body end)

@@ -9,11 +9,7 @@ from typing import ClassVar
 
 import sites
 import traffic_server
-from rig import (
-    PAGES,
-    Cluster,
-    Page,
-)
+from rig import PAGES, Cluster, Page
 from sites import Site
 from traffic_server import PLUGIN, Config
 

@@ -17,6 +17,7 @@ mod relay;
 mod retry;
 mod route;
 mod settings;
+mod slices;
 mod stand_in;
 mod stored;
 mod sys;

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use larkspur_policy::SharedGate;
 
 use crate::entry::CacheEntry;
+use crate::slices::FirstSlice;
 
 /// The number of no transaction, for a request whose reply is discarded.
 pub const NOBODY: u64 = 0;
@@ -29,6 +30,7 @@ struct PartsState {
     stamp: Option<Vec<u8>>,
     /// Where that body goes.
     entry: Option<CacheEntry>,
+    first_slice: Option<FirstSlice>,
 }
 
 /// Call it before an internal request is answered.
@@ -45,6 +47,11 @@ pub fn note(gate: &SharedGate, whole: Option<u64>) {
             state.entry.take().into_iter().for_each(CacheEntry::remove);
         }
     }
+}
+
+/// The first slice of a transaction that is still open. If it has had none, it takes `next` for that.
+pub fn first_slice(whole: u64, next: FirstSlice) -> Option<FirstSlice> {
+    Some(OPEN.lock().unwrap().get_mut(&whole)?.first_slice.get_or_insert(next).clone())
 }
 
 /// A transaction, as something that may have parts.

@@ -6,6 +6,7 @@
 use larkspur_policy::{SharedGate, is_tag_header};
 
 use crate::head::MessageHead;
+use crate::stored;
 use crate::transaction::Transaction;
 
 /// A host of the reader's publisher, a space, and that publisher's signature of the request's URL.
@@ -31,6 +32,8 @@ pub struct Relay {
     tags: Vec<[Vec<u8>; 2]>,
     /// The cache in front would know neither the URLs nor the tags of those.
     pub has_other_pages: bool,
+    /// A guarded cache behind has had a part in the reply. The cache in front must learn that, to check its own URLs.
+    pub is_from_cache: bool,
 }
 
 impl Relay {
@@ -42,7 +45,7 @@ impl Relay {
             request.remove(MARK);
             return None;
         }
-        Some(Self { signer, tags: Vec::new(), has_other_pages: false })
+        Some(Self { signer, tags: Vec::new(), has_other_pages: false, is_from_cache: false })
     }
 
     pub fn ask(&self, gate: &SharedGate, request: &mut MessageHead<'_>) -> Option<()> {
@@ -62,6 +65,9 @@ impl Relay {
             if !reply.copy_lines(is_tag_header).contains(line) {
                 reply.add(name, value);
             }
+        }
+        if self.is_from_cache {
+            stored::hide_tags(reply);
         }
         if self.has_other_pages || transaction.is_transformed() {
             reply.set("Larkspur-CDN-Cache-Control", "no-store");

@@ -1,0 +1,127 @@
+//! The cache has been searched: the copy is judged, and the fetch is planned.
+
+use larkspur_policy::{Served, unkept};
+
+use super::{Exchange, NextHook, store_only_template};
+use crate::conditions;
+use crate::fallback::{self, FoundCopy};
+use crate::head::MessageHead;
+use crate::retry::Attempts;
+use crate::route::{self, ShieldRoute};
+use crate::stand_in::{self, StaleTerms, StandIn};
+use crate::stored;
+use crate::sys::*;
+use crate::transaction::Transaction;
+
+/// For the write lock, when it spares the origin a body, and when it may spare the reader an error.
+const LOCK_WAIT_MS: i64 = 200;
+const LOCK_WAIT_FOR_FALLBACK_MS: i64 = 1000;
+
+impl Exchange {
+    /// It runs again after a failure to get the write lock, and for each redirect that is followed.
+    pub(super) fn judge_copy(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        let status = transaction.lookup_status().filter(|&status| status != TS_CACHE_LOOKUP_SKIPPED)?;
+        self.names.note(&transaction.request()?);
+        if self.names.has_query() {
+            self.names.note_key(&transaction.cache_key().unwrap_or_default());
+        }
+        self.visit.begin_lookup();
+        if let Some(fetch) = &mut self.fetch {
+            fetch.add_url(&self.names, self.names.latest());
+            // With a retry left, Traffic Server locks the target too, and never frees the lock that it holds.
+            transaction.override_setting("http.cache.max_open_write_retries", 0);
+            self.route.iter_mut().for_each(|route| route.leave(transaction));
+            self.attempts = None;
+        }
+        let (gate, mut is_template) = (&self.settings.gate, false);
+        self.found = transaction.copy().as_ref().map(FoundCopy::of);
+        self.has_met_copy |= self.found.is_some();
+        let is_allowed = transaction.copy().is_some_and(|copy| {
+            let stamp = stored::stamp(&copy);
+            stored::targets(&copy).for_each(|target| self.names.note_target(target));
+            is_template = copy.is_assembled();
+            conditions::limit_validators(transaction, &copy);
+            self.names.lend(|request| {
+                let is_allowed = self.visit.judge(gate, request, stamp);
+                if is_allowed {
+                    self.visit.show(gate, request, || (stamp, copy.status(), stored::lines(&copy)));
+                }
+                is_allowed
+            })
+        });
+        if is_template {
+            self.hand_on(transaction.request()?, false);
+        }
+        let is_fresh = status == TS_CACHE_LOOKUP_HIT_FRESH;
+        let mut is_hit = is_allowed && is_fresh;
+        self.stand_in = None;
+        if let Some(found) = self.found.as_mut().filter(|_| !is_hit) {
+            found.terms = transaction.copy().and_then(|copy| StaleTerms::of(&copy, is_fresh));
+        }
+        if let Some(found) = self.found.as_ref().filter(|_| !is_allowed) {
+            match stand_in::choose(gate, transaction, &self.names, found, &mut self.visit) {
+                Some(StandIn::IfFetchFails(page)) => self.stand_in = Some(page),
+                stand_in => is_hit = stand_in.is_some(),
+            }
+            // Now already, since esi and compress prepare to transform a copy only if it is fresh.
+            transaction.set_lookup_status(if is_hit {
+                TS_CACHE_LOOKUP_HIT_FRESH
+            } else {
+                TS_CACHE_LOOKUP_HIT_STALE
+            });
+        }
+        (self.was_looked_up, self.served) = (true, if is_hit { Served::Hit } else { Served::Fetched });
+        (!is_hit || is_template).then_some(NextHook::ComeLast(TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK))
+    }
+
+    pub(super) fn plan_fetch(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        store_only_template(transaction, transaction.copy());
+        let is_withheld = self.visit.is_refused() && self.served != Served::Hit;
+        if is_withheld && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_MISS) {
+            self.withhold_copy(transaction);
+        }
+        if self.fetch.is_some() || transaction.lookup_status() == Some(TS_CACHE_LOOKUP_HIT_FRESH) {
+            return None;
+        }
+        if self.route.is_none() {
+            let shields = self.shields.as_ref().filter(|_| suits_shield(transaction))?;
+            let cache_key = transaction.cache_key().filter(|key| !unkept::contains(route::hash(key)))?;
+            self.silent_shield = shields.choose(&cache_key);
+            self.route = ShieldRoute::through(transaction, shields, self.silent_shield?).map(Box::new);
+            self.attempts = Some(Box::new(Attempts::new(shields)));
+        }
+        self.route.as_mut()?.start(transaction);
+        None
+    }
+
+    /// Traffic Server would fall back on a template without filling it in.
+    pub(super) fn has_stand_in(&self, transaction: &Transaction) -> bool {
+        self.stand_in.is_some() && transaction.copy().is_some_and(|copy| !copy.is_assembled())
+    }
+
+    fn withhold_copy(&self, transaction: &Transaction) {
+        transaction.set_lookup_status(TS_CACHE_LOOKUP_HIT_STALE);
+        let falls_back = self.has_stand_in(transaction);
+        fallback::set_open(transaction, falls_back);
+        // A reader who cannot get the write lock asks the origin. With 2, the copy is first judged again.
+        transaction.override_setting("http.cache.open_write_fail_action", if falls_back { 2 } else { 0 });
+        // Without that lock, it could neither revalidate the copy nor fall back on it.
+        if self.visit.is_in_doubt() {
+            let wait_ms = if falls_back { LOCK_WAIT_FOR_FALLBACK_MS } else { LOCK_WAIT_MS };
+            let pause_ms = transaction.setting("http.cache.open_read_retry_time").clamp(1, wait_ms);
+            transaction.override_setting("http.cache.max_open_write_retries", wait_ms / pause_ms);
+        }
+    }
+}
+
+/// Only with the pristine host is the cache key apart from the URL that the route changes.
+fn suits_shield(transaction: &Transaction) -> bool {
+    let is_plain = |request: MessageHead<'_>| {
+        let lacks = |name| request.get(name).is_none();
+        request.method() == b"GET" && ["Range", "Content-Length", "Transfer-Encoding"].into_iter().all(lacks)
+    };
+    transaction.request().is_some_and(is_plain)
+        && !transaction.control(TS_HTTP_CNTL_SERVER_NO_STORE)
+        && transaction.setting("url_remap.pristine_host_hdr") != 0
+        && transaction.setting("http.number_of_redirections") == 0
+}

@@ -1,0 +1,40 @@
+//! Cuts off a download whose slices may be of two versions. The plugin slice can tell only by their validators.
+
+use larkspur_policy::{SharedGate, Visit};
+
+use crate::head::MessageHead;
+use crate::names::RequestNames;
+use crate::{parts, stored};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Live,
+    Unconfirmed,
+    /// So is any reply that no cache may store.
+    Purged,
+}
+
+#[derive(Clone)]
+pub struct FirstSlice {
+    stamp: Vec<u8>,
+    when_sent: Standing,
+}
+
+/// Whether a purge may have come between the first slice of the transaction `whole` and this one.
+pub fn may_mix(gate: &SharedGate, names: &RequestNames, whole: u64, slice: &MessageHead<'_>) -> bool {
+    if slice.get("Content-Range").is_none() || slice.get("ETag").or(slice.get("Last-Modified")).is_some() {
+        return false;
+    }
+    let standing = |stamp: &[u8]| {
+        let mut visit = Visit::arrive();
+        match names.lend(|request| visit.judge(gate, request, stamp)) {
+            true => Standing::Live,
+            false if visit.is_only_unconfirmed() => Standing::Unconfirmed,
+            false => Standing::Purged,
+        }
+    };
+    let stamp = stored::stamp(slice);
+    let own = standing(stamp);
+    parts::first_slice(whole, FirstSlice { stamp: stamp.into(), when_sent: own })
+        .is_some_and(|first| standing(&first.stamp) > first.when_sent.min(own))
+}
