@@ -50,7 +50,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "No token can be revoked until the missing intakes return, or `larkspur intakes give-up` is run"
+          summary: "No purge or change is taken until the missing intakes return, or `larkspur intakes give-up` is run"
           runbook: docs/operators/alerts.md#publishers
       - alert: LarkspurCacheUnguarded
         expr: max by (city) (larkspur_city_cache_unguarded_servers) > 0

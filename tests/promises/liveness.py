@@ -40,7 +40,11 @@ def open_loop(history: History) -> Finding:
 
 def acknowledged_in_time(history: History, in_split: bool) -> Finding:
     finding, reach = Finding(), history.reach
+    unverified = [fault for fault in history.faults if fault.kind == "unverified"]
     for purge in history.purges.values():
+        # `any_majority_serves` demands that these are refused.
+        if any(fault.earliest <= purge.sent <= fault.latest for fault in unverified):
+            continue
         # A wait hides the time of the acknowledgement.
         if purge.waited or not is_plain(purge):
             continue

@@ -255,7 +255,7 @@ class Phases:
         await self.faults.restart_edges([self.faults.city_of[dead]], 0.3)
 
     async def lose_every_disk(self) -> None:
-        """Beyond the guarantees, with the documented remedy: restart every edge."""
+        """Beyond the guarantees, with the documented remedy: restart every edge, and approve the publishers."""
         cities = sorted({self.faults.city_of[edge] for edge in self.clients.edges})
         for kind in ("rollback", "wipe"):
             async with self.faults.signalled(signal.SIGKILL, list(self.faults.city_of)):
@@ -264,6 +264,7 @@ class Phases:
                 self.faults.on_intakes(kind, self.clients.intakes, 0.5),
                 self.faults.restart_edges(cities, 0.5),
             )
+            await self.table.larkspur(self.clients.intakes[0], "publisher", "approve")
             await self.clients.settle()
             await asyncio.sleep(5)
 

@@ -16,15 +16,17 @@ UNCOPIED_S = 2
 
 
 def any_majority_serves(history: History) -> Finding:
-    """Soon after a bare majority's start, purges are acknowledged and every edge gives hits."""
+    """Soon after a bare majority's start, every edge gives hits. Purges are taken once the rest are back, and not before."""
     finding, slowest_s = Finding(), 0.0
     for cut in (fault for fault in history.faults if fault.kind == "power_cut"):
         # Before the bound, a hit may rest on a confirmation from before the outage.
         times = {edge: history.first_hit(edge, cut.start + STALENESS_BOUND_S) for edge in history.reach.edges}
-        ends = (purge.end for purge in history.acknowledged if purge.sent >= cut.start)
-        for who, at in (times | {"the intakes": min(ends, default=math.inf)}).items():
+        for who, at in times.items():
             finding.judge(at - cut.start <= SERVICE_AGAIN_S, f"{who} served again at {at:.1f}", cut)
             slowest_s = max(slowest_s, at - cut.start)
+    for wait in (fault for fault in history.faults if fault.kind == "unverified"):
+        at = min((purge.end for purge in history.acknowledged if purge.sent >= wait.start), default=math.inf)
+        finding.judge(0 <= at - wait.end <= SERVICE_AGAIN_S, f"the intakes took a purge at {at:.1f}", wait)
     finding.note = f"the slowest took {slowest_s:.1f} s"
     return finding
 

@@ -32,7 +32,12 @@ class RestartPhases(Phases):
             await self.purge_at_every_intake(after_s=0)
             await asyncio.sleep(RESTART_S + 2)
             await self.workload.sweep()
+        end = self.workload.now()
         await self.faults.on_intakes("kill", away, 0.1)
+        latest = self.workload.now() + RESTART_S
+        self.clients.recorder.add(Fault("unverified", back, back, end, latest, four))
+        await self.clients.settle()
+        await self.purge_at_every_intake(after_s=0)
 
     async def bare_majority_on_bad_disks(self) -> None:
         """One of the four is empty, so they must wait for the other three. No copy is lost then."""

@@ -105,6 +105,7 @@ class Story:
             Fault("partition", 40, 40, 60, 60, sides=[["c"], ["a", "b"]]),
             Fault("leave", 120, 120, 125, 125, ["near"], kept=["near"]),
             Fault("power_cut", 199, 200, 200, 207, ["a", "b", "near", "far"]),
+            Fault("unverified", 200, 200, 211, 214, ["a", "b"]),
             Fault("revoked", 300, 309, 320, 322, ["far"]),
         ]
         self.held: dict[tuple[str, str], Fetch] = {}
@@ -253,6 +254,7 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (table_checks.receipt_time, Story().doctor("waited", host="site", end=106.1)),
     (table_checks.in_force, Story().doctor("added", status=421).doctor("revoke", end=74.5)),
     (restart_checks.any_majority_serves, Story().doctor("after the cut", end=260.1)),
+    (restart_checks.any_majority_serves, Story().doctor("after the cut", sent=210, end=210.1)),
     (restart_checks.any_majority_serves, Story().doctor("far after the cut", start=260, end=260.1)),
     (restart_checks.copies_kept, Story().refetch("kept").doctor("kept", purpose="sleeper")),
     (restart_checks.leaving_delays_no_receipt, Story().doctor("past a leave", end=123.1)),

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use larkspur_history::Recorder;
 use larkspur_keys::Fingerprinter;
-use larkspur_log::{Folder, Log, LogOptions, LogReader, Storage, TableStore, VoteFile};
+use larkspur_log::{Folder, Log, LogOptions, LogReader, Storage, TableStore, VoteFile, VoteOwner};
 use larkspur_protocol::{Intake, IntakeConfig, Stored, StoredTable};
 use larkspur_runtime::{Protocol, Seams};
 use larkspur_service::{
@@ -105,6 +105,8 @@ impl Daemon {
             trust_disks,
             wall_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             has_fresh_keys: config.lab.is_some(),
+            may_be_restore: stored_table.version() == 0
+                && owner::may_be_restore(&config.publishers, &NodeKeys::of(config)?.fingerprint_key.0),
             origin_lease: Duration::from_secs(settings.origin_lease_s.into()),
         };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
@@ -131,9 +133,6 @@ impl Daemon {
         let connections = affordable(settings.limits.connections, threads.len());
         let limits = IntakeLimits { connections, ..settings.limits };
         let (protocol, waiters) = (Protocol::new(), Arc::<Waiters>::default());
-        let (votes, last_votes) = VoteFile::open(&settings.data)
-            .inspect_err(|error| tracing::warn!(%error, "cannot record votes in /dev/shm, so a restart will count as a reboot"))
-            .map_or((None, None), |(file, last)| (Some(file), last));
         let confirmation = Arc::new(TableFreshness::new(node.clock.clone()));
         let editor = TableEditor::start(
             node.publishers.clone(),
@@ -185,8 +184,6 @@ impl Daemon {
         }
         let (service, shutdown) = (&services[0], node.shutdown.clone());
         let reader = log.reader();
-        let disk =
-            DiskQueues::start(log, store, votes, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
         let results = protocol.clone();
         let (origin_file, origin_leases) = OriginFile::open(
             settings.data.join(HISTORY_FOLDER).join(ORIGIN_LEASES_FILE),
@@ -198,11 +195,21 @@ impl Daemon {
         let mut intake =
             Intake::new(node.protocol.clone(), intake_config, stored, stored_table, node.clock.now());
         intake.recall_origin_leases(origin_leases);
+        let voter = VoteOwner {
+            keys: owner::number(&node.fingerprint_key),
+            network: intake.network(),
+            index: intake_config.index,
+        };
+        let (votes, last_votes) = VoteFile::open(&settings.data, voter)
+            .inspect_err(|error| tracing::warn!(%error, "cannot record votes in /dev/shm, so a restart will count as a reboot"))
+            .map_or((None, None), |(file, last)| (Some(file), last));
+        let disk =
+            DiskQueues::start(log, store, votes, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
         if let Some(record) = last_votes {
             intake.recall_votes(record);
         }
-        let claim =
-            owner::claim_once_recovered(protocol.clone(), settings.data.clone(), node.fingerprint_key);
+        let marks = [owner::used_mark_path(&config.publishers), owner::mark_path(&settings.data)];
+        let claim = owner::claim_once_recovered(protocol.clone(), marks, node.fingerprint_key);
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(claim));
         tokio::spawn(sample_metrics(Arc::clone(service), reader.clone()));
         let (roster, live_roster) = tokio::sync::watch::channel(intake.roster().clone());

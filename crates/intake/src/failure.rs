@@ -57,11 +57,11 @@ pub enum ApiError {
     #[error("{0}; try another intake")]
     Unavailable(#[from] Refusal),
     #[error(
-        "this intake may have lost a change to the publishers, and waits for the missing intakes; try another intake"
+        "this intake may lack a revocation, and takes no token until the missing intakes return or the network's operator runs `larkspur intakes give-up`"
     )]
     LacksTable,
     #[error(
-        "the publishers have been restored, and no purge is taken until the network's operator has approved them"
+        "the publishers have been restored or may have lost a change, and no purge is taken until the network's operator runs `larkspur publisher approve`"
     )]
     AwaitingApproval,
     #[error("an intake that may have that purge's record did not answer; try again")]

@@ -1,4 +1,7 @@
-//! Refuses a data folder that is not this network's, before anything in it is changed.
+//! The two marks that an intake leaves of its network's keys.
+//!
+//! One is in the data folder, so that another network's folder is refused before anything in it is changed. The other
+//! is beside the publishers file. That file outlives the data folder, and may hold tokens that have been revoked since.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -7,7 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use larkspur_protocol::{IntakeState, MacKey, Stored, StoredTable};
 use larkspur_runtime::Protocol;
-use larkspur_service::files;
+use larkspur_service::{files, publishers_file};
+use rustix::fs::{Access, access};
 
 use crate::machine::IntakeMachine;
 
@@ -19,43 +23,80 @@ fn name(fingerprint_key: &[u8; 32]) -> String {
     hex::encode(MacKey::new(fingerprint_key).mac("data folder", &()).0)
 }
 
-pub fn check(data: &Path, fingerprint_key: &[u8; 32]) -> Result<()> {
-    let path = data.join(FILE_NAME);
-    match std::fs::read(&path) {
-        Ok(found) => ensure!(
-            found.trim_ascii() == name(fingerprint_key).as_bytes(),
-            "{} was written under another `secrets.toml`. Give this intake its network's secrets, or an empty \
-             folder. If you are sure that the two belong together, delete the file `{FILE_NAME}` in it",
-            data.display()
-        ),
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
+/// A number that tells these keys from others.
+pub fn number(fingerprint_key: &[u8; 32]) -> u64 {
+    u128::from_le_bytes(MacKey::new(fingerprint_key).mac("record of votes", &()).0) as u64
+}
+
+/// Whether a mark is of these keys. `None` if there is no mark.
+pub fn is_named_in(mark: &Path, fingerprint_key: &[u8; 32]) -> Result<Option<bool>> {
+    match std::fs::read(mark) {
+        Ok(found) => Ok(Some(found.trim_ascii() == name(fingerprint_key).as_bytes())),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", mark.display())),
     }
+}
+
+pub fn mark_path(data: &Path) -> PathBuf {
+    data.join(FILE_NAME)
+}
+
+pub fn check(data: &Path, fingerprint_key: &[u8; 32]) -> Result<()> {
+    ensure!(
+        is_named_in(&mark_path(data), fingerprint_key)? != Some(false),
+        "{} was written under another `secrets.toml`. Give this intake its network's secrets, or an empty \
+         folder. If you are sure that the two belong together, delete the file `{FILE_NAME}` in it",
+        data.display()
+    );
     Ok(())
 }
 
-/// Marks the folder as this network's once the intake accepts purges, which shows that its secrets are the right ones.
-pub async fn claim_once_recovered(
-    protocol: Protocol<IntakeMachine>,
-    data: PathBuf,
-    fingerprint_key: [u8; 32],
-) {
-    let state = |machine: &mut IntakeMachine, now| machine.core().status(now).state;
-    while !data.join(FILE_NAME).exists() {
-        if protocol.call(state).await == Some(IntakeState::Accepting) {
-            _ = tokio::task::spawn_blocking(move || claim(&data, &fingerprint_key)).await;
-            return;
+pub fn used_mark_path(publishers: &Path) -> PathBuf {
+    publishers.with_added_extension("used")
+}
+
+/// Whether a network that begins now must wait for an approval. Where no mark can be left, the lack of one proves
+/// nothing, so any file with a token waits. A file that cannot be read may be mended, and counts as having one.
+pub fn may_be_restore(publishers: &Path, fingerprint_key: &[u8; 32]) -> bool {
+    let lets_anyone_in = || match publishers_file::read(publishers) {
+        Ok(file) => {
+            file.publishers.operators().len() > 0
+                || file.publishers.iter().any(|it| !it.tokens.is_empty() || !it.purge_from.is_empty())
         }
-        tokio::time::sleep(POLL).await;
+        Err(_) => publishers.exists(),
+    };
+    let mark = used_mark_path(publishers);
+    match is_named_in(&mark, fingerprint_key) {
+        Ok(Some(true)) | Err(_) => true,
+        Ok(_) => !can_be_marked(&mark) && lets_anyone_in(),
     }
 }
 
-/// A failure leaves the folder for the next start to claim.
-fn claim(data: &Path, fingerprint_key: &[u8; 32]) {
-    let text = format!("{}\n", name(fingerprint_key));
-    if let Err(error) = files::replace(&data.join(FILE_NAME), text.as_bytes(), files::PUBLIC) {
-        tracing::warn!(error = format!("{error:#}"), "cannot mark the data folder as this network's");
+/// Leaves these marks once the intake accepts purges, which shows that its secrets are the right ones.
+pub async fn claim_once_recovered(
+    protocol: Protocol<IntakeMachine>,
+    marks: [PathBuf; 2],
+    fingerprint_key: [u8; 32],
+) {
+    while protocol.call(|machine, _| machine.core().state()).await != Some(IntakeState::Accepting) {
+        tokio::time::sleep(POLL).await;
     }
+    tokio::task::spawn_blocking(move || marks.iter().for_each(|mark| claim(mark, &fingerprint_key)));
+}
+
+/// A failure leaves the mark for the next start to make.
+fn claim(mark: &Path, fingerprint_key: &[u8; 32]) {
+    let text = format!("{}\n", name(fingerprint_key));
+    if can_be_marked(mark)
+        && !matches!(is_named_in(mark, fingerprint_key), Ok(Some(true)))
+        && let Err(error) = files::replace(mark, text.as_bytes(), files::PUBLIC)
+    {
+        tracing::warn!(error = format!("{error:#}"), "cannot mark a folder as this network's");
+    }
+}
+
+pub fn can_be_marked(mark: &Path) -> bool {
+    access(files::folder_of(mark), Access::WRITE_OK).is_ok()
 }
 
 pub fn check_parts(data: &Path, log: &Stored, table: &StoredTable) -> Result<()> {
@@ -78,7 +119,7 @@ mod tests {
         // A start that never recovers claims nothing.
         check(folder.path(), &[2; 32]).unwrap();
         check(folder.path(), &[1; 32]).unwrap();
-        claim(folder.path(), &[1; 32]);
+        claim(&mark_path(folder.path()), &[1; 32]);
         let refusal = check(folder.path(), &[2; 32]).unwrap_err();
         assert!(refusal.to_string().contains("another `secrets.toml`"), "{refusal}");
         check(folder.path(), &[1; 32]).unwrap();

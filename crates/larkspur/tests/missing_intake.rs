@@ -40,6 +40,8 @@ fn the_rest_go_on_and_have_every_copy_checked() {
 
     change("new");
     let intake = cluster.intakes().find(|intake| intake.name.starts_with("london")).unwrap();
+    let mut give_up = std::process::Command::new(LARKSPUR);
+    assert!(give_up.args(["intakes", "give-up", "--dir"]).arg(testbed.dir()).status().unwrap().success());
     eventually("a purge is saved", || {
         let request = client().post(format!("{}/v1/purges", intake.http)).json(&json!({"all": true}));
         request.bearer_auth(&cluster.publishers[0].token).send().is_ok_and(|reply| reply.status() == 200)

@@ -39,5 +39,5 @@ pub use reader::{LogReader, Stats};
 pub use recovery::erase;
 pub use storage::{Folder, MemoryDisk, Storage, StorageFile};
 pub use table_store::TableStore;
-pub use vote_file::VoteFile;
+pub use vote_file::{VoteFile, VoteOwner};
 pub use writer::Log;

@@ -9,7 +9,7 @@ use larkspur_protocol::{
     Batch, City, Config, Intake, IntakeConfig, IntakeHost, Network, Positions, PurgeId, Read, Refusal,
     Stored, StoredTable, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Tuning,
 };
-use larkspur_types::Time;
+use larkspur_types::{Time, VERSIONS_IN_A_LEAP};
 
 #[derive(Default)]
 struct Host {
@@ -59,6 +59,7 @@ struct Driver {
     host: Host,
     now: Time,
     version: u64,
+    version_before_skip: u64,
     table: Vec<u8>,
     batches: Vec<TableBatch>,
 }
@@ -79,8 +80,15 @@ impl Driver {
         };
         let now = Time::ZERO + Duration::from_secs(100);
         let intake = Intake::new(config, IntakeConfig::new(0), Stored::empty(1), stored, now);
-        let mut driver =
-            Self { intake, host: Host::default(), now, version: 0, table: Vec::new(), batches: Vec::new() };
+        let mut driver = Self {
+            intake,
+            host: Host::default(),
+            now,
+            version: 0,
+            version_before_skip: 0,
+            table: Vec::new(),
+            batches: Vec::new(),
+        };
         driver.run();
         driver
     }
@@ -102,6 +110,9 @@ impl Driver {
                 self.table.truncate(if entry.is_snapshot() { 0 } else { usize::MAX });
                 self.table.extend_from_slice(&entry.content.public);
                 self.version = entry.version();
+                if self.version < VERSIONS_IN_A_LEAP {
+                    self.version_before_skip = self.version;
+                }
             }
             self.intake.handle_table_installed(self.now, update.wants_snapshot.then(|| content(&self.table)));
         }
@@ -143,7 +154,8 @@ fn reopened_version(disk: &MemoryDisk) -> u64 {
     for _ in 0..2 {
         driver.run();
     }
-    assert!(driver.table == changes()[..driver.version as usize].concat());
+    // The driver starts on a blank log, so the intake skips versions to report that it may have lost some.
+    assert!(driver.table == changes()[..driver.version_before_skip as usize].concat());
     driver.change(b"more");
     driver.batches.iter().for_each(|batch| store.write(batch).unwrap());
     disk.lose_power(0);

@@ -105,6 +105,11 @@ impl Birth {
         self.table.is_some()
     }
 
+    /// Whether this machine may have been in a network before that one.
+    pub fn may_know_earlier(&self, network: NetworkId) -> bool {
+        self.own.may_be_restore || self.table.is_some_and(|table| table != network)
+    }
+
     /// Whether this intake's table of publishers, if it has one, belongs with that network. Another table would replace
     /// the network's own, or be taken for a part of it.
     pub fn suits_table(&self, network: NetworkId) -> bool {

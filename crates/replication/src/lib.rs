@@ -23,6 +23,7 @@ mod countdown;
 mod coverage;
 mod disk;
 mod framer;
+mod lost_changes;
 mod memo;
 mod mileage;
 mod networks;
@@ -61,6 +62,7 @@ use copies::Copies;
 use countdown::Horizon;
 pub use disk::{Batch, Marks, NetworkMarks, Read, Stored};
 use framer::Framer;
+use lost_changes::OutdatedDisks;
 pub use mileage::Mileages;
 use orphans::Orphans;
 use patience::{Patience, epochs_to_skip};
@@ -98,6 +100,7 @@ pub struct Replication {
     framer: Option<Framer>,
     pending: PendingQueue,
     guard: RecoveryGuard,
+    outdated: OutdatedDisks,
     patience: Patience,
     /// See [`Marks::voted_at`].
     voted_at: Option<Duration>,
@@ -162,6 +165,7 @@ impl Replication {
             mileages,
             claimer: Claimer::default(),
             guard: RecoveryGuard::new(now, own.index, &stored),
+            outdated: OutdatedDisks::default(),
             patience: Patience::default(),
             // This start's claim pays for half a second of the next skip, even if the process never votes.
             voted_at: stored.marks.voted_at.map(|at| at + Duration::from_millis(500)),
@@ -229,6 +233,7 @@ impl Replication {
             DiskVerdict::Unproven => {}
             DiskVerdict::Outdated => {
                 self.mileages.outdate(self.index);
+                self.mileages.note_table(record.version_in(self.network));
                 self.quorum.set_outdated(true);
             }
         }
@@ -237,9 +242,10 @@ impl Replication {
 
     /// Call it before anything is acknowledged or reported.
     pub fn record_votes(&mut self, origin_writes: u64, store: impl FnOnce(Option<&VoteRecord>)) {
-        // A failed disk casts no more votes, so its record still holds.
         let record =
-            VoteRecord::of(&self.quorum, self.network, self.writer.mileages().of(self.index), origin_writes);
+            VoteRecord::of(&self.quorum, self.network, self.writer.mileages().of(self.index), origin_writes)
+                .or_else(|| self.vote_record.clone().map(VoteRecord::without_proof));
+        // A failed disk casts no more votes, so its record still holds.
         if record != self.vote_record && !self.has_failed() {
             store(record.as_ref());
             self.vote_record = record;
@@ -416,6 +422,7 @@ impl Replication {
         let may_open = phase == Phase::Recovering
             && self.guard.allows_opening(now, &self.quorum)
             && self.patience.allows_opening(now, &self.quorum);
+        let was_outdated = self.quorum.is_outdated();
         let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
         if let Some(recovery) = recovery {
             let (own, epoch) = (streams.get(self.index), self.quorum.epoch());
@@ -426,6 +433,7 @@ impl Replication {
             let passed = self.quorum.synced_version() / VERSIONS_IN_A_LEAP;
             self.leaps = self.leaps.max(passed as u32).saturating_add(1);
         }
+        self.review_disks(was_outdated);
         debug_assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
         recovery.map(|recovery| (self.quorum.epoch(), recovery))
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Mileages {
     /// For each intake: the epoch in which it was last heard recovered, and its writes in that epoch.
     pub counts: [Position; MAX_INTAKES],
-    /// The version that the table's own store had synced. That file can be lost or damaged alone.
+    /// The version that the table's own store had synced, or is presumed to have. That file can be lost or damaged alone.
     table: u64,
 }
 

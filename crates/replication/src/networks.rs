@@ -49,7 +49,17 @@ impl Replication {
         }
     }
 
-    pub fn enter_network(&mut self, network: NetworkId) {
+    /// `greeting` is the report on which it joins, unless it has drawn the identity itself.
+    pub fn enter_network(&mut self, network: NetworkId, greeting: Option<&Report>) {
+        // A peer that has lost its own disk holds no frame either, but it knows of this index's earlier epochs.
+        let is_founder = greeting.is_none_or(|report| {
+            report.roster == 0
+                && report.fences.get(usize::from(self.index)).is_some_and(|fence| fence.epoch == 0)
+                && report.synced.iter().all(|&position| position == Position(0))
+        });
+        if is_founder && self.birth.may_know_earlier(network) {
+            self.presume_loss();
+        }
         self.birth.stage = BirthStage::Joining;
         self.network = network;
         self.quorum.enter_network();

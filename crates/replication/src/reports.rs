@@ -35,6 +35,7 @@ impl Replication {
             self.mileages.check(self.index, report.receivers_mileage);
             self.shown_version =
                 self.shown_version.max(report.shown_version).max(report.table.committed.version);
+            self.hear_of_disk(report);
         }
         if self.is_recovered() && self.mileages.is_outdated(self.index) {
             // Its own machine has been put back to a snapshot, and may have used positions again since.
@@ -111,7 +112,7 @@ impl Replication {
                 has_majority: self.quorum.can_recover(now, index),
                 disk,
                 leaps: self.leaps,
-                shown_version: self.shown_version,
+                shown_version: self.version_to_show(),
                 mileage: self.writer.mileages().of(self.index),
                 receivers_mileage: self.mileages.of(index),
                 homes: self.quorum.homes().into_iter().take(streams.count()).collect(),

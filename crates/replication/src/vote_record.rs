@@ -2,6 +2,7 @@
 //!
 //! The host keeps the record where it outlives the process, but neither the boot nor a copy of the disk can bring an
 //! old one back. It is written before any vote leaves the process. So a disk that holds all of it has forgotten nothing.
+//! It is replaced only by a later one, so an old disk is noticed however often it is put back.
 
 use larkspur_base::NetworkId;
 use larkspur_table::Registers;
@@ -23,13 +24,15 @@ pub struct VoteRecord {
     pub(super) is_verified: bool,
     /// It stands for the origin leases that it has noted, which have a file of their own.
     pub origin_writes: u64,
+    /// Its index may have cast later votes. It can still show a disk to be old, but proves none.
+    is_incomplete: bool,
 }
 
 /// What a record shows of a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum DiskVerdict {
     Unbroken,
-    /// Its log is damaged, or the record is of another network.
+    /// Its log is damaged, or the record is incomplete or of an earlier network.
     Unproven,
     /// It is an old copy, or has lost changes to the table.
     Outdated,
@@ -52,7 +55,26 @@ impl VoteRecord {
             table: quorum.synced_table(),
             is_verified: quorum.proof()?,
             origin_writes,
+            is_incomplete: false,
         })
+    }
+
+    pub fn without_proof(self) -> Self {
+        Self { is_incomplete: true, is_verified: false, ..self }
+    }
+
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
+    /// Orders the records of one index by their age.
+    pub fn rank(&self, index: u8) -> impl Ord + use<> {
+        (self.network, self.fences.get(usize::from(index)).map(|fence| fence.epoch), self.mileage)
+    }
+
+    /// The version of that network's table that the disk is known to have had.
+    pub(super) fn version_in(&self, network: NetworkId) -> u64 {
+        if network == self.network { self.table.committed.version } else { 0 }
     }
 
     /// Takes a starting intake's state. The disk may be ahead, if the last process died just after a sync.
@@ -60,11 +82,18 @@ impl VoteRecord {
         let fences = quorum.synced_fences();
         let has_fences = fences.len() >= self.fences.len()
             && fences.iter().zip(&self.fences).all(|(held, told)| held.epoch >= told.epoch);
-        if network != self.network {
+        if network > self.network {
             DiskVerdict::Unproven
-        } else if mileage < self.mileage || !quorum.synced_table().covers(&self.table) {
+        } else if network < self.network
+            || mileage < self.mileage
+            || !quorum.synced_table().covers(&self.table)
+        {
             DiskVerdict::Outdated
-        } else if has_fences && quorum.synced().covers(&self.synced) && !quorum.is_outdated() {
+        } else if has_fences
+            && quorum.synced().covers(&self.synced)
+            && !quorum.is_outdated()
+            && !self.is_incomplete
+        {
             DiskVerdict::Unbroken
         } else {
             DiskVerdict::Unproven

@@ -18,5 +18,6 @@ pub use time::{
 };
 pub use token_bucket::TokenBucket;
 pub use version::{
-    VERSIONS_IN_A_LEAP, ends_leap, next_version, reports_loss, reports_own_loss, version_past_replaced,
+    VERSIONS_IN_A_LEAP, ends_leap, is_last_before_leap, last_before_leap, next_version, reports_loss,
+    reports_own_loss, version_past_replaced,
 };

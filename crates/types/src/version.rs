@@ -20,6 +20,16 @@ pub fn version_past_replaced(base: u64, replaced: u64, leaps: u64) -> Option<u64
     passed.checked_add(1)?.checked_next_multiple_of(ROUND)
 }
 
+/// The highest number that a table with this version can reach without a leap. It stands for changes that may be lost,
+/// when nobody knows how many there were.
+pub fn last_before_leap(version: u64) -> u64 {
+    version.div_ceil(VERSIONS_IN_A_LEAP).saturating_mul(VERSIONS_IN_A_LEAP)
+}
+
+pub fn is_last_before_leap(version: u64) -> bool {
+    version > 0 && version.is_multiple_of(VERSIONS_IN_A_LEAP)
+}
+
 pub fn ends_leap(version: u64) -> bool {
     version % VERSIONS_IN_A_LEAP == 1
 }

@@ -31,7 +31,7 @@ pub(crate) struct TableFreshness {
     void_through: AtomicU64,
     freezes: FreezeWatch,
     clock: Clock,
-    /// Whether the intake has been shown a newer table than it holds. It only chooses the wording of a refusal.
+    /// Whether missing intakes may hold a newer table. It only chooses the wording of a refusal.
     pub lacks_table: AtomicBool,
     pub in_force: watch::Sender<TableProgress>,
 }

@@ -19,6 +19,27 @@ fn lose_a_revocation(machines: &mut Machines, backup: &str) {
     }
 }
 
+/// As on new machines, which know nothing of the lost network.
+fn remove_the_marks(machines: &Machines) {
+    for name in &NODES[..EDGE] {
+        fs::remove_file(machines.site.path().join(name).join("publishers.jsonl.used")).unwrap();
+    }
+}
+
+/// From before the intakes listen, without a pause.
+fn try_the_revoked_token_until_it_is_held(machines: &Machines) {
+    for intake in 0..EDGE {
+        let (url, client) = (format!("http://{}:7402/v1/purges", machines.site.ip(intake)), client());
+        eventually("the refusal says what to do", || {
+            let request =
+                || client.post(&url).bearer_auth(&machines.tokens[0]).body(r#"{"all": true}"#).send();
+            let replies = Vec::from_iter((0..20).flat_map(|_| request()));
+            assert!(replies.iter().all(|reply| reply.status() == 503), "the revoked token works again");
+            replies.into_iter().any(|reply| reply.text().is_ok_and(|text| text.contains("restored")))
+        });
+    }
+}
+
 fn await_the_alarm(machines: &Machines, heading: &str) {
     (0..EDGE)
         .for_each(|intake| machines.site.await_status(intake, |it| it["publishers_await_approval"] == true));
@@ -44,18 +65,9 @@ fn a_token_that_was_revoked_after_the_backup_never_works_though_no_edge_is_left(
     let backup = machines.file(0);
     lose_a_revocation(&mut machines, &backup);
     machines.daemons[EDGE] = None;
+    remove_the_marks(&machines);
     machines.start_intakes();
-    // From before the intakes listen, without a pause.
-    for intake in 0..EDGE {
-        let (url, client) = (format!("http://{}:7402/v1/purges", machines.site.ip(intake)), client());
-        eventually("the refusal says what to do", || {
-            let request =
-                || client.post(&url).bearer_auth(&machines.tokens[0]).body(r#"{"all": true}"#).send();
-            let replies = Vec::from_iter((0..20).flat_map(|_| request()));
-            assert!(replies.iter().all(|reply| reply.status() == 503), "the revoked token works again");
-            replies.into_iter().any(|reply| reply.text().is_ok_and(|text| text.contains("restored")))
-        });
-    }
+    try_the_revoked_token_until_it_is_held(&machines);
     await_the_alarm(&machines, "RESTORED");
     machines.daemons.fill_with(|| None);
     machines.start_intakes();
@@ -73,6 +85,7 @@ fn a_file_that_was_never_pulled_is_held_once_an_edge_has_shown_the_loss() {
     let mut machines = Machines::start();
     let first = machines.file(0);
     lose_a_revocation(&mut machines, &first);
+    remove_the_marks(&machines);
     machines.start_intakes();
     await_the_alarm(&machines, "CHANGES LOST");
     repeat_the_revocation_and_approve(&machines);
@@ -81,12 +94,13 @@ fn a_file_that_was_never_pulled_is_held_once_an_edge_has_shown_the_loss() {
 
 /// Nothing tells this from a network's first start, so the guide has the operator revoke in the file first.
 #[test]
-fn with_no_edge_such_a_file_passes_for_a_new_networks_and_its_own_revocations_hold() {
+fn on_new_machines_with_no_edge_such_a_file_passes_for_a_new_networks_and_its_own_revocations_hold() {
     let mut machines = Machines::start();
     machines.site.ok(&format!("token revoke {} --file-only", machines.tokens[0]));
     let first = fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap();
     lose_a_revocation(&mut machines, &first);
     machines.daemons[EDGE] = None;
+    remove_the_marks(&machines);
     machines.restart(&[0, 1, 2]);
     assert_eq!(machines.tokens.each_ref().map(|token| machines.site.purge(0, token)), [401, 200]);
 }
@@ -105,6 +119,34 @@ fn folders_that_are_all_put_back_from_copies_are_held_once_an_edge_has_shown_the
     lose_a_revocation(&mut machines, &file);
     (0..EDGE).for_each(|intake| fs::rename(data(intake, "copy"), data(intake, "data")).unwrap());
     machines.start_intakes();
+    await_the_alarm(&machines, "CHANGES LOST");
+    repeat_the_revocation_and_approve(&machines);
+}
+
+#[test]
+fn the_file_that_intakes_were_installed_with_is_held_when_they_take_it_again() {
+    let mut machines = Machines::start();
+    let first = machines.file(0);
+    lose_a_revocation(&mut machines, &first);
+    machines.daemons[EDGE] = None;
+    machines.start_intakes();
+    try_the_revoked_token_until_it_is_held(&machines);
+    await_the_alarm(&machines, "RESTORED");
+    repeat_the_revocation_and_approve(&machines);
+}
+
+#[test]
+fn two_empty_disks_of_three_are_held_though_no_node_knows_of_a_later_change() {
+    let mut machines = Machines::start();
+    machines.daemons[2..].fill_with(|| None);
+    machines.run(0, &format!("token revoke {} --no-wait", machines.tokens[0]));
+    machines.daemons.fill_with(|| None);
+    for name in &NODES[..2] {
+        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
+    }
+    machines.put_file(0, &machines.file(2));
+    machines.start_intakes();
+    try_the_revoked_token_until_it_is_held(&machines);
     await_the_alarm(&machines, "CHANGES LOST");
     repeat_the_revocation_and_approve(&machines);
 }

@@ -57,14 +57,16 @@ fn a_bare_majority_whose_processes_crash_goes_on_at_once_and_no_copy_is_checked(
 }
 
 #[test]
-fn after_a_power_cut_a_bare_majority_takes_purges_and_takes_changes_once_the_rest_is_given_up() {
+fn after_a_power_cut_a_bare_majority_confirms_servers_and_takes_tokens_once_the_rest_is_given_up() {
     let mut machines = Machines::start();
     cut_power(&mut machines, &[0, 1, 2]);
     assert!(restart(&mut machines, &[0, 1]) < Duration::from_secs(7));
-    machines.purge(0, &machines.tokens[0], "a.example");
+    machines.restart(&[EDGE]);
+    assert_eq!(machines.site.purge(0, &machines.tokens[0]), 503);
     let status = machines.site.run(&format!("status {}", machines.site.admin(0)));
+    assert_eq!(status.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&status.stdout).contains("publishers_frozen: in chicago"));
-    assert!(machines.site.refused(&machines.on(0, "token add b")).contains("intakes give-up"));
+    machines.site.refused(&machines.on(0, "token add b"));
 
     let secrets = format!("--secrets {}/secrets.toml", NODES[0]);
     machines.site.ok(&format!("intakes give-up --admin {} {secrets}", machines.site.admin(0)));
@@ -110,10 +112,32 @@ fn a_snapshot_that_is_booted_undoes_no_revocation() {
     let mut machines = lose_a_revocation();
     cut_power(&mut machines, &[0, 1, 2]);
     machines.restart(&[1, 2]);
-    assert!(machines.site.refused(&machines.on(1, "token add b")).contains("intakes give-up"));
+    assert_eq!([1, 2].map(|intake| machines.site.purge(intake, &machines.tokens[0])), [503; 2]);
+    machines.site.refused(&machines.on(1, "token add b"));
     machines.restart(&[0, EDGE]);
     for intake in 0..EDGE {
         eventually("the token is refused", || machines.site.purge(intake, &machines.tokens[0]) == 401);
     }
     machines.run(1, "token add b --no-wait");
+}
+
+/// No disk is left that saw the move, so only the record of votes can tell.
+#[test]
+fn a_folder_that_an_intake_has_moved_away_from_is_known_for_old_when_it_moves_back() {
+    let mut machines = Machines::start();
+    machines.daemons[2..].fill_with(|| None);
+    machines.daemons[0] = None;
+    let (first, config) = (data(&machines, 0), format!("{0}/{0}.toml", NODES[0]));
+    let second = first.with_file_name("moved");
+    assert!(Command::new("cp").arg("-a").args([&first, &second]).status().unwrap().success());
+    let first = format!("data/{}", NODES[0]);
+    machines.site.edit(&config, &first, "data/moved");
+    machines.restart(&[0]);
+    machines.daemons.fill_with(|| None);
+    machines.site.edit(&config, "data/moved", &first);
+
+    // With this disk and Tokyo's, most are bad. Only an intake that knows it asks for an approval.
+    fs::remove_dir_all(data(&machines, 1)).unwrap();
+    machines.start_intakes();
+    machines.site.await_status(0, |status| status["publishers_await_approval"] == true);
 }

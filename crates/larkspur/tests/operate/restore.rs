@@ -112,6 +112,11 @@ fn keep_only_the_tables() -> Machines {
             .filter(|it| it.is_file())
             .for_each(|it| fs::remove_file(it).unwrap());
     }
+    for (intake, name) in NODES[..EDGE].iter().enumerate().skip(1) {
+        machines.daemons[intake] = Some(machines.site.start(&format!("{name}/{name}")));
+    }
+    machines.site.await_status(1, |status| status["publishers_await_approval"] == true);
+    machines.run(1, "publisher approve --no-wait");
     machines
 }
 
@@ -194,7 +199,9 @@ fn restore_without_oslo(site: &Site, holder: usize) -> (String, Vec<Option<Daemo
     for file in ["history/history.sqlite", "history/history.sqlite-wal"] {
         fs::copy(site.path().join("oslo").join(file), data(site, holder).join(file)).unwrap();
     }
-    let daemons = Vec::from_iter(site.start_all().into_iter().map(Some));
+    let daemons = Vec::from(NODES.map(|name| Some(site.start(name))));
+    site.await_status(0, |status| status["publishers_await_approval"] == true);
+    site.ok("publisher approve --no-wait");
     await_refills(site);
     eventually("it is restored", || search(site, 2, &token)["purges"][0].is_object());
     (token, daemons)

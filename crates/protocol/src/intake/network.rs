@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use larkspur_base::{Network, NetworkId, RosterProof, SignedRoster};
 use larkspur_types::Time;
-use larkspur_wire::{Body, Introduction, Message, Profile};
+use larkspur_wire::{Body, Introduction, Message, Profile, Report};
 
 use super::Intake;
 
@@ -36,7 +36,7 @@ impl Intake {
             Body::Report(report)
                 if self.is_blank() && self.replication.should_join(now, theirs, report, &self.node.cx) =>
             {
-                self.enter_network(now, theirs, false);
+                self.enter_network(now, theirs, Some(report));
                 return Some(message);
             }
             Body::Report(report) => self.replication.hear_outsider(now, from, report, self.node.cx.config()),
@@ -141,13 +141,13 @@ impl Intake {
 
     pub(super) fn review_birth(&mut self, now: Time) {
         if let Some(network) = self.replication.draw_network(now, &mut self.node.cx.rng) {
-            self.enter_network(now, network, true);
+            self.enter_network(now, network, None);
         }
     }
 
-    fn enter_network(&mut self, now: Time, network: NetworkId, has_drawn: bool) {
-        self.replication.enter_network(network);
+    fn enter_network(&mut self, now: Time, network: NetworkId, greeting: Option<&Report>) {
+        self.replication.enter_network(network, greeting);
         self.node.is_outside = false;
-        self.node.enter_network(now, network, has_drawn);
+        self.node.enter_network(now, network, greeting.is_none());
     }
 }

@@ -119,8 +119,7 @@ impl Intake {
     /// Starts a confirmation from the quorum's answers, and works out what is done from the progress that came back.
     pub(super) fn renew_leases(&mut self, now: Time, host: &mut impl IntakeHost) {
         let (node, quorum) = (&mut self.node, self.replication.quorum());
-        let demand = quorum.table_demand(now).filter(|_| !self.replication.lacks_table());
-        self.table.tick(now, demand, &node.table, host);
+        self.table.tick(now, &self.replication, &node.table, host);
         if let Some(as_of) = quorum.confirmed_as_of(now) {
             let demand = Progress { positions: quorum.synced().clone(), table: node.table.installed() };
             node.lease.offer(

@@ -31,6 +31,9 @@ pub(super) struct TableDuties {
     voter: Voter,
     offers: Offers,
     pub steward: Steward,
+    /// Servers' leases rest on this one, so that hits go on under any majority.
+    table_lease: TokenLease,
+    /// It takes a majority of verified intakes, and a table that has passed every version that may be lost.
     token_lease: TokenLease,
     /// Whether the voter has had input since it last ran, so that plain purges do not pay for it.
     has_news: bool,
@@ -46,6 +49,7 @@ impl TableDuties {
             voter,
             offers: Offers::default(),
             steward: Steward::default(),
+            table_lease: TokenLease::default(),
             token_lease: TokenLease::default(),
             has_news: false,
         }
@@ -57,7 +61,7 @@ impl TableDuties {
 
     /// The host has every version that was saved before this.
     pub fn confirmed_as_of(&self) -> Time {
-        self.token_lease.as_of()
+        self.table_lease.as_of()
     }
 
     pub fn wake(&mut self) {
@@ -200,15 +204,22 @@ impl TableDuties {
         }
     }
 
-    /// Renews the lease for tokens, and has the next poll look at the voter's timeouts.
+    /// Renews the leases, and has the next poll look at the voter's timeouts.
     pub fn tick(
         &mut self,
         now: Time,
-        demand: Option<(Time, u64)>,
+        replication: &Replication,
         replica: &Replica,
         host: &mut impl IntakeHost,
     ) {
         self.wake();
+        let quorum = replication.quorum();
+        let demand = quorum.unverified_table_demand(now).filter(|_| !replication.lacks_table());
+        self.table_lease.renew(now, demand, replica.installed());
+        // The host needs a confirmation to make the first version, which then reports any loss.
+        let is_begun = replica.installed() > 0;
+        let once_held = if is_begun { self.rumoured().max(replication.version_once_held()) } else { 0 };
+        let demand = quorum.table_demand(now).map(|(as_of, version)| (as_of, version.max(once_held)));
         if self.token_lease.renew(now, demand, replica.installed()) {
             host.confirm_table(self.token_lease.as_of());
         }
@@ -225,6 +236,7 @@ impl TableDuties {
         host: &mut impl IntakeHost,
     ) -> Time {
         if std::mem::take(&mut self.has_news) {
+            self.recall(now, replication.version_once_held());
             let quorum = replication.quorum();
             let is_silent = |&index: &u8| {
                 quorum.latest(index).is_none_or(|&(_, heard)| now - heard > INTAKE_OVERDUE_AFTER)
@@ -249,7 +261,7 @@ impl TableDuties {
                     && quorum.is_verified()
                     && !quorum.is_table_frozen(now),
                 silent: &silent,
-                confirmed_as_of: self.token_lease.as_of(),
+                confirmed_as_of: self.table_lease.as_of(),
             };
             let complete = |base, change| match self.offers.to_go_with(now, &change)[..] {
                 [] => change,

@@ -1,7 +1,7 @@
-//! A bare majority may lack a change to the publishers, so the table waits for the rest or for the operator.
+//! A bare majority may lack a change to the publishers, so tokens and the table wait for the rest or for the operator.
 
-use larkspur_protocol::{IntakeState, TableRefusal};
-use larkspur_types::{ends_leap, reports_loss};
+use larkspur_protocol::{IntakeConfig, IntakeState, TableRefusal};
+use larkspur_types::{VERSIONS_IN_A_LEAP, ends_leap, reports_loss};
 
 use crate::bare_majorities::{all_accept, await_service};
 use crate::network::{Disk, Net, NodeId, ms, secs};
@@ -28,18 +28,17 @@ fn is_refused_as_frozen(net: &mut Net, intake: NodeId) -> bool {
     net.table_outcome(change) == Some(Err(TableRefusal::Frozen))
 }
 
-/// Nothing shows the copy for one, so its older table is in force for as long as no node with the later one is in reach.
+/// Nothing shows the copy for one.
 #[test]
-fn a_copied_disk_undoes_no_change_since_the_table_waits_for_the_missing_intake() {
+fn a_copied_disk_undoes_no_change_since_tokens_and_the_table_wait_for_the_missing_intake() {
     let mut net = Net::new(3);
-    net.checks_promises = false;
     lose_change_to_a_copy(&mut net, |_| ());
-    net.run_until(secs(7), |net| net.takes_tokens(0) && net.takes_tokens(2));
-    net.acknowledged_purge(0);
+    net.run_while(secs(15), |net| !net.takes_tokens(0) && !net.takes_tokens(2));
     assert!(is_refused_as_frozen(&mut net, 0) && is_refused_as_frozen(&mut net, 2));
     net.restart(1);
     net.run_until(secs(2), |net| net.all_have(2) && !net.intake_status(0).is_table_frozen);
     assert_eq!(net.acknowledged_change(2, b"c"), 3);
+    net.run_until(secs(1), |net| (0..3).all(|intake| net.takes_tokens(intake)));
     assert_eq!(net.table(2).public, b"abc");
 }
 
@@ -70,7 +69,7 @@ fn intakes_that_have_gone_on_stop_when_an_edge_shows_a_later_table() {
     let [edge] = net.add_city("north");
     net.checks_promises = false;
     lose_change_to_a_copy(&mut net, |net| net.isolate(&[edge]));
-    net.run_until(secs(7), |net| net.takes_tokens(0));
+    net.run_until(secs(7), |net| net.state(0) == IntakeState::Accepting);
     net.heal();
     net.run_until(secs(3), |net| [0, 2].iter().all(|&it| net.state(it) == IntakeState::LacksTable));
     let refused = net.submit(0, 1);
@@ -149,7 +148,7 @@ fn one_word_suffices_when_an_intake_has_lost_its_table_and_the_other_has_an_olde
         net.run(secs(5));
         assert!(all_accept(&net, 0..2));
         // The version that ends the leap is passed over, and the next reports the loss.
-        assert_eq!(net.acknowledged_change(0, b"z") % larkspur_types::VERSIONS_IN_A_LEAP, 3);
+        assert_eq!(net.acknowledged_change(0, b"z") % VERSIONS_IN_A_LEAP, 3);
     }
 }
 
@@ -186,5 +185,105 @@ fn an_edge_with_a_change_that_was_given_up_has_the_loss_reported() {
         net.run_until(secs(5), |net| {
             reports_loss(base, net.table(0).version) && net.all_have(net.table(0).version)
         });
+    }
+}
+
+/// The first version past a leap that reports a loss.
+const REPORT: u64 = VERSIONS_IN_A_LEAP + 2;
+
+/// Intakes 0 and 1 alone save a second change, and die. Returns every disk from before that.
+fn save_without_the_third(net: &mut Net) -> [Disk; 3] {
+    net.checks_promises = false;
+    net.acknowledged_change(0, b"a");
+    net.run(secs(1));
+    let copies = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
+    net.run(secs(3));
+    net.crash(2);
+    net.acknowledged_change(0, b"b");
+    (0..2).for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    copies
+}
+
+/// The host takes no token from a table that reports a loss, so only a confirmation of any other is wrong.
+fn is_held(net: &Net) -> bool {
+    (0..3).all(|intake| !net.takes_tokens(intake) || net.table(intake).version >= REPORT)
+}
+
+#[test]
+fn a_majority_of_empty_old_or_damaged_disks_reports_a_loss_before_any_token_is_taken() {
+    let harms: [fn(&mut Disk, Disk); 3] =
+        [|disk, _| *disk = Disk::empty(3), |disk, copy| *disk = copy, |disk, _| disk.table.clear()];
+    for pair in harms.iter().flat_map(|first| harms.iter().map(move |second| [first, second])) {
+        let mut net = Net::new(3);
+        for (intake, (harm, copy)) in pair.into_iter().zip(save_without_the_third(&mut net)).enumerate() {
+            harm(&mut net[intake].host.disk, copy);
+        }
+        (0..3).for_each(|intake| net.restart_process(intake));
+        net.run_while(secs(15), is_held);
+        assert!((0..3).all(|intake| net.takes_tokens(intake) && net.table(intake).version == REPORT));
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_that_recovery_does_not_hide_the_loss() {
+    for lifetime in (0..120).step_by(8).map(ms) {
+        let mut net = Net::new(3);
+        save_without_the_third(&mut net);
+        (0..2).for_each(|intake| net[intake].host.disk = Disk::empty(3));
+        (0..3).for_each(|intake| net.restart(intake));
+        net.run_until(secs(15), |net| net.intake_status(0).intakes.iter().any(|it| it.recovered));
+        net.run_while(lifetime, is_held);
+        (0..3).for_each(|intake| net.restart(intake));
+        net.run_while(secs(15), is_held);
+        assert!(net.takes_tokens(0));
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_found_out_only_after_an_empty_disk_has_copied_from_it_has_the_loss_reported() {
+    let mut net = Net::new(3);
+    let [_, copy, _] = save_without_the_third(&mut net);
+    (net[0].host.disk, net[1].host.disk) = (Disk::empty(3), copy);
+    net.cut(1, 2);
+    net.drop_if(|packet| packet.kind() == crate::network::kind::FORWARD);
+    (0..3).for_each(|intake| net.restart(intake));
+    net.run_until(secs(10), |net| net.intake_status(0).intakes[0].recovered);
+    net.run(secs(1));
+    net.heal();
+    net.run_while(secs(10), is_held);
+    assert!(net.all_have(REPORT));
+}
+
+#[test]
+fn a_minority_of_bad_disks_needs_no_operator() {
+    for (intakes, bad) in [(2, 1), (3, 0), (3, 1), (4, 2), (7, 3)] {
+        let mut net = Net::new(intakes);
+        net.acknowledged_change(0, b"a");
+        for intake in 0..intakes {
+            net.crash(intake);
+            net[intake].intake_config =
+                Some(IntakeConfig { may_be_restore: true, ..IntakeConfig::new(intake as u8) });
+        }
+        (0..bad).for_each(|intake| net[intake].host.disk = Disk::empty(intakes));
+        (0..intakes).for_each(|intake| net.restart(intake));
+        net.run(secs(5));
+        assert!((0..intakes).all(|intake| net.takes_tokens(intake) && net.table(intake).version == 1));
+    }
+}
+
+#[test]
+fn one_founder_that_knows_of_an_earlier_network_has_the_first_version_report_a_loss() {
+    for witness in 0..3 {
+        let mut net = Net::new(3);
+        save_without_the_third(&mut net);
+        net[witness].intake_config =
+            Some(IntakeConfig { may_be_restore: true, ..IntakeConfig::new(witness as u8) });
+        for intake in 0..3 {
+            net[intake].host.disk = Disk::empty(3);
+            net.restart(intake);
+        }
+        net.run_until(secs(10), |net| all_accept(net, 0..3));
+        assert_eq!(net.acknowledged_change((witness + 1) % 3, b"a"), REPORT);
     }
 }

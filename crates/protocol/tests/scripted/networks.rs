@@ -180,7 +180,10 @@ fn logs_that_are_all_lost_begin_a_new_network_with_the_same_table() {
     net.heal();
     net.run_until(secs(3), |net| !net.lacks(edge, purge));
     net.settle();
-    assert!(network_of(&net, 0) > former && net.ids().all(|node| net.table(node).version == version));
+    assert!(network_of(&net, 0) > former && net.ids().all(|node| net.table(node).public == b"a"));
+    // Only the logs could have shown that the tables are current.
+    let newest = net.table(0).version;
+    assert!(larkspur_types::reports_loss(version, newest) && net.all_have(newest));
 }
 
 #[test]

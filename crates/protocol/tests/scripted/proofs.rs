@@ -133,3 +133,18 @@ fn a_running_intake_that_shows_less_than_its_peers_have_noted_recovers_again_and
     net.run(secs(1));
     assert_eq!(net[edge].host.sweeps(), 1);
 }
+
+#[test]
+fn an_old_folder_is_noticed_after_a_start_on_itself_or_on_an_empty_one() {
+    for is_first_empty in [false, true] {
+        let mut net = Net::new(3);
+        let (backup, _) = save_without_the_third(&mut net);
+        net.restart_process(2);
+        for disk in [if is_first_empty { Disk::empty(3) } else { backup.clone() }, backup] {
+            net.crash(0);
+            net[0].host.disk = disk;
+            net.restart_process(0);
+            net.run_while(secs(10), |net| [0, 2].iter().all(|&it| net.state(it) != IntakeState::Accepting));
+        }
+    }
+}

@@ -77,7 +77,7 @@ impl Quorum {
         theirs.chain(self.own_vote(self.synced_table)).filter(|_| self.is_verified()).collect()
     }
 
-    /// Whether a majority is at work, but too few of it are verified for the table to take a change.
+    /// Whether a majority is at work, but too few of it are verified to take a token or a change to the table.
     pub fn is_table_frozen(&self, now: Time) -> bool {
         let verified = self.in_touch(now).filter(|report| report.recovered && report.disk.is_verified);
         self.is_voting()
@@ -87,8 +87,17 @@ impl Quorum {
 
     /// A time, and a version of the table that includes every one saved before then.
     pub fn table_demand(&self, now: Time) -> Option<(Time, u64)> {
+        self.demand_of(now, |report| report.disk.is_verified).filter(|_| self.is_verified)
+    }
+
+    /// The same from any majority, which lacks a version if one of its disks is an old copy that nobody has noticed.
+    pub fn unverified_table_demand(&self, now: Time) -> Option<(Time, u64)> {
+        self.demand_of(now, |_| true)
+    }
+
+    fn demand_of(&self, now: Time, counts: fn(&Report) -> bool) -> Option<(Time, u64)> {
         let answers = || {
-            self.votes().filter_map(|report| {
+            self.votes().filter(|report| counts(report)).filter_map(|report| {
                 let echo =
                     report.echo.filter(|echo| echo.incarnation == self.incarnation && echo.sent <= now)?;
                 Some((echo.sent, report.table.committed.version))

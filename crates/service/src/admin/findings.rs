@@ -40,7 +40,7 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
     let unknown =
         (intake.misrouting_for_s > 0 && intake.misrouting.is_empty()).then(|| "an unknown place".to_owned());
     add("former_origin", &advice, intake.misrouting.iter().chain(&unknown).collect());
-    let advice = "an intake is missing, and may hold a change to the publishers that the others have lost. No change is \
+    let advice = "an intake is missing, and may hold a change to the publishers that the others have lost. No purge or change is \
                   taken until it is back. If it is gone for good, make sure that it is off and use `larkspur intakes give-up`";
     let awaits_table = intake.is_table_frozen || intake.state == IntakeState::LacksTable;
     let missing = intake.present().filter(|peer| awaits_table && !peer.is_heard());

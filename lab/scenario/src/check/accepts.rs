@@ -4,7 +4,6 @@
 use rustc_hash::FxHashMap;
 
 use super::{Evidence, Verdict};
-use crate::schedule::NodeCondition;
 use crate::{Attempt, SECOND, seconds};
 
 /// A publisher that offers more in a second is flooding, and may be turned away. Nobody else may be.
@@ -32,7 +31,7 @@ fn judge(evidence: &Evidence, in_split: bool) -> Verdict {
         // Counting from the due time keeps a harness that falls behind from hiding a slow intake.
         let from_us = if is_first(attempt) { attempt.due_us } else { attempt.sent_us };
         let until_us = from_us + SECOND;
-        if plan.schedule.standing(attempt.intake).worst(from_us, until_us) == NodeCondition::Fair
+        if plan.schedule.must_take_tokens(attempt.intake, from_us, until_us)
             && plan.schedule.is_split(from_us, until_us) == in_split
             && plan.schedule.publisher_stays_in_reach(attempt.city, attempt.intake, &(from_us..until_us))
             && !plan.schedule.must_wait_for_slow_disk(from_us, until_us)

@@ -3,7 +3,6 @@
 
 use super::bounded_staleness::BOUND_US;
 use super::{Evidence, Verdict};
-use crate::schedule::NodeCondition;
 use crate::{SECOND, seconds};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
@@ -23,7 +22,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             continue;
         }
         if due_us < plan.end_us
-            && plan.schedule.standing(attempt.intake).worst(from_us, due_us) == NodeCondition::Fair
+            && plan.schedule.must_take_tokens(attempt.intake, from_us, due_us)
             && plan.schedule.publisher_stays_in_reach(
                 attempt.city,
                 attempt.intake,

@@ -38,6 +38,8 @@ pub(super) struct Connectivity {
     /// For each intake: absent while partitions leave it no route at all to a majority of intakes.
     pub isolation: Vec<Timeline>,
     pub out_of_touch: Vec<Timeline<IntakeSet>>,
+    /// For each intake: absent unless it is surely verified, and connected to a majority that is.
+    pub verified: Vec<Timeline>,
     pub lone_intake: Timeline,
     pub sweeps: Vec<(usize, Range<Micros>)>,
 }
@@ -110,6 +112,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
         standing: vec![Timeline::default(); nodes],
         isolation: vec![Timeline::default(); intakes],
         out_of_touch: vec![Timeline::default(); intakes],
+        verified: vec![Timeline::default(); intakes],
         lone_intake: Timeline::default(),
         sweeps: Vec::new(),
     };
@@ -118,6 +121,7 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
     // Whether some intake may be at work that is not verified.
     let mut is_in_doubt = false;
     let mut recovery = vec![Recovery::DoneAt(Micros::MIN); intakes];
+    let mut verified_us = vec![Micros::MIN; intakes];
     let mut is_outdated = vec![false; intakes];
     // One that is added again may have to wait for every other change, each way.
     let removals = faults.iter().flat_map(ScheduledFault::removed).count() as Micros;
@@ -158,6 +162,9 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
                 if now <= fault.end_us && fault.restarts() && node < intakes {
                     recovery[node] = Recovery::Waiting;
                     is_proven[node] &= matches!(fault.action(), Some(NodeFault::Crash | NodeFault::Leave));
+                    if !is_proven[node] || verified_us[node] > now {
+                        verified_us[node] = Micros::MAX;
+                    }
                     started_us[node] = if fault.fills_disk() { started_us[node] } else { now };
                 }
             }
@@ -232,7 +239,21 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             }
         }
 
+        let verified = Vec::from_iter((0..intakes).map(|it| recovered[it] && verified_us[it] <= now));
+        let has_verified_majority = |intake: usize| count(sides[intake], &|peer| verified[peer]) >= majority;
+        for (intake, at_us) in verified_us.iter_mut().enumerate().filter(|(_, at_us)| **at_us > now) {
+            if count(sides[intake], &|_| true) == intakes || has_verified_majority(intake) {
+                *at_us = (*at_us).min(now + RECOVERY_US + votes_after_us[intake]);
+                changes.insert(*at_us);
+            } else {
+                *at_us = Micros::MAX;
+            }
+        }
+
         let Some(&until) = changes.first() else { break };
+        for intake in (0..intakes).filter(|&intake| !(verified[intake] && has_verified_majority(intake))) {
+            result.verified[intake].extend(now..until, NodeCondition::Absent);
+        }
         let in_touch = groups.sides(intakes, &links, now_ns, |node| !halted[node]);
         let is_near = |sides: &[Option<usize>], intake: usize, peer: usize| {
             !halted[peer] && sides[peer] == sides[intake]

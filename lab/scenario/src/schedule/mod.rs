@@ -155,6 +155,7 @@ pub struct Schedule {
     isolation: Vec<Timeline>,
     /// For each intake: the intakes that are halted, or that it cannot reach on any links.
     out_of_touch: Vec<Timeline<IntakeSet>>,
+    verified: Vec<Timeline>,
     /// If there is only one intake: absent while it runs and no running server has a usable link to it.
     lone_intake: Timeline,
     bad_disks: Vec<(usize, Range<Micros>)>,
@@ -176,7 +177,7 @@ impl Schedule {
             );
         }
         scheduled.sort_by_key(|fault| fault.start_us);
-        let connectivity::Connectivity { standing, isolation, out_of_touch, lone_intake, sweeps } =
+        let connectivity::Connectivity { standing, isolation, out_of_touch, verified, lone_intake, sweeps } =
             connectivity::derive(world, &scheduled, &links)?;
         let mut bad_disks = Vec::new();
         for fault in scheduled.iter().filter(|fault| fault.spoils_disk()) {
@@ -200,6 +201,7 @@ impl Schedule {
             standing,
             isolation,
             out_of_touch,
+            verified,
             lone_intake,
             bad_disks,
             rates,
@@ -277,6 +279,14 @@ impl Schedule {
 
     pub(crate) fn standing(&self, node: usize) -> &Timeline {
         &self.standing[node]
+    }
+
+    /// Whether the intake must take tokens throughout the span. Rebooted intakes rightly take none while they cannot
+    /// tell that a missing one holds no revocation.
+    pub(crate) fn must_take_tokens(&self, intake: usize, from_us: Micros, to_us: Micros) -> bool {
+        [&self.standing, &self.verified]
+            .iter()
+            .all(|it| it[intake].worst(from_us, to_us) == NodeCondition::Fair)
     }
 
     /// Whether the intake has no route to a majority in the span. If the partitions change meanwhile, a

@@ -57,7 +57,7 @@ fn three_are_down_and_the_other_four_processes_restart() {
 fn every_intake_loses_power_and_four_return() {
     let trial = Trial::lasting(22).lossy(0.0..22.0).intakes("kill", 3.0..22.0, &THREE);
     let run = trial.intakes("kill", 3.0..8.0, &OTHER_FOUR).run();
-    run.recovers().acknowledges(15.0..22.0, &OTHER_FOUR).hits(18.0..22.0, &["all"]);
+    run.recovers().refuses(15.0..21.0, &OTHER_FOUR).hits(18.0..22.0, &["all"]);
 }
 
 /// No intake can tell a new network from a restored one, whose edges may still have leases of the default bound.
@@ -186,7 +186,8 @@ fn six_of_seven_wait_for_the_last_copy_of_some_purges() {
 fn four_of_seven_serve_again_once_three_of_them_have_restarted() {
     let trial = Trial::lasting(75).lossy(0.0..75.0).cut_off(1.0..35.0, &["oc"]);
     let run = trial.intakes("kill", 5.0..70.0, &THREE).intakes("kill", 5.0..7.0, &OTHER_THREE).run();
-    run.is_safe().passes(&["accepts", "not-hiding", "catch-up"]).acknowledges(14.0..70.0, &OTHER_FOUR);
+    run.is_safe().passes(&["accepts", "not-hiding", "catch-up"]).refuses(14.0..69.0, &OTHER_FOUR);
+    run.acknowledges(73.0..75.0, &OTHER_FOUR);
     assert_eq!(run.hits(40.0..75.0, &["all"]).report.last_resorts, 0);
 }
 

@@ -137,6 +137,8 @@ impl<'a> OperatorRequest<'a> {
         let is_recent = |as_of| self.service.clock.now() - as_of < SILENCE;
         if self.service.confirmation.as_of().is_some_and(is_recent) {
             Ok(())
+        } else if self.service.confirmation.lacks_table.load(std::sync::atomic::Ordering::Relaxed) {
+            Err(EditError::Frozen.into())
         } else {
             Err(Refusal::NoMajority.into())
         }

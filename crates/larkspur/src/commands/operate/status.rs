@@ -91,7 +91,12 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
         }
     }
     crate::output::ensure_written()?;
-    Ok(if status.ready && refilling(&status).is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let is_well = status.ready && !is_frozen(&status) && refilling(&status).is_none();
+    Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn is_frozen(status: &Status) -> bool {
+    matches!(&status.report, CoreReport::Intake(intake) if intake.is_table_frozen)
 }
 
 /// Such an intake takes purges, but some history or origin leases have too few copies, so the next must not be replaced yet.
@@ -131,7 +136,8 @@ fn print_node(status: &Status) {
     let node = status.report.node();
     let role = format!("{:?}", node.role).to_lowercase();
     let role = if matches!(status.report, CoreReport::Edge(_)) { format!("edge ({role})") } else { role };
-    let health = status.trouble.as_ref().map_or("ready".into(), |trouble| format!("NOT READY, {trouble}"));
+    let health = if is_frozen(status) { "REFUSING PURGES, though servers still give hits" } else { "ready" };
+    let health = status.trouble.as_ref().map_or(health.into(), |trouble| format!("NOT READY, {trouble}"));
     println!("{role} in {} at {address}: {health}", city.escape_debug());
     println!("version {version}, up {uptime_s} s, packet keys {packet_keys}");
     if let Some(name) = &status.enrolled_as {
@@ -173,7 +179,9 @@ fn print_node(status: &Status) {
     for finding in status.findings().into_iter().chain(refilling(status)) {
         println!("{finding}");
     }
-    if let Some(version) = status.publishers_lost_after {
+    if status.publishers_lost_after == Some(0) {
+        println!("RESTORED, perhaps with CHANGES LOST: {APPROVAL_ADVICE}");
+    } else if let Some(version) = status.publishers_lost_after {
         println!("CHANGES LOST after version {version}: {APPROVAL_ADVICE}");
     } else if status.publishers_await_approval {
         println!("RESTORED: {APPROVAL_ADVICE}");

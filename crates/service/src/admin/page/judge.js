@@ -164,6 +164,9 @@ function publisherFinding(status, intakes, cities) {
   if (status.intake.state === "disk_failed") {
     return ["bad", `Purges are refused here, since this intake's disk has failed or is full: ${status.details.disk_failure}. Publishers must use another intake.`];
   }
+  if (status.intake.is_table_frozen) {
+    return ["bad", `Purges are refused, since a revocation may be known only to ${missing}. Start those, or run larkspur intakes give-up.`];
+  }
   if (status.trouble && spare >= 0) return ["bad", `Purges are refused here: ${status.trouble}. Publishers must use another intake.`];
   if (status.trouble || (spare < 0 && out.every((intake) => intake.state !== REFUSING))) {
     const elsewhere = cities.some((city) => city.confirmed > 0)

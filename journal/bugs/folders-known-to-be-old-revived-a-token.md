@@ -1,0 +1,12 @@
+# Folders that were all known to be old revived a revoked token
+
+**Found by** a model tester of the manual's assumptions.
+
+**Seen.** Every intake's folder was put back from before a revocation, with no reboot and no server in reach. The token worked, with no warning.
+
+**Cause.** Each record of votes showed its folder to be old, and everyone's answers verified the intakes all the same.
+
+**Fix and cost.** As for [two empty disks](most-disks-were-bad-and-tokens-worked.md). Tables that outlive all their logs are held too, since only the logs could show them to be current. The manual already ended that procedure with an approval.
+An intake that has been shown a later version also renews no lease for tokens until the loss is reported.
+
+**Tests.** `a_majority_of_empty_old_or_damaged_disks_reports_a_loss_before_any_token_is_taken`, `logs_that_are_all_lost_begin_a_new_network_with_the_same_table`.
