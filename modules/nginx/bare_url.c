@@ -6,11 +6,38 @@ static bool holds_query(larkspur_text value, larkspur_text query) {
     return mark && memmem(mark + 1, value.data + value.length - mark - 1, query.data, query.length);
 }
 
+static bool is_named(const ngx_http_variable_t *kind, const char *name) {
+    return is_same_text(kind->name, (ngx_str_t){ngx_strlen(name), (u_char *)name});
+}
+
+/*
+ * Whether a query in some value is a copy of the reader's. It may only look like that, as when the config supplies a default.
+ * So the config must have read the query whole, and have no variable of its own that could have supplied any of it.
+ */
+static bool is_copied(const ngx_http_request_t *r, ngx_str_t query) {
+    const ngx_http_core_main_conf_t *core = ngx_http_get_module_main_conf(r, ngx_http_core_module);
+    const ngx_http_variable_t *kinds = core->variables.elts;
+    bool was_read = false;
+    for (ngx_uint_t index = 0; index < core->variables.nelts; index++) {
+        const ngx_http_variable_t *kind = &kinds[index];
+        larkspur_text value = {(const char *)r->variables[index].data, r->variables[index].len};
+        if (!r->variables[index].valid || !value.length)
+            continue;
+        bool is_mapped = !(kind->flags & NGX_HTTP_VAR_WEAK) && kind->data;
+        if (is_named(kind, "request_uri") || is_named(kind, "args") || is_named(kind, "query_string"))
+            was_read = true;
+        else if (kind->flags & NGX_HTTP_VAR_CHANGEABLE &&
+                 (memmem(query.data, query.len, value.data, value.length) || (is_mapped && holds_query(value, text(query)))))
+            return false;
+    }
+    return was_read;
+}
+
 /* Whether a value that nginx cannot work out again has the query in it, as sent or as rewritten. */
 static bool has_requests_query(const ngx_http_request_t *r, larkspur_text value) {
     size_t start = ngx_min(path_length(text(r->unparsed_uri)) + 1, r->unparsed_uri.len);
     ngx_str_t sent = {r->unparsed_uri.len - start, r->unparsed_uri.data + start};
-    return holds_query(value, text(sent)) || holds_query(value, text(r->args));
+    return (holds_query(value, text(sent)) && is_copied(r, sent)) || (holds_query(value, text(r->args)) && is_copied(r, r->args));
 }
 
 /* The request's variables, less those that nginx can work out again. It cannot repeat a `set` or a named capture. */

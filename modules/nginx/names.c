@@ -122,6 +122,20 @@ static ngx_int_t add_operators_url(ngx_http_request_t *r, ngx_array_t *urls, ngx
     return add_url(urls, (ngx_str_t){slash - url.data, url.data}, text((ngx_str_t){end - slash, slash}));
 }
 
+static ngx_http_request_t *original_of(ngx_http_request_t *r) {
+    while (is_clone(r))
+        r = r->parent;
+    return r;
+}
+
+/* Every URL that the request has had since the one that was sent. */
+static ngx_int_t add_later_urls(ngx_http_request_t *r, ngx_array_t *urls) {
+    const trail_t *trail = own_or_inherited_trail(r);
+    if (trail && append(urls, &trail->urls) != NGX_OK)
+        return NGX_ERROR;
+    return is_as_sent(r) ? NGX_OK : add_url(urls, r->headers_in.server, current_target(r));
+}
+
 ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *request) {
     const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
     const trail_t *trail = own_or_inherited_trail(r);
@@ -129,8 +143,7 @@ ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *req
     /* A subrequest answers to its page's URL too, since a config can make the whole page of it by $request_uri. */
     if (ngx_array_init(&urls, r->pool, USUAL_URLS, sizeof(larkspur_url)) != NGX_OK ||
         add_url(&urls, r->headers_in.server, text(r->unparsed_uri)) != NGX_OK ||
-        (trail && append(&urls, &trail->urls) != NGX_OK) ||
-        (!is_as_sent(r) && add_url(&urls, r->headers_in.server, current_target(r)) != NGX_OK) ||
+        (original_of(r) != r->main && add_later_urls(r->main, &urls) != NGX_OK) || add_later_urls(r, &urls) != NGX_OK ||
         (location->url && add_operators_url(r, &urls, location->url) != NGX_OK))
         return NGX_ERROR;
     request->urls = urls.elts;
@@ -144,9 +157,7 @@ ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *req
 
 ngx_int_t ngx_larkspur_name_reader(ngx_http_request_t *r, larkspur_request *request) {
     const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
-    ngx_http_request_t *page = r;
-    while (is_clone(page))
-        page = page->parent;
+    ngx_http_request_t *page = original_of(r);
     /* A fragment, or the text of an error, is purged by its own URL. */
     bool is_part = page != r->main || page->err_status >= NGX_HTTP_BAD_REQUEST;
     bool is_sent_as_page = r->upstream->uri.len == r->unparsed_uri.len &&

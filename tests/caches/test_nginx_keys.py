@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import sites
 from contract import read_after_uncovering
+from known_issue import known_issue
 from nginx_case import PLAIN, SLICED, ConfigTest, etag_of_a_new_file, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Page, eventually
 from sites import Site
@@ -53,6 +54,53 @@ class Keys(ConfigTest):
                 site.warm(f"/kept/{name}?q=1")
                 self.change(f"/kept/{name}")
                 self.assertTrue(site.get(f"/kept/{name}?q=1").is_hit)
+
+    def assert_default_query_is_purged(self, *locations: str) -> None:
+        maps = """map $arg_page $page { '' 1; default $arg_page; } map $args $query { '' page=1; default $args; }
+            map $request_uri $whole { ~[?] $request_uri; default $uri?page=1; }"""
+        for number, lines in enumerate(locations):
+            site, path = self.nginx(f"location / {{ {lines} }}", maps), f"/{self.id()}/{number}"
+            site.warm(f"{path}?page=1")
+            self.change(path)
+            self.assertEqual(site.get(f"{path}?page=1").body, b"2", f"the old page stays under {lines}")
+
+    def test_a_purge_of_the_path_reaches_the_query_that_is_its_default(self) -> None:
+        keys = ["$uri?page=$page", "$uri?$query", "$uri?page=1", "$whole"]
+        self.assert_default_query_is_purged(
+            *(f"proxy_pass http://origin; set $key {key}; proxy_cache_key $key;" for key in keys),
+            *(f"proxy_pass http://origin{key};" for key in keys),
+        )
+
+    @known_issue("the old page stays")
+    def test_a_purge_of_the_path_reaches_a_default_query_that_an_if_supplies(self) -> None:
+        self.assert_default_query_is_purged('if ($args = "") { set $args page=1; } proxy_pass http://origin;')
+
+    def test_a_page_whose_tags_are_to_come_in_a_trailer_is_not_stored(self) -> None:
+        site = self.nginx()
+        for trailer, fetches in ("X-Sum, Surrogate-Key", 3), ("Cache-Control", 3), ("X-Sum", 1):
+            page = PAGES[path := f"/trailed/{len(trailer)}"] = Page(headers={"Trailer": trailer})
+            self.assertEqual([site.get(path).body for _ in range(3)], [b"1"] * 3)
+            self.assertEqual(len(page.requests), fetches, trailer)
+
+    @known_issue("the old page stays")
+    def test_a_purge_reaches_a_tag_in_a_trailer_that_was_not_announced(self) -> None:
+        site, ended = self.nginx(f"proxy_http_version 1.1; {PLAIN}"), threading.Event()
+        ended.set()
+        page = PAGES["/unannounced"] = Page(headers={"Transfer-Encoding": "chunked"}, unfinished_until=ended)
+        page.text = "3\r\nold\r\n0\r\nSurrogate-Key: late\r\n\r\n"
+        site.warm("/unannounced")
+        page.text = page.text.replace("old", "new")
+        self.change("/unannounced", tags=["late"])
+        self.assertEqual(site.get("/unannounced").body, b"new", "the old page stays")
+
+    def test_a_purge_of_a_rewritten_page_reaches_its_fragments(self) -> None:
+        site = self.nginx(f"rewrite ^/front$ /home; ssi on; {PLAIN}")
+        PAGES["/home"].text = '<!--# include virtual="/home-price" -->'
+        site.warm("/front")
+        PAGES["/home-price"].version = 2
+        self.assertEqual(site.get("/front").body, b"1")
+        self.change("/home")
+        self.assertEqual(site.get("/front").body, b"2")
 
     def test_working_out_the_key_again_leaves_the_request_as_it_was(self) -> None:
         site = self.nginx(

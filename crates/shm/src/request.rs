@@ -54,7 +54,18 @@ impl HeaderLine<'_> {
     /// Whether no config may store a reply that has this line.
     pub(crate) fn keeps_reply_out(self) -> bool {
         let name = self.name.to_ascii_lowercase();
-        marks::forbids_storing(&name, self.value) || marks::is_from_another_cache(&name, self.value)
+        // No module sees a trailer.
+        let comes_too_late = |late: &[u8]| Tag::is_header_in_any_case(late) || late.ends_with(b"-control");
+        let is_late = name == b"trailer"
+            && self
+                .value
+                .to_ascii_lowercase()
+                .split(|&byte| byte == b',')
+                .map(<[u8]>::trim_ascii)
+                .any(comes_too_late);
+        is_late
+            || marks::forbids_storing(&name, self.value)
+            || marks::is_from_another_cache(&name, self.value)
     }
 
     pub(crate) fn read_tags(self, found: impl FnMut(Tag)) {
