@@ -1,7 +1,7 @@
 //! The URLs by which one request's page can be purged, and the tags of the redirects that led to it.
 
 use larkspur_keys::Host;
-use larkspur_policy::{CacheRequest, HeaderLine, SharedGate, Spelling, is_tag_header};
+use larkspur_policy::{CacheRequest, HeaderLine, SharedGate, Spelling, is_tag_header, stacked};
 use smallvec::SmallVec;
 
 use crate::head::MessageHead;
@@ -113,6 +113,18 @@ impl RequestNames {
     pub fn is_as_sent(&self, request: &MessageHead<'_>) -> bool {
         let Spelling { host, target } = self.as_sent();
         request.target() == target && request.effective_host() == Host::parse(host).ok()
+    }
+
+    /// Whether a guarded cache that got this request would miss a purge of the URL that the reader sent.
+    pub fn escape_in(&self, request: &MessageHead<'_>) -> bool {
+        let (host, target) = (request.effective_host(), &request.target());
+        let sent = CacheRequest {
+            urls: &[Spelling { host: host.as_ref().map_or(&[], |host| host.as_bytes()), target }],
+            front_host: request.get("X-Forwarded-Host").unwrap_or_default(),
+            ..CacheRequest::default()
+        };
+        let reader = CacheRequest { urls: &[self.as_sent()], front_host: &self.text[..self.ends[0]], ..sent };
+        stacked::escapes_purges(self.gate, &sent, &reader)
     }
 
     /// `None` if no publisher can purge the page.

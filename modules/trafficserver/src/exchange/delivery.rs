@@ -3,10 +3,10 @@
 use larkspur_policy::{self as policy, Served, unkept};
 
 use super::{Exchange, NextHook, settles_purge};
-use crate::fallback::{self};
+use crate::fallback;
 use crate::head::MessageHead;
-use crate::parts::{self};
-use crate::route::{self};
+use crate::parts;
+use crate::route;
 use crate::slices;
 use crate::stored;
 use crate::sys::*;

@@ -1,16 +1,15 @@
 //! Each attempt at a shield, the origin or an intake: its request, and its reply.
 
-use larkspur_policy::{self as policy, Served, Spelling};
-use larkspur_tier::marks;
+use larkspur_policy::{self as policy, Served, Spelling, stacked};
 
 use super::{Exchange, NextHook, settles_purge, store_only_template};
 use crate::conditions;
-use crate::fallback::{self};
+use crate::fallback;
 use crate::fetch::{DEMAND, OriginFetch};
 use crate::head::MessageHead;
 use crate::names::READER;
-use crate::relay::{self};
-use crate::route::{self};
+use crate::relay;
+use crate::route;
 use crate::stored;
 use crate::sys::*;
 use crate::transaction::Transaction;
@@ -76,11 +75,11 @@ impl Exchange {
     /// Whether a guarded cache behind this one keeps the reply under a URL that a purge of the reader's would miss.
     fn escapes_purges(&self, transaction: &Transaction, reply: &MessageHead<'_>) -> bool {
         let is_read = |request: MessageHead<'_>| matches!(request.method(), b"GET" | b"HEAD");
-        let knows_hosts = || self.names.lend(|request| self.settings.gate.check(request, b"").is_confirmed);
-        is_from_cache(reply)
+        stacked::is_from_cache(reply.lines())
             && (self.was_looked_up || transaction.request().is_some_and(is_read))
-            && !self.asks_as_reader(transaction)
-            && (self.relay.is_some() || self.names.publishers_host().is_some() || !knows_hosts())
+            // A relay does not know whose page it is, so it may change nothing.
+            && (self.relay.is_some() && !self.asks_as_reader(transaction)
+                || transaction.upstream_request().is_none_or(|sent| self.names.escape_in(&sent)))
     }
 
     pub(super) fn ask(&mut self, transaction: &Transaction) -> Option<NextHook> {
@@ -118,7 +117,7 @@ impl Exchange {
             // A second reply follows a redirect. That of slice has the head of its first slice.
             relay.has_other_pages |=
                 self.was_forwarded || transaction.is_intercepted() && reply.get(stored::EDGE).is_none();
-            relay.is_from_cache |= is_from_cache(&reply);
+            relay.is_from_cache |= stacked::is_from_cache(reply.lines());
             relay.hear(transaction, &reply);
         }
         if !self.was_looked_up && transaction.is_intercepted() {
@@ -140,11 +139,7 @@ impl Exchange {
             self.attempts.iter_mut().for_each(|attempts| attempts.hear(transaction, &reply));
         }
         if self.escapes_purges(transaction, &reply) {
-            return self.answer(
-                transaction,
-                502,
-                "a Larkspur cache behind this one must get the reader's URL unchanged\n",
-            );
+            return self.answer(transaction, stacked::REFUSAL.status, stacked::REFUSAL.body);
         }
         Some(NextHook::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK))
     }
@@ -217,8 +212,4 @@ impl Exchange {
         }
         Some(())
     }
-}
-
-fn is_from_cache(reply: &MessageHead<'_>) -> bool {
-    reply.lines().iter().any(|line| marks::is_from_another_cache(&line.name.to_ascii_lowercase(), line.value))
 }
