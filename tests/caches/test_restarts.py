@@ -512,6 +512,25 @@ class Varnish(AgentRestarts):
         self.start_cache()
         self.assert_is_waited_for()
 
+    def test_it_is_waited_for_while_its_agent_is_stopped_even_by_an_intake_that_restarts(self) -> None:
+        self.start_other_cache()
+        self.stop("cache", signal.SIGKILL)
+        self.drop_module()
+        self.start_cache()
+        self.assert_is_waited_for()
+        self.stop("agent", signal.SIGTERM)
+        eventually("the hold is saved", lambda: any(self.folder.rglob("holds.json")))
+        self.stop("intake", signal.SIGKILL)
+        self.start_intake()
+        self.purge(["any"])
+        eventually("it is named", lambda: b"held: in agent," in send(7401, "GET", "/readyz", {}).body)
+        receipt = self.receipt()
+        self.assertEqual((receipt["done"], receipt["servers"].get("unguarded")), (False, 1))
+        self.assertIn("`larkspur node revoke agent`", receipt["message"])
+        self.stop("cache", signal.SIGKILL)
+        self.start_agent()
+        eventually("a receipt is done", lambda: self.receipt()["done"])
+
 
 class Reboots(AgentRestarts):
     def test_a_cache_that_freezes_beside_another_makes_the_server_unready(self) -> None:

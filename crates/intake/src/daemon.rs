@@ -48,6 +48,7 @@ const THREAD_DESCRIPTORS: usize = 8;
 const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
 const ORIGIN_LEASES_FILE: &str = "origin-leases";
+const HOLDS_FILE: &str = "holds.json";
 const SUCCESSION_FILE: &str = "succession.json";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -205,6 +206,9 @@ impl Daemon {
             .map_or((None, None), |(file, last)| (Some(file), last));
         let disk =
             DiskQueues::start(log, store, votes, node.clock.clone(), protocol.clone(), Arc::clone(&failure))?;
+        let holds = settings.data.join(HISTORY_FOLDER).join(HOLDS_FILE);
+        crate::holds::recall(&holds, &mut intake)?;
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(crate::holds::keep(holds, peers.clone())));
         if let Some(record) = last_votes {
             intake.recall_votes(record);
         }

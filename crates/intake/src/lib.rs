@@ -22,6 +22,7 @@ mod failure;
 mod head;
 mod health;
 pub mod history;
+mod holds;
 mod http;
 mod id;
 mod index;
