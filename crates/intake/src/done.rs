@@ -3,8 +3,10 @@
 //! The protocol knows the leases. The table adds the publisher's own staleness bound, its grace for stale copies, and
 //! any change of its origin. Receipts and the history both ask here.
 
+use std::time::Duration;
+
 use larkspur_history::Exceptions;
-use larkspur_protocol::{Intake, IntakeStatus, Positions, PurgeId, Receipt, Terms};
+use larkspur_protocol::{Intake, IntakeConfig, IntakeStatus, Positions, PurgeId, Receipt, Terms};
 use larkspur_publishers::{Publishers, RevokedEdges};
 use larkspur_service::LivePublishers;
 use larkspur_types::Time;
@@ -24,8 +26,11 @@ impl DoneTracker {
     }
 
     /// Call it for each table that is installed.
-    pub fn notice_table(&mut self, now: Time) {
+    pub fn notice_table(&mut self, intake: &mut Intake, now: Time) {
         let table = self.publishers.current();
+        // A shorter `origin_lease_s` does not show that earlier processes had it too.
+        let former = Duration::from_secs(table.former_origin_lease_s.unwrap_or(0).into());
+        intake.allow_for_origin_lease(former.max(IntakeConfig::ORIGIN_LEASE));
         if *table.revoked_edges() != self.revoked.0 {
             let revocation = EdgeRevocation { version: table.version(), saved_by: now };
             self.revoked = (table.revoked_edges().clone(), Some(revocation));
@@ -65,7 +70,7 @@ impl DoneTracker {
         )
     }
 
-    pub fn rerouted_at(&self, publisher: &str) -> u64 {
+    fn rerouted_at(&self, publisher: &str) -> u64 {
         self.publishers.current().rerouted_at(publisher)
     }
 

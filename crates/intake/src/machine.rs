@@ -267,11 +267,6 @@ impl IntakeMachine {
         self.done.receipt(&self.intake, now, publisher, id, is_soft)
     }
 
-    /// Whether an edge may still ask a former origin for the publisher's pages.
-    pub fn is_misrouted(&self, publisher: &str) -> bool {
-        self.done.rerouted_at(publisher) > self.intake.routes_done()
-    }
-
     fn free_waiters(&mut self, now: Time) {
         let in_force = self.done.table_progress(&self.intake);
         self.table
@@ -363,7 +358,7 @@ impl Machine for IntakeMachine {
             IntakeCommand::TableSynced => self.intake.handle_table_synced(now),
             IntakeCommand::OriginLeasesWritten => self.intake.handle_origin_write(now),
             IntakeCommand::TableInstalled { snapshot } => {
-                self.done.notice_table(now);
+                self.done.notice_table(&mut self.intake, now);
                 self.intake.set_revoked(self.table.publishers.current().revoked_edges().ids());
                 self.intake.set_drains(Arc::clone(&self.table.publishers.current().drains));
                 self.intake.handle_table_installed(now, snapshot);

@@ -1,5 +1,6 @@
 //! What an operator asks for, and the step from one version of the table to the next.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ipnet::IpNet;
@@ -8,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::{Map, Value};
 use url::Url;
 
-use crate::former::{FormerHost, FormerPublisher};
+use crate::former::{FormerGrace, FormerHost, FormerPublisher};
 use crate::{
     AuditAction, AuditEntry, OperatorRole, OperatorToken, Publisher, RevokedEdges, Token, TokenHash,
 };
@@ -173,8 +174,10 @@ pub struct Change {
     /// What a file or a clock adds to the table's own record of former publishers.
     pub(crate) former_publishers: Vec<FormerPublisher>,
     pub(crate) former_hosts: Vec<FormerHost>,
-    /// Publishers whose change of origin was still waited for when the backup that this restores was made.
+    /// These three come with a restore. They tell what servers may still do on the leases of earlier networks.
     pub(crate) rerouted: Vec<String>,
+    pub(crate) former_graces: BTreeMap<String, Vec<FormerGrace>>,
+    pub(crate) former_origin_lease_s: Option<u32>,
     /// The fingerprint of the file that it takes.
     pub(crate) file: Option<u64>,
     pub(crate) descent: Option<Descent>,

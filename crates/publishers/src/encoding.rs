@@ -76,6 +76,8 @@ impl Change {
             .chain(self.file.map(SecretItem::File))
             .chain(self.is_approval.then_some(SecretItem::Approval))
             .chain(self.rerouted.iter().map(|id| SecretItem::Rerouted(id)))
+            .chain(self.former_graces.iter().map(|(id, graces)| SecretItem::FormerGraces(id, graces.into())))
+            .chain(self.former_origin_lease_s.map(SecretItem::FormerOriginLeaseS))
             .chain(self.operators.iter().map(operator_of))
             .chain(self.audit.iter().map(Cow::Borrowed).map(SecretItem::AuditEntry));
         let edges = self.revoked_edges.names().into_iter().map(PublicItem::RevokedEdge);
@@ -155,6 +157,7 @@ impl Publishers {
             )
             .chain(self.operators().map(operator_of))
             .chain(self.audit().next().map(|_| SecretItem::Audit(Arc::clone(&self.audit))))
+            .chain(self.former_origin_lease_s.map(SecretItem::FormerOriginLeaseS))
             .chain(provenance.lost_after.map(SecretItem::LostAfter))
             .chain(self.rerouted.iter().map(|(id, &version)| SecretItem::ReroutedAt(id, version)))
             .chain(self.former_graces.iter().map(|(id, graces)| SecretItem::FormerGraces(id, graces.into())));
@@ -166,7 +169,7 @@ impl Publishers {
 fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
     let public = decompressed(public)?;
     let (mut snapshot, mut origins) = (Snapshot::default(), OriginInterner::default());
-    let Snapshot { content, dates, provenance, audit, rerouted, former_graces, unlisted } = &mut snapshot;
+    let Snapshot { content, dates, provenance, audit, rerouted, unlisted } = &mut snapshot;
     for item in items(&public)? {
         match item? {
             PublicItem::Publisher { id, hosts, origin, fields } => {
@@ -219,7 +222,10 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
             }
             SecretItem::LostAfter(version) => provenance.lost_after = Some(version),
             SecretItem::ReroutedAt(id, version) => _ = rerouted.insert(id.into(), version),
-            SecretItem::FormerGraces(id, graces) => _ = former_graces.insert(id.into(), graces.into()),
+            SecretItem::FormerGraces(id, graces) => {
+                _ = content.former_graces.insert(id.into(), graces.into())
+            }
+            SecretItem::FormerOriginLeaseS(seconds) => content.former_origin_lease_s = Some(seconds),
         }
     }
     ensure!(secret.is_empty() || publishers.next().is_none(), UNREADABLE);

@@ -10,10 +10,10 @@ use serde_json::{Map, Value, json};
 use url::Url;
 
 use crate::checksum::checksum;
-use crate::former::{FormerHost, FormerPublisher};
+use crate::former::{FormerGrace, FormerHost, FormerPublisher};
 use crate::items::RECENT_ORIGINS;
 use crate::revoked_edges::check_revoked_name;
-use crate::{FileRevision, Operation, OperatorToken, Publisher, Publishers, TokenHash};
+use crate::{FileRevision, MAX_SERVE_STALE_S, Operation, OperatorToken, Publisher, Publishers, TokenHash};
 
 /// Follows the revision on the first line. A file that lacks the last line, which repeats it, is cut short.
 const CONTINUES: &str = "...";
@@ -25,7 +25,8 @@ const OTHER_KEYS: [&str; 6] =
 pub struct PublishersFile {
     pub publishers: Publishers,
     pub revision: Option<FileRevision>,
-    /// Publishers whose change of origin was still waited for. Only a restore reads it.
+    /// Publishers that have had another origin. Only a restore reads it. Even a change that was done counts, since a
+    /// mistaken start from an older file leases the former origin out again.
     pub rerouted: Vec<String>,
     /// The checksum of the publishers as a command left them that edited only the file, and added to `rerouted`.
     pub rerouted_as_of: Option<u64>,
@@ -48,6 +49,14 @@ struct FormerHostLine {
     owners: Vec<String>,
 }
 
+/// The longest of [`Publishers::former_graces`]. Only a restore reads it.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FormerGraceLine {
+    former_serve_stale_s: u32,
+    publisher: String,
+}
+
 impl PublishersFile {
     /// One that names no version, as any program may write.
     pub fn new(publishers: Publishers) -> Self {
@@ -56,7 +65,8 @@ impl PublishersFile {
 
     /// The file as the commands write it from this version.
     pub fn of(table: &Publishers) -> Self {
-        Self { revision: Some(FileRevision::of(table)), ..Self::new(table.clone()) }
+        let rerouted = table.rerouted_after(0).cloned().collect();
+        Self { revision: Some(FileRevision::of(table)), rerouted, ..Self::new(table.clone()) }
     }
 
     /// The file as a command leaves it when it has no intake at hand. That is an edit like any other.
@@ -120,6 +130,10 @@ impl PublishersFile {
         });
         let hosts = (table.former_hosts.sorted().into_iter())
             .map(|former| FormerHostLine { former_host: former.name.clone(), owners: former.owners.clone() });
+        let graces = table.former_graces.iter().map(|(id, graces)| FormerGraceLine {
+            former_serve_stale_s: graces.iter().map(|grace| grace.seconds).max().unwrap_or(0),
+            publisher: id.clone(),
+        });
         write(&mut text, revision(CONTINUES));
         write(&mut text, table.iter());
         write(&mut text, table.operators());
@@ -127,6 +141,11 @@ impl PublishersFile {
         write(&mut text, table.revoked_tokens().iter().map(|token| json!({"revoked_token": token})));
         write(&mut text, removed);
         write(&mut text, hosts);
+        write(&mut text, graces);
+        write(
+            &mut text,
+            table.former_origin_lease_s.map(|seconds| json!({"former_origin_lease_s": seconds})),
+        );
         write(&mut text, self.rerouted.iter().map(|id| json!({"rerouted_publisher": id})));
         write(
             &mut text,
@@ -204,7 +223,18 @@ impl Parser {
                 self.file.rerouted_as_of = Some(u64::from_str_radix(&read::<String>(checksum)?, 16)?)
             }
             Some(("rerouted_publisher", id)) => self.file.rerouted.push(read(id)?),
+            Some(("former_origin_lease_s", seconds)) => {
+                table.former_origin_lease_s = table.former_origin_lease_s.max(Some(read(seconds)?))
+            }
             _ if fields.is_empty() => {}
+            _ if fields.contains_key("former_serve_stale_s") => {
+                let FormerGraceLine { former_serve_stale_s: seconds, publisher } = read(fields.into())?;
+                ensure!(
+                    seconds <= MAX_SERVE_STALE_S,
+                    "`former_serve_stale_s` must be at most {MAX_SERVE_STALE_S}"
+                );
+                table.note_grace(&publisher, FormerGrace { version: table.version(), seconds });
+            }
             _ if fields.contains_key("removed_publisher") => {
                 let RemovedLine { removed_publisher: id, reused_at_ms } = read(fields.into())?;
                 let reused_at_ms = reused_at_ms.unwrap_or(0);

@@ -31,6 +31,11 @@ impl Publishers {
 
     /// `change` has made this version out of `old`.
     pub(crate) fn note_lower_graces(&mut self, old: &Self, change: &Change) {
+        for (id, graces) in &change.former_graces {
+            graces
+                .iter()
+                .for_each(|&grace| self.note_grace(id, FormerGrace { version: self.version, ..grace }));
+        }
         for (id, new) in &change.updates {
             let Some(was) = old.by_id(id) else { continue };
             if new.as_ref().is_none_or(|new| {

@@ -32,8 +32,13 @@ impl Publishers {
         change.revoked.dedup();
         let cause = match revived {
             None if self.is_unused() && revision.version > 0 && !revision.is_of(self) => {
-                let rerouted = file.rerouted_for_restore();
-                return Ok(Change { descent: Some(Descent::Backup), rerouted, ..change });
+                return Ok(Change {
+                    descent: Some(Descent::Backup),
+                    rerouted: file.rerouted_for_restore(),
+                    former_graces: BTreeMap::clone(&wanted.former_graces),
+                    former_origin_lease_s: wanted.former_origin_lease_s,
+                    ..change
+                });
             }
             None if is_forced || self.is_unused() || change.is_empty() || revision.is_current_in(self) => {
                 return Ok(change);

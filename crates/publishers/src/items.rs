@@ -71,17 +71,29 @@ pub enum SecretItem<'a> {
     Approval,
     Rerouted(&'a str),
     // In snapshots.
-    Table { id: u64, changed_at: u64, is_edited: bool },
-    MadeRequest { request: u64, version: u64 },
-    LastFile { fingerprint: u64, version: u64 },
+    Table {
+        id: u64,
+        changed_at: u64,
+        is_edited: bool,
+    },
+    MadeRequest {
+        request: u64,
+        version: u64,
+    },
+    LastFile {
+        fingerprint: u64,
+        version: u64,
+    },
     LostAfter(u64),
     ReroutedAt(&'a str, u64),
+    /// Also in a restore's change.
     FormerGraces(&'a str, Cow<'a, [FormerGrace]>),
     Audit(Arc<AuditLog>),
     // In changes.
     AuditEntry(Cow<'a, AuditEntry>),
     // In both.
     Operator([u8; 32], OperatorRole, Vec<TokenField>),
+    FormerOriginLeaseS(u32),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::former::UnlistedHost;
 use crate::items::EntryVersions;
 use crate::provenance::TableProvenance;
 use crate::shards::Shards;
-use crate::{Change, FormerGrace, PublisherEntry, Publishers};
+use crate::{Change, PublisherEntry, Publishers};
 
 #[derive(Default)]
 pub(crate) struct Snapshot {
@@ -21,17 +21,17 @@ pub(crate) struct Snapshot {
     pub provenance: TableProvenance,
     pub audit: Arc<AuditLog>,
     pub rerouted: BTreeMap<String, u64>,
-    pub former_graces: BTreeMap<String, Vec<FormerGrace>>,
     pub unlisted: Shards<UnlistedHost>,
 }
 
 impl Snapshot {
     pub fn into_table(self, version: u64, is_public: bool) -> Result<Publishers> {
-        let Self { mut content, dates, mut provenance, audit, rerouted, former_graces, unlisted } = self;
+        let Self { mut content, dates, mut provenance, audit, rerouted, unlisted } = self;
         let publishers = std::mem::take(&mut content.updates);
         ensure!(publishers.len() == dates.len(), "the snapshot's publishers are damaged");
         provenance.descent = content.descent.unwrap_or_default();
-        let (rerouted, former_graces) = (Arc::new(rerouted), Arc::new(former_graces));
+        let (rerouted, former_graces) =
+            (Arc::new(rerouted), Arc::new(std::mem::take(&mut content.former_graces)));
         let empty = Publishers {
             is_public,
             provenance,

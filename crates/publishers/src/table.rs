@@ -43,6 +43,8 @@ pub struct Publishers {
     /// See [`Self::rerouted_at`].
     pub(crate) rerouted: Arc<BTreeMap<String, u64>>,
     pub(crate) former_graces: Arc<BTreeMap<String, Vec<FormerGrace>>>,
+    /// The `origin_lease_s` of the network that it was backed up from, if that was above the default.
+    pub former_origin_lease_s: Option<u32>,
     pub(crate) serving_stale: Shards<PublisherEntry>,
     /// See [`Site::lineage`]. It is not stored.
     pub(crate) lineage: u64,
@@ -269,6 +271,7 @@ impl Publishers {
         let former_hosts =
             change.updates.iter().filter_map(|(id, _)| self.by_id(id)).flat_map(|old| &old.hosts);
         former_hosts.for_each(|host| next.note_if_unlisted(host));
+        next.former_origin_lease_s = self.former_origin_lease_s.max(change.former_origin_lease_s);
         next.revoked_edges.extend(change.revoked_edges.names());
         change.drains.iter().for_each(|drain| Arc::make_mut(&mut next.drains).set(drain));
         change.revoked.iter().for_each(|&token| next.revoke(token));

@@ -39,6 +39,10 @@ pub enum Rule {
     OnlyVotersJustBefore,
     /// The wait for unknown leases begins once a majority has the same voters.
     WaitAfterConfirmation,
+    /// What a network had released does not count in a later one, even with the same table.
+    NewNetworkReleasesAnew,
+    /// The wait for unknown leases goes by the longest term that an earlier network may have had.
+    WaitOutlastsFormerTerm,
 }
 
 #[derive(Clone, Debug)]
@@ -49,6 +53,8 @@ pub struct Bounds {
     /// How many of those may be on an empty disk, and how many on an old one.
     pub wipes: u8,
     pub rollbacks: u8,
+    /// The search begins on the way back from a mistaken start, which leased out an origin whose change had been done.
+    pub is_restored: bool,
     pub without: Option<Rule>,
 }
 
@@ -213,6 +219,10 @@ impl Model for Bounds {
 
     fn init_states(&self) -> Vec<World> {
         let mut world = World { released: vec![Default::default(); self.rosters.len()], ..World::default() };
+        if self.is_restored {
+            world.released[0].fill(!self.has(Rule::NewNetworkReleasesAnew));
+            return vec![World { stage: Stage::Granted, has_lease: true, ..world }];
+        }
         self.members(0)
             .for_each(|index| world.intakes[index].knowledge = Knowledge::default().whole(self.voters(0)));
         vec![World { is_confirmed: true, ..world }]
@@ -249,7 +259,8 @@ impl Model for Bounds {
             let may_wait = is_voter && !self.knows_all(intake);
             let is_confirmed =
                 self.is_in_force(world, intake.roster) || !self.has(Rule::WaitAfterConfirmation);
-            allow(Action::BeginWait(index), may_wait && is_confirmed && world.stage == Stage::Unasked);
+            let ends_first = world.stage == Stage::Unasked || !self.has(Rule::WaitOutlastsFormerTerm);
+            allow(Action::BeginWait(index), may_wait && is_confirmed && ends_first);
             allow(Action::EndWait(index), intake.is_waiting);
             let is_barred = world.is_table_done || !self.has(Rule::ReleasedAfterConfirmations);
             let knows_all = self.knows_all(intake);

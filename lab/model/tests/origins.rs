@@ -3,7 +3,9 @@
 use larkspur_model::origins::{Bounds, DONE_IS_TRUE, Rule};
 use stateright::{Checker, HasDiscoveries, Model};
 
-const THREE: Bounds = Bounds { rosters: &[&[0, 1, 2]], restarts: 2, wipes: 1, rollbacks: 0, without: None };
+const THREE: Bounds =
+    Bounds { rosters: &[&[0, 1, 2]], restarts: 2, wipes: 1, rollbacks: 0, is_restored: false, without: None };
+const RESTORED: Bounds = Bounds { is_restored: true, ..THREE };
 const ONE_OLD_DISK: Bounds = Bounds { wipes: 0, rollbacks: 1, ..THREE };
 const MOST_DISKS_LOST: Bounds = Bounds { wipes: 2, ..THREE };
 const ONE_ADDED: Bounds = Bounds { rosters: &[&[0, 1], &[0, 1, 2]], restarts: 1, ..THREE };
@@ -26,6 +28,12 @@ fn three_intakes_restart_with_one_disk_empty_or_old() {
 #[test]
 fn most_disks_may_be_empty() {
     search(MOST_DISKS_LOST);
+}
+
+/// Nobody can learn of the lease, so no copy ends.
+#[test]
+fn a_restored_network_waits_for_a_lease_that_it_cannot_know() {
+    RESTORED.checker().spawn_dfs().join().assert_no_discovery(DONE_IS_TRUE);
 }
 
 #[test]
@@ -55,6 +63,7 @@ fn each_rule_is_needed() {
         (THREE, &[AdoptedWhileConfirmed, RestartVoidsAnswer]),
         (ONE_OLD_DISK, &[FileMayBeOld, FilesOfEveryone]),
         (OLD_DISK_AND_ONE_REMOVED, &[RemovalVoidsFiles]),
+        (RESTORED, &[NewNetworkReleasesAnew, WaitOutlastsFormerTerm]),
         (MOST_DISKS_LOST, &[MostHaveFiles]),
         (LONE_INTAKE_MOVES, &[CopiedAfterNewVoters, OnlyVotersJustBefore, WaitAfterConfirmation]),
     ];

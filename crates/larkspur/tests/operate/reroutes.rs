@@ -280,3 +280,28 @@ fn a_host_has_not_moved_while_a_server_may_serve_its_former_owners_copies_stale(
     machines.signal(EDGE, Signal::CONT);
     steps.iter().for_each(|step| _ = machines.run(0, step));
 }
+
+#[test]
+fn a_restore_with_a_shorter_origin_lease_waits_out_those_of_the_lost_network() {
+    for lost_s in [3600, 86_400] {
+        let mut machines = Machines::prepare();
+        let edit = |machines: &Machines, from: &str, to: &str| {
+            NODES[..EDGE].iter().for_each(|name| machines.site.edit(&format!("{name}/{name}.toml"), from, to))
+        };
+        let setting = format!("[intake]\norigin_lease_s = {lost_s}\n");
+        edit(&machines, "[intake]\n", &setting);
+        machines = start(machines);
+        machines.run(0, "publisher pull");
+        let backup = machines.file(0);
+        machines.daemons[..EDGE].fill_with(|| None);
+        edit(&machines, &setting, "[intake]\norigin_lease_s = 10\n");
+        for intake in INTAKES {
+            fs::remove_dir_all(machines.site.path().join(NODES[intake]).join("data")).unwrap();
+            machines.put_file(intake, &backup);
+        }
+        machines.restore();
+        machines.run(0, &format!("{REROUTE} --no-wait"));
+        let wait_s = machines.site.status(0)["intake"]["misrouting_for_s"].as_u64();
+        assert!(wait_s > Some(lost_s), "it waits {wait_s:?} s for leases of {lost_s} s");
+    }
+}

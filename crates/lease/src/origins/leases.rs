@@ -46,6 +46,8 @@ pub struct OriginLeases {
     index: u8,
     incarnation: u64,
     term: Duration,
+    /// The longest on which a lease that it does not know of may have been granted.
+    unknown_term: Duration,
     network: NetworkId,
     voters: Voters,
     /// Whether the table has shown that an earlier network had these keys.
@@ -58,9 +60,9 @@ pub struct OriginLeases {
     step_began: Time,
     /// It copies nothing for a while after it has learned of a restore, since the others may not have yet.
     restore_noticed: Time,
-    /// The step by which every lease that it does not know of has run out. Until a majority has confirmed it under the
+    /// The step by which every lease that it does not know of had been granted. Until a majority has confirmed it under the
     /// present voters, earlier ones may still grant such leases.
-    unknown_until: Option<u64>,
+    unknown_since: Option<u64>,
     copying: Option<Copying>,
     /// The intakes that have lately said that they know every lease, and when.
     known_by: BTreeMap<u8, Time>,
@@ -100,6 +102,7 @@ impl OriginLeases {
             index,
             incarnation,
             term,
+            unknown_term: term,
             network: NetworkId::default(),
             voters: Voters::default(),
             is_restored: false,
@@ -108,7 +111,7 @@ impl OriginLeases {
             holders: Holders::default(),
             step_began: Time::NEVER,
             restore_noticed: Time::ZERO,
-            unknown_until: None,
+            unknown_since: None,
             copying: None,
             known_by: BTreeMap::new(),
             copied_by: BTreeMap::new(),
@@ -154,9 +157,26 @@ impl OriginLeases {
         self.last_write - u64::from(self.next_write == Time::NEVER)
     }
 
-    /// How many steps surely outlast a lease, if the edge's clock is a tenth slow and the intakes' are a tenth fast.
     fn full_steps(&self) -> u32 {
-        steps_in(length(self.term) * 11 / 9) + 1
+        steps_to_outlast(self.term)
+    }
+
+    /// How many more steps a lease that it does not know of may last.
+    fn unknown_steps(&self) -> u32 {
+        let passed = self.unknown_since.map_or(0, |since| self.holders.step - since);
+        u64::from(steps_to_outlast(self.unknown_term)).saturating_sub(passed) as u32
+    }
+
+    /// Other processes may have granted leases on this term.
+    pub fn allow_for_term(&mut self, term: Duration) {
+        self.unknown_term = self.unknown_term.max(term);
+    }
+
+    /// A term that is as long as any lease which it knows or suspects.
+    pub fn longest_term(&self) -> Duration {
+        let longer =
+            self.holders.all().map(|it| it.steps).filter(|&it| it > steps_to_outlast(self.unknown_term));
+        longer.max().map_or(self.unknown_term, |steps| ORIGIN_STEP * steps * 9 / 11)
     }
 
     /// Another process may have noted leases in this index until now, unless this one follows it on a proven disk and file.
@@ -173,9 +193,8 @@ impl OriginLeases {
             (self.knowledge, self.last_write) = (self.knowledge.unproven(), self.last_write + 2);
         }
         if network != self.network {
-            // Leases of the former network are unknown here. Versions keep their meaning only along one line.
-            self.done = if network.line() == self.network.line() { self.done } else { 0 };
-            self.graces = Graces::default();
+            // Even with the same table nothing stays done, since a network in between may have leased out a former origin.
+            (self.done, self.graces, self.unknown_term) = (0, Graces::default(), self.longest_term());
             (self.network, self.knowledge, self.holders) =
                 (network, Knowledge::default(), Holders::default());
         }
@@ -194,7 +213,7 @@ impl OriginLeases {
 
     fn begin_copying(&mut self, knowledge: Knowledge) {
         (self.knowledge, self.copying, self.rounds) = (knowledge, None, Rounds::default());
-        (self.unknown_until, self.copies_until) = (None, self.holders.step + COPYING_STEPS);
+        (self.unknown_since, self.copies_until) = (None, self.holders.step + COPYING_STEPS);
         self.unanswered.clear();
         self.released.clear();
         self.graces_released.clear();
@@ -315,7 +334,7 @@ impl OriginLeases {
             self.has_news_for_disk |= self.holders.step.is_multiple_of(STEPS_BETWEEN_WRITES);
         }
         if outlook.confirmed_as_of.is_some() {
-            self.unknown_until.get_or_insert(self.holders.step + u64::from(self.full_steps()));
+            self.unknown_since.get_or_insert(self.holders.step);
         }
         let mut topics = self.rounds.tick(now, outlook, &mut self.rng);
         self.known_by.retain(|_, heard| now - *heard < INTAKE_DOWN_AFTER);
@@ -323,9 +342,7 @@ impl OriginLeases {
         if !self.knows_all() && may_copy {
             let copying = self.copying.get_or_insert_default();
             topics.extend(copying.take_fetches(now));
-            if copying.suffices(self.voters, (self.index, self.knowledge))
-                || self.unknown_until.is_some_and(|step| step <= self.holders.step)
-            {
+            if copying.suffices(self.voters, (self.index, self.knowledge)) || self.unknown_steps() == 0 {
                 self.know_all();
             }
         }
@@ -423,9 +440,7 @@ impl OriginLeases {
         let unknown = match self.knows_all() {
             true if self.voters.are_most(self.known_by.keys().copied()) => 0,
             true => self.full_steps(),
-            false => {
-                self.unknown_until.map_or(self.full_steps(), |it| it.saturating_sub(self.holders.step) as u32)
-            }
+            false => self.unknown_steps(),
         };
         ORIGIN_STEP * self.lacking(version).map(|holder| holder.steps).fold(unknown, u32::max)
     }
@@ -468,6 +483,11 @@ impl OriginLeases {
 fn agreed<T: Ord + Copy>(voters: Voters, words: impl Iterator<Item = (u8, T)> + Clone, least: T) -> T {
     let reaching = |value| words.clone().filter(move |it| it.1 >= value).map(|it| it.0);
     words.clone().map(|it| it.1).filter(|&value| voters.are_most(reaching(value))).fold(least, T::max)
+}
+
+/// How many steps surely outlast a lease, if the edge's clock is a tenth slow and the intakes' are a tenth fast.
+fn steps_to_outlast(term: Duration) -> u32 {
+    steps_in(length(term) * 11 / 9) + 1
 }
 
 fn steps_in(time: Duration) -> u32 {

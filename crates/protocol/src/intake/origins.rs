@@ -48,6 +48,16 @@ impl Intake {
         }
     }
 
+    /// Origin leases that it does not know of are waited out as if they had this term, unless its own is longer.
+    pub fn allow_for_origin_lease(&mut self, term: Duration) {
+        self.origins.allow_for_term(term);
+    }
+
+    /// What a network that replaces this one must [allow for](Self::allow_for_origin_lease).
+    pub fn longest_origin_lease(&self) -> Duration {
+        self.origins.longest_term()
+    }
+
     /// Call it for each table that is installed, with whether any publisher serves stale or has done so.
     pub fn notice_graces(&mut self, has_any: bool) {
         self.origins.has_graces = has_any;

@@ -4,7 +4,7 @@ mod graces;
 
 use std::time::Duration;
 
-use larkspur_protocol::{Credentials, EdgeId, RosterChange, StoredOriginLeases};
+use larkspur_protocol::{Credentials, EdgeId, IntakeState, RosterChange, StoredOriginLeases};
 
 use crate::network::{Disk, Net, NodeId, address, edge_keys, intake_keys, kind, ms, secs};
 use crate::rosters::{add, remove};
@@ -300,10 +300,9 @@ fn an_intake_that_missed_a_goodbye_or_a_change_brings_back_no_wait() {
 }
 
 #[test]
-fn a_change_that_was_done_stays_done_when_every_log_is_lost_and_the_next_waits() {
+fn no_change_is_done_just_after_every_log_is_lost() {
     let (mut net, [edge, _]) = network(3);
     assert_change_is_done_within(&mut net, 0, secs(1));
-    let version = net.routes_done();
     net.run(secs(1));
     net.crash(edge);
     (0..3).for_each(|intake| net.crash(intake));
@@ -316,9 +315,8 @@ fn a_change_that_was_done_stays_done_when_every_log_is_lost_and_the_next_waits()
         net.restart(intake);
     }
     net.run(secs(15));
-    assert_eq!(net.routes_done(), version);
-    let next = net.acknowledged_change(0, b"c");
-    net.run_while(MINUTE, |net| net.routes_done() < next);
+    net.acknowledged_change(0, b"c");
+    net.run_while(MINUTE, |net| net.routes_done() == 0);
 }
 
 #[test]
@@ -553,4 +551,34 @@ fn changes_of_voters_under_faults_forget_no_lease_and_cost_no_wait() {
     // Each of the later seeds aims a fault at the moment of a change.
     let seeds = (0..10).chain([24, 34, 78, 104, 114, 126, 179, 220, 591]);
     assert_eq!(Vec::from_iter(seeds.filter(waits)), [0; 0]);
+}
+
+#[test]
+fn no_change_of_origin_stays_done_on_the_way_back_from_a_mistaken_start() {
+    let (mut net, [edge, other]) = network(3);
+    net.leave(other);
+    assert_change_is_done_within(&mut net, 0, secs(1));
+    net.run(secs(1));
+    let version = net.routes_done();
+    let real = [0, 1, 2].map(|intake| {
+        let mut disk = net[intake].host.disk.without_log();
+        disk.origin_leases = net[intake].host.disk.origin_leases.clone();
+        disk
+    });
+    let start_on = |net: &mut Net, disks: [Disk; 3]| {
+        (0..3).for_each(|intake| net.crash(intake));
+        net.run(secs(10));
+        net.forget_network();
+        for (intake, disk) in disks.into_iter().enumerate() {
+            net[intake].host.disk = disk;
+            net.restart(intake);
+        }
+        net.run_until(secs(15), |net| (0..3).all(|intake| net.state(intake) == IntakeState::Accepting));
+    };
+    start_on(&mut net, [(); 3].map(|()| Disk::empty(3)));
+    net.run_until(secs(30), |net| net.is_serving(edge) && net.has_origin_lease(edge));
+    net.isolate(&[edge]);
+    start_on(&mut net, real);
+    net.run_while(secs(20), |net| net.routes_done() < version);
+    assert!(net.table_done() >= version && net.has_origin_lease(edge), "the script has missed its aim");
 }

@@ -1,6 +1,6 @@
 //! A table that may lack a revocation takes no purge until an operator has approved it.
 
-use larkspur_publishers::{Fields, Operation, Publishers, PublishersFile};
+use larkspur_publishers::{Fields, FormerGrace, Operation, Publishers, PublishersFile};
 use larkspur_types::version_past_replaced;
 
 use crate::{Network, publisher, revoke, saved, set, set_bound};
@@ -124,4 +124,24 @@ fn a_restore_waits_for_each_origin_that_an_edit_of_its_backup_may_have_changed()
     let publishers = by_command(&backup, reroute("b")).publishers;
     let by_hand = PublishersFile { publishers, ..backup };
     assert_eq!([waits(&by_hand), waits(&by_command(&by_hand, set_bound("a", 5)))], [[true; 3]; 2]);
+}
+
+#[test]
+fn a_backup_tells_every_later_restore_what_servers_may_still_go_by() {
+    let mut network = Network::with(&["a", "b", "c"]);
+    for seconds in [600, 20, 0] {
+        network.run(&[set("a", Fields { serve_stale_s: Some(seconds), ..Fields::default() })]).unwrap();
+    }
+    network
+        .run(&[set("b", Fields { origin: "http://new.example".parse().ok(), ..Fields::default() })])
+        .unwrap();
+    network.intake.former_origin_lease_s = Some(86_400);
+    for _ in 0..2 {
+        network = Network::founded_on(&network.pull());
+        network.reload();
+        let table = &network.intake;
+        assert_eq!(table.former_graces("a"), [FormerGrace { version: 1, seconds: 600 }]);
+        assert_eq!(["a", "b", "c"].map(|id| table.rerouted_at(id)), [0, 1, 0]);
+        assert_eq!(table.former_origin_lease_s, Some(86_400));
+    }
 }

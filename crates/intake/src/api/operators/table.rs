@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, StatusCode};
+use larkspur_protocol::IntakeConfig;
 use larkspur_publishers::{FileRevision, Objection, Operation, OperatorRole, Publishers, PublishersFile};
 use larkspur_service::files::MAX_INPUT_MIB;
 use serde::Deserialize;
@@ -16,7 +17,6 @@ use super::visit::{OperatorRequest, changed_reply, denied, patience, unsaved};
 use crate::api::common::{ApiReply, json_bytes_reply};
 use crate::body::RequestBody;
 use crate::failure::ApiError;
-use crate::machine::IntakeMachine;
 use crate::publishers::messages::{CHOSEN_TOKEN, FileQuery, ListQuery, Operations};
 use crate::publishers::on;
 
@@ -51,16 +51,22 @@ pub async fn pull(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     if !revision.is_some_and(|revision| revision.is_of(&table)) && !query.replaces.is_none_or(is_taken) {
         return Err(denied(&Objection::Conflict.because(UNTAKEN_EDITS).into()));
     }
-    let mut rerouted = Vec::from_iter(table.rerouted_after(0).cloned());
-    let still_waiting = move |machine: &mut IntakeMachine, _| {
-        rerouted.retain(|id| machine.is_misrouted(id));
-        rerouted
-    };
-    let rerouted = visit.service.protocol.call(still_waiting).await.ok_or(ApiError::BUSY)?;
+    let term = visit
+        .service
+        .protocol
+        .call(|machine, _| machine.core().longest_origin_lease())
+        .await
+        .ok_or(ApiError::BUSY)?;
     if query.watched {
         desk.watcher.expect_copy_of(table.version());
     }
-    let text = on(&table, |table| PublishersFile { rerouted, ..PublishersFile::of(table) }.to_text()).await?;
+    let write = move |table: &Publishers| {
+        let mut file = PublishersFile::of(table);
+        file.publishers.former_origin_lease_s =
+            (term > IntakeConfig::ORIGIN_LEASE).then_some(term.as_secs() as u32);
+        file.to_text()
+    };
+    let text = on(&table, write).await?;
     let mut reply = json_bytes_reply(StatusCode::OK, text.into());
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; charset=utf-8"));
     Ok(reply)
