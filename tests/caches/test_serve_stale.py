@@ -2,16 +2,18 @@
 
 import contextlib
 import json
+import subprocess
 import threading
 import time
 import unittest
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import ClassVar
+from unittest import mock
 
 import sites
 import traffic_server
-from rig import HANGS_UP, PAGES, SMALL_WORLD, Cluster, Page, Reply, eventually, port_of, send
+from rig import HANGS_UP, LARKSPUR, PAGES, SMALL_WORLD, Cluster, Page, Reply, eventually, port_of, send
 
 ON_ERROR = "max-age=3600, stale-if-error=3600"
 # Every read of a test comes within the first. The second is waited out.
@@ -28,12 +30,16 @@ class Choice(unittest.TestCase):
     def setUpClass(cls) -> None:
         if cls is Choice:
             raise unittest.SkipTest("it names no cache")
-        stack = cls.enterClassContext(contextlib.ExitStack())
-        cls.cluster = Cluster(stack, cls.cache or "mixed", cls.world, publishers=12)
-        edges = (edge for edge in cls.cluster.edges if edge.get("cache") == cls.cache)
-        cls.cluster.edge = next(edge for edge in edges if edge["city"] not in SMALL_WORLD)
-        cls.cluster.gate = cls.cluster.gate_of(cls.cluster.edge)
+        cls.cluster = cls.start_cluster(cls.enterClassContext(contextlib.ExitStack()))
         cls.unused = iter(cls.cluster.tokens)
+
+    @classmethod
+    def start_cluster(cls, stack: contextlib.ExitStack) -> Cluster:
+        cluster = Cluster(stack, cls.cache or "mixed", cls.world, publishers=13)
+        edges = (edge for edge in cluster.edges if edge.get("cache") == cls.cache)
+        cluster.edge = next(edge for edge in edges if edge["city"] not in SMALL_WORLD)
+        cluster.gate = cluster.gate_of(cluster.edge)
+        return cluster
 
     def setUp(self) -> None:
         self.publisher = next(self.unused)
@@ -184,6 +190,17 @@ class Choice(unittest.TestCase):
         self.publisher = next(self.unused)
         self.cluster.publisher("set", self.publisher, "--host", self.host, "--no-wait")
         self.assert_stale_until_done(self.purge(soft=False), "unconfirmed-stale-if-error")
+
+    def test_a_revoked_server_serves_nothing_stale(self) -> None:
+        # A revocation is for good, so it takes a cluster of its own.
+        cluster = self.start_cluster(self.enterContext(contextlib.ExitStack()))
+        self.enterContext(mock.patch.object(type(self), "cluster", cluster))
+        self.begin(LONG_S)
+        self.warm(ON_ERROR).status = 500
+        subprocess.check_output(
+            [LARKSPUR, "node", "revoke", "--dir", self.cluster.folder, self.cluster.edge["name"]]
+        )
+        self.assertGreaterEqual(self.get().status, 500)
 
 
 class BuiltIn(Choice):

@@ -39,7 +39,9 @@ class TrustPhases(ClockPhases):
     async def revoked(self, edges: list[str], intake: str = "") -> AsyncIterator[None]:
         """The edges are barred within it, and get new keys afterwards. Receipts are asked for all along."""
         names = " ".join({tomllib.loads(self.keys_of(edge).read_text())["name"] for edge in edges})
-        earliest, words = self.workload.now(), f"node revoke {names}" + " --unlisted" * bool(intake)
+        # The usual 30 s, and 17 s in which a server that is out of touch may serve stale.
+        words = f"node revoke {names} --timeout-s 47" + " --unlisted" * bool(intake)
+        earliest = self.workload.now()
         with self.workload.also(self.workload.read_after_receipt, 4):
             command = await self.table.change("bar", names, "", words, intake=intake)
             if not command.confirmed:

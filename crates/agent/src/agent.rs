@@ -168,7 +168,6 @@ impl Agent {
         };
         let running =
             Running { keeper, ..self.join(gate, self.holdings.clone(), Some(lease.clone()), admin)? };
-        tokio::spawn(give_up_when_revoked(self.node_keys(), lease.clone()));
         let first_lease = async {
             while !lease.is_valid(self.node.clock.now()) {
                 tokio::time::sleep(START_POLL).await;
@@ -261,15 +260,6 @@ impl Agent {
                 protocol.send(FinishedWork::TableInstalled(snapshot));
             },
         )
-    }
-}
-
-/// A revoked edge would otherwise serve through the origins for the rest of its lease.
-async fn give_up_when_revoked(mut keys: tokio::sync::watch::Receiver<KeysInForce>, lease: OriginLease) {
-    while keys.changed().await.is_ok() {
-        if keys.borrow_and_update().is_revoked {
-            lease.give_up();
-        }
     }
 }
 

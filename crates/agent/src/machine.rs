@@ -113,6 +113,15 @@ impl Machine for EdgeMachine {
         self.core.set_keys(keys);
     }
 
+    fn give_up_leases(
+        &mut self,
+        now: Time,
+        revoked: larkspur_protocol::EdgeId,
+        outbox: &mut SocketOutbox,
+    ) -> Option<u64> {
+        self.core.give_up_leases(now, revoked, &mut AgentIo(&self.effects, outbox))
+    }
+
     fn stop(self, _: Time, outbox: &mut SocketOutbox) {
         self.core.leave(outbox);
     }

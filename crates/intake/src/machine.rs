@@ -438,6 +438,10 @@ impl Machine for IntakeMachine {
         self.intake.hear_of_roster(now, network, signed, outbox);
     }
 
+    fn hear_revoked_goodbye(&mut self, edge: larkspur_protocol::EdgeId, incarnation: u64) {
+        self.intake.hear_revoked_goodbye(edge, incarnation);
+    }
+
     fn stop(self, now: Time, outbox: &mut SocketOutbox) {
         if let Some(succession) = self.intake.leave(now, outbox) {
             self.succession.write(&succession);

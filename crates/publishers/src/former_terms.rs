@@ -75,6 +75,15 @@ impl Publishers {
         FormerTerms::new(version, reroutes, graces)
     }
 
+    /// What a server that gets no later version may serve stale by.
+    pub fn all_graces(&self) -> Vec<FormerGrace> {
+        let mut graces = self.all_former_terms().graces;
+        if let Some(seconds) = self.serving_stale.iter().filter_map(|it| it.publisher.serve_stale_s).max() {
+            FormerGrace { version: self.version, seconds }.add_to(&mut graces);
+        }
+        graces
+    }
+
     pub fn all_former_terms(&self) -> FormerTerms {
         let reroutes = self.rerouted_after(0).map(|id| self.rerouted_at(id));
         FormerTerms::new(self.version, reroutes, self.former_graces.values().flatten().copied())

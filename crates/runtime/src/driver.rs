@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_protocol::{
-    EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, ServerStatus, SignedRoster, is_patient,
+    EdgeId, EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, ServerStatus, SignedRoster, is_patient,
 };
 use larkspur_types::Time;
 
@@ -49,6 +49,14 @@ pub trait Machine: Send + Sized + 'static {
     /// An edge has been enrolled anew.
     fn set_edge_keys(&mut self, _keys: EdgeKeys) {}
 
+    /// As [`larkspur_protocol::Edge::give_up_leases`].
+    fn give_up_leases(&mut self, _now: Time, _revoked: EdgeId, _outbox: &mut SocketOutbox) -> Option<u64> {
+        None
+    }
+
+    /// As [`larkspur_protocol::Intake::hear_revoked_goodbye`].
+    fn hear_revoked_goodbye(&mut self, _edge: EdgeId, _incarnation: u64) {}
+
     /// An edge whose packet key this node may lack has shown a roster. Anyone can have sent it.
     fn hear_of_roster(
         &mut self,
@@ -74,6 +82,10 @@ pub struct Driver<M> {
 }
 
 impl<M: Machine> Driver<M> {
+    pub fn give_up_leases(&mut self, revoked: EdgeId) -> Option<u64> {
+        self.machine.give_up_leases(self.clock.now(), revoked, &mut self.outbox)
+    }
+
     pub fn traffic(&self) -> Traffic {
         let own = Traffic { receive_drops: self.outbox.wire.socket.kernel_drops(), ..self.outbox.traffic() };
         self.bulk.as_ref().map_or(own, |bulk| own.with(bulk.traffic()))

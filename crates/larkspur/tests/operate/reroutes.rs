@@ -305,3 +305,16 @@ fn a_restore_with_a_shorter_origin_lease_waits_out_those_of_the_lost_network() {
         assert!(wait_s > Some(lost_s), "it waits {wait_s:?} s for leases of {lost_s} s");
     }
 }
+
+#[test]
+fn a_server_that_may_serve_stale_is_barred_only_once_it_has_heard_of_its_revocation() {
+    let machines = start(Machines::prepare());
+    machines.run(0, "publisher set a --serve-stale-s 3600");
+    machines.signal(EDGE, Signal::STOP);
+    let revoke = format!("node revoke lima-1 --admin {}", machines.site.admin(0));
+    let said = machines.site.run(&format!("{revoke} --timeout-s 12"));
+    let (code, said) = (said.status.code(), String::from_utf8_lossy(&said.stderr));
+    assert!(code == Some(1) && said.contains("`serve_stale_s` of 3600"), "{said}");
+    machines.signal(EDGE, Signal::CONT);
+    machines.site.ok(&revoke);
+}

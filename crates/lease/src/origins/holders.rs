@@ -107,6 +107,13 @@ impl Holders {
         had_lease
     }
 
+    /// As [`Self::leave`], but only for a known process, so that a revoked edge can add no entry.
+    pub fn leave_if_known(&mut self, id: HolderId) -> bool {
+        self.entries
+            .get_mut(&id)
+            .is_some_and(|entry| std::mem::replace(&mut entry.table, u64::MAX) != u64::MAX)
+    }
+
     /// Another process of the same edge at the same address, which has not said goodbye.
     pub fn predecessor(&self, id @ (edge, _): HolderId) -> Option<u64> {
         let address = self.entries.get(&id)?.address;

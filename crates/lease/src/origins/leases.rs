@@ -253,6 +253,11 @@ impl OriginLeases {
         }
     }
 
+    /// That process has given up its lease, and can get no other.
+    pub fn end_lease(&mut self, id: HolderId) {
+        self.has_news_for_disk |= self.holders.leave_if_known(id);
+    }
+
     /// Takes an ask that this intake answers.
     pub fn hear_request(&mut self, now: Time, ask: &OriginAsk, wants_lease: bool) {
         let OriginAsk { id, address, sent, .. } = *ask;

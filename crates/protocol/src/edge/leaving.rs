@@ -1,12 +1,14 @@
-//! A planned stop.
+//! A planned stop, or a revocation.
 
 use larkspur_base::Network;
 use larkspur_base::timing::HAND_OVER_TIMEOUT;
+use larkspur_credentials::EdgeId;
 use larkspur_push::Subscription;
 use larkspur_types::Time;
 use larkspur_wire::{Body, GossipAsk};
 
 use super::Edge;
+use crate::host::EdgeHost;
 
 impl Edge {
     /// Begins a planned stop: others take over as head, relay and courier. The cache may serve on meanwhile.
@@ -20,6 +22,17 @@ impl Edge {
         self.leaves_by <= now
             || !self.city.is_needed(&self.node.multicast.subscriber_addresses())
                 && !self.courier.is_needed(now, &self.node.cx)
+    }
+
+    /// Stops all serving, stale or not, if these are its keys. They get no further lease, so intakes need not wait for
+    /// the incarnation that this returns.
+    pub fn give_up_leases(&mut self, now: Time, revoked: EdgeId, host: &mut impl EdgeHost) -> Option<u64> {
+        (self.keys().id == revoked).then(|| {
+            host.withdraw_confirmation();
+            self.node.lease.void(now);
+            self.void_origin_lease(now, host);
+            self.node.cx.incarnation()
+        })
     }
 
     /// Tells receipts not to wait for this edge. Call it only once the cache has stopped serving for good.

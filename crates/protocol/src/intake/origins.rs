@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use larkspur_base::Network;
 use larkspur_base::timing::ORIGIN_STEP;
+use larkspur_credentials::EdgeId;
 use larkspur_delivery::send_to_intake;
 use larkspur_lease::{QuorumView, StoredOriginLeases, Terms};
 use larkspur_types::position::Positions;
@@ -71,6 +72,13 @@ impl Intake {
     /// The same for a setting that held before this version of the table. `None` once no cache can go by it.
     pub fn former_grace_over(&self, now: Time, version: u64, seconds: u32) -> Option<Positions> {
         self.origins.graces.former(now, version, seconds, &self.node.clocks)
+    }
+
+    /// Takes a revoked edge's own word that this process has [given up its leases](crate::Edge::give_up_leases).
+    pub fn hear_revoked_goodbye(&mut self, edge: EdgeId, incarnation: u64) {
+        if self.node.cx.revoked.contains(&edge) {
+            self.origins.end_lease((edge, incarnation));
+        }
     }
 
     /// What is to replace the stored leases. Take it after each poll, and call [`Self::handle_origin_write`] once it is synced.

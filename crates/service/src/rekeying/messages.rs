@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::schedule::Notice;
 
 const ASK: &str = "ask for the packet key";
+pub const GOODBYE: &str = "goodbye of a revoked edge";
 const GRANT: &str = "grant of the packet key";
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub enum RekeyMessage {
     /// found the others. Also for an edge whose intakes have been restored elsewhere. The signature is all the
     /// proof that this needs.
     Roster(NetworkId, Box<SignedRoster>),
+    /// This process of a revoked edge has given up its leases. No intake hears it by any other way.
+    Goodbye((EdgeId, u64), Mac),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use self::contacts::{Contacts, in_turn};
-use self::messages::{KeyGrant, KeyRequest, RekeyMessage};
+use self::messages::{GOODBYE, KeyGrant, KeyRequest, RekeyMessage};
 use self::schedule::{KeySchedule, Notice};
 use crate::memory::Memory;
 use crate::{LivePublishers, NodeKeys, SecretKey, random_u64};
@@ -85,6 +85,8 @@ pub(crate) struct Rekeyer<M: Machine> {
     /// The version at which its own list was last seen to change. It asks until its keys are as new.
     wanted_version: u64,
     is_starved: bool,
+    /// The name that an intake has called revoked. New keys may have come since.
+    revoked_as: Option<EdgeId>,
     contacts: Contacts,
     /// The newest that it has had, in this process or an earlier one.
     roster: Option<(NetworkId, SignedRoster)>,
@@ -107,6 +109,7 @@ impl<M: Machine> Rekeyer<M> {
             stored_revoked: None,
             wanted_version: 0,
             is_starved: true,
+            revoked_as: None,
             nonce: random_u64(),
             unanswered: 0,
         }
@@ -244,6 +247,7 @@ impl<M: Machine> Rekeyer<M> {
             self.show_roster_to_a_seed().await;
             self.call_on_silent_intakes().await;
         }
+        self.say_goodbye_if_revoked().await;
         let is_behind = self.version < self.wanted_version && !self.parts.keys.borrow().is_revoked;
         if !(is_behind || self.is_starved) {
             self.unanswered = 0;
@@ -263,6 +267,19 @@ impl<M: Machine> Rekeyer<M> {
         }
         self.unanswered += 1;
         if is_behind { RETRY_INTERVAL } else { REVIEW_INTERVAL }
+    }
+
+    /// A revoked server would otherwise ask origins and serve stale for the rest of its origin lease. Each review tells
+    /// one intake, for as long as the server runs, so the word needs no reply.
+    async fn say_goodbye_if_revoked(&self) {
+        if let (Some(edge), key) = self.own_key()
+            && self.revoked_as == Some(edge)
+            && let Some(Some(incarnation)) =
+                self.protocol.call_driver(move |driver| driver.give_up_leases(edge)).await
+        {
+            let goodbye = RekeyMessage::Goodbye((edge, incarnation), key.mac(GOODBYE, &(edge, incarnation)));
+            self.send_unsealed(self.contacts.intake(random_u64() as usize), &goodbye).await;
+        }
     }
 
     /// After a restore the intakes may have new addresses and an earlier key, and no edge could hear of them otherwise.
@@ -321,6 +338,16 @@ impl<M: Machine> Rekeyer<M> {
             Some(RekeyMessage::PassBack { to, grant, trail }) if *has_packet_key => {
                 self.pass_back(to, grant, trail).await
             }
+            Some(RekeyMessage::Goodbye(process @ (edge, incarnation), mac)) => {
+                if let Credentials::Intake(keys) = self.credentials()
+                    && keys.enrol(edge).key.verify(GOODBYE, &process, &mac)
+                {
+                    // If the thread is too busy to take it, the edge says it again.
+                    self.protocol
+                        .call(move |machine, _| machine.hear_revoked_goodbye(edge, incarnation))
+                        .await;
+                }
+            }
             Some(RekeyMessage::Roster(network, signed)) if self.is_starved => {
                 self.hear_roster(network, *signed).await
             }
@@ -369,8 +396,8 @@ impl<M: Machine> Rekeyer<M> {
     }
 
     fn handle_grant(&mut self, sealed: &[u8]) {
-        let Some(grant) = KeyGrant::open(sealed, &self.own_key().1).filter(|grant| grant.nonce == self.nonce)
-        else {
+        let (edge, key) = self.own_key();
+        let Some(grant) = KeyGrant::open(sealed, &key).filter(|grant| grant.nonce == self.nonce) else {
             return;
         };
         // Versions fall only if the intakes have lost their disks, and then nobody confirms this node.
@@ -388,6 +415,7 @@ impl<M: Machine> Rekeyer<M> {
             return;
         }
         (self.nonce, self.unanswered) = (random_u64(), 0);
+        self.revoked_as = edge.filter(|_| is_revoked);
         if is_revoked != was_revoked {
             self.parts.keys.send_modify(|keys| keys.is_revoked = is_revoked);
             if is_revoked {

@@ -10,7 +10,7 @@ use larkspur_types::{STALENESS_BOUND, grace_wait, lease_wait};
 use tokio::time::timeout;
 
 use crate::publishers::messages::Changed;
-use crate::publishers::{EditError, TableProgress};
+use crate::publishers::{EdgeRevocation, EditError, TableProgress};
 use crate::service::Service;
 
 /// Far longer than a connected node takes to report a change, and well short of a lease.
@@ -24,6 +24,8 @@ pub struct Awaited {
     terms: FormerTerms,
     /// It waits for edges that were revoked in this version or later.
     revoked_since: Option<u64>,
+    /// What such an edge goes by until it hears of its revocation.
+    graces_if_revoked: Vec<FormerGrace>,
 }
 
 impl Awaited {
@@ -49,18 +51,28 @@ impl Awaited {
     }
 
     fn new(table: &Publishers, terms: FormerTerms, revoked_since: Option<u64>) -> Self {
-        Self { version: table.version(), terms, revoked_since }
+        let graces_if_revoked = revoked_since.map(|_| table.all_graces()).unwrap_or_default();
+        Self { version: table.version(), terms, revoked_since, graces_if_revoked }
     }
 
     pub async fn follow(self, service: &Service, patience: Duration) -> Result<Changed, EditError> {
-        let Self { version, terms: FormerTerms { rerouted_at, graces }, revoked_since } = self;
+        let Self { version, terms: FormerTerms { rerouted_at, graces }, revoked_since, graces_if_revoked } =
+            self;
         let Service { clock, confirmation, protocol, shutdown, .. } = service;
         let (saved_at, mut progress) = (clock.now(), confirmation.in_force.subscribe());
         loop {
             let TableProgress { table_done, routes_done, last_revocation } = *progress.borrow_and_update();
             let revocation =
                 last_revocation.filter(|it| revoked_since.is_some_and(|since| since <= it.version));
-            let (grace_s, now) = (longest_open(service, &graces).await, clock.now());
+            let mut graces = graces.clone();
+            if let Some(EdgeRevocation { version, .. }) = revocation {
+                graces.extend(
+                    graces_if_revoked
+                        .iter()
+                        .map(|&it| FormerGrace { version: version.min(it.version), ..it }),
+                );
+            }
+            let (grace_s, now) = (longest_open(service, graces).await, clock.now());
             // A revoked edge is granted no lease that it asked for after the save.
             let has_leases = revocation.is_some_and(|it| now < it.saved_by + lease_wait(STALENESS_BOUND));
             if table_done >= version && routes_done >= rerouted_at && !has_leases && grace_s.is_none() {
@@ -87,8 +99,8 @@ impl Awaited {
 }
 
 /// The longest of these graces that a cache may still go by. If the protocol is too busy to say, that is any of them.
-async fn longest_open(service: &Service, graces: &[FormerGrace]) -> Option<u32> {
-    let (longest, graces) = (graces.iter().map(|grace| grace.seconds).max()?, graces.to_vec());
+async fn longest_open(service: &Service, graces: Vec<FormerGrace>) -> Option<u32> {
+    let longest = graces.iter().map(|grace| grace.seconds).max()?;
     let open = service.protocol.call(move |machine, now| {
         let is_open =
             |it: &&FormerGrace| machine.core().former_grace_over(now, it.version, it.seconds).is_some();
