@@ -25,9 +25,10 @@ impl Publishers {
             .find(|token| self.is_revoked(token) || change.revoked.binary_search(token).is_ok())
             .filter(|_| !is_forced);
         let revision = file.revision.unwrap_or_default();
-        // A generator knows nothing of operators, and must not lock them out.
-        let operators = self.operators.keys().filter(|_| revision.version > 0);
-        change.revoked.extend(operators.filter(|hash| wanted.operator(hash).is_none()));
+        // A generator that knows nothing of operators must not lock them out.
+        if file.revision.is_some() || !wanted.operators.is_empty() {
+            change.revoked.extend(self.operators.keys().filter(|hash| wanted.operator(hash).is_none()));
+        }
         change.revoked.sort_unstable();
         change.revoked.dedup();
         let cause = match revived {
@@ -54,7 +55,11 @@ impl Publishers {
             _ if revision.checksum.is_none() => "it was written by an earlier release".into(),
             _ => format!("it was written from version {}, and the table has changed since", revision.version),
         };
-        bail!("{cause}{}", self.warn_of_tokens_lacked_by(wanted).unwrap_or_default())
+        let mut warning = self.warn_of_tokens_lacked_by(wanted).unwrap_or_default();
+        if change.revoked.iter().any(|hash| self.operator(hash).is_some()) {
+            warning += ". The operators' tokens that it lacks STILL WORK until `larkspur operator revoke`";
+        }
+        bail!("{cause}{warning}")
     }
 
     /// The change that makes this table equal to `wanted`, except that what is revoked or former stays so.

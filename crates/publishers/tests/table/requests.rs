@@ -219,3 +219,16 @@ fn a_join_token_lasts_a_day_at_most() {
     });
     assert_eq!(Network::with(&["a"]).run_together(requests.into()), [true, false]);
 }
+
+#[test]
+fn a_file_that_was_never_pulled_is_not_taken_with_a_missing_operator_left_in_place() {
+    let start = PublishersFile::new(Publishers::new([publisher("a")]).unwrap());
+    let with_another = edited(&start, add_manager("stays"));
+    let generated = PublishersFile::new(with_another.publishers.clone());
+    for without in [edited(&start, set_bound("a", 5)), with_another, generated] {
+        let mut network = Network::founded_on(&edited(&without, add_manager("leaves")));
+        assert!(network.push(&without, false).unwrap_err().contains("`larkspur operator revoke`"));
+        network.push(&without, true).unwrap();
+        assert_eq!(network.intake.revoked_tokens(), [TokenHash::of(b"leaves")]);
+    }
+}
