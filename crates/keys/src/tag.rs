@@ -9,7 +9,7 @@ pub const MAX_TAGS: usize = 16_384;
 
 const ESCAPES: [Escape; 4] = [Escape::Html, Escape::Percent, Escape::Backslash, Escape::Decomposed];
 
-/// One tag, of any length. Letter case and surrounding blanks make no difference.
+/// One tag, of any length, in lower case and without surrounding blanks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tag(pub(crate) Buffer);
 
@@ -59,6 +59,17 @@ impl Tag {
         }
     }
 
+    /// The spelling that it shares with every tag that has the same capitals, if that is another. Small letters alone
+    /// keep `ß` from `ss`, `ς` from `σ`, and Turkish `ı` and `İ` from `i`.
+    ///
+    /// It is a further reading, and not the tag's only one, since stored copies and logged purges have the other.
+    fn folded(&self) -> Option<Self> {
+        let text = str::from_utf8(&self.0).ok().filter(|text| !text.is_ascii())?;
+        let small = String::from_iter(text.chars().flat_map(char::to_uppercase).flat_map(char::to_lowercase));
+        let folded = small.replace("i\u{307}", "i");
+        (folded != text).then(|| Self(Buffer::from_slice(folded.as_bytes())))
+    }
+
     pub fn words(list: &[u8]) -> impl Iterator<Item = &[u8]> {
         list.split(|byte| *byte == b',' || byte.is_ascii_whitespace()).filter(|word| !word.is_empty())
     }
@@ -88,7 +99,10 @@ fn read_word(word: &str, found: &mut impl FnMut(Tag)) {
             [part, unquoted, bare]
                 .chunk_by(|one, next| one == next)
                 .flat_map(|same| Tag::parse(same[0]))
-                .for_each(&mut *found);
+                .for_each(|tag| {
+                    let folded = tag.folded();
+                    [tag].into_iter().chain(folded).for_each(&mut *found);
+                });
         }
     }
 }

@@ -168,3 +168,20 @@ fn an_item_of_several_words_is_still_reached_by_a_purge_of_0_1_0() {
         assert!(of_page(header, line).contains(&Tag::parse(whole).unwrap()), "{line}");
     }
 }
+
+#[test]
+fn letter_case_makes_no_difference_in_any_script_and_the_keys_of_0_5_0_stay() {
+    let letters = ('\u{80}'..=char::MAX).filter(|letter| letter.is_lowercase() || letter.is_uppercase());
+    let words = letters.map(|letter| format!("a{letter}.b")).map(|word| [word.to_uppercase(), word]);
+    let known =
+        [["νεος.κοσμος", "ΝΕΟΣ.ΚΟΣΜΟΣ"], ["kadın", "KADIN"], ["STRAẞE", "strasse"], ["İZMİR", "izmir"]];
+    for [one, other] in words.chain(known.map(|pair| pair.map(String::from))) {
+        for (carried, named) in [(&one, &other), (&other, &one)] {
+            assert!(!of_page("xkey", carried).is_disjoint(&of_purge(named)), "{named} misses {carried}");
+            let released = Tag::parse(carried).unwrap();
+            assert_eq!(released.as_bytes(), carried.to_lowercase().as_bytes());
+            assert!(of_page("xkey", carried).contains(&released) && of_purge(carried).contains(&released));
+        }
+    }
+    assert!(of_page("xkey", "café").is_disjoint(&of_purge("CAFE")));
+}
