@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use super::key::{GivenKey, GivenKind};
 
@@ -14,7 +14,8 @@ use super::key::{GivenKey, GivenKind};
 pub fn add_parts(keys: &mut Vec<GivenKey>, typed: usize, hosts: &mut HashSet<String>) -> Result<()> {
     let addresses =
         || keys.iter().enumerate().filter(|(_, key)| matches!(key.kind, GivenKind::Url | GivenKind::Prefix));
-    for host in addresses().map(|(_, key)| split_host(&key.text).0) {
+    // A relative path such as `blog/one` has no host.
+    for host in addresses().map(|(_, key)| split_host(&key.text).0).filter(|host| host.contains(['.', ':'])) {
         if !hosts.contains(host) {
             hosts.insert(host.into());
         }
@@ -27,11 +28,19 @@ pub fn add_parts(keys: &mut Vec<GivenKey>, typed: usize, hosts: &mut HashSet<Str
             "{text:?} may be two prefixes that have run together: put each on its own line, or if it is one, give it with --prefix"
         );
         starts.retain(|&at| !text[..at].ends_with("://"));
+        // Several arguments may have come from lists, through `xargs`. In a lone one, such a segment is a folder's name.
+        if typed == 1 && index == 0 {
+            starts.retain(|&at| text[..at].ends_with(char::is_alphanumeric));
+        }
         if !starts.is_empty() && !kind.at_intake().reads_as_prefix(text.as_bytes()) {
             let bounds = [&[0], &starts[..], &[text.len()]].concat();
-            // A part that is no key by itself was not a line of a list.
-            parts
-                .extend(bounds.windows(2).flat_map(|part| GivenKey::checked(*kind, &text[part[0]..part[1]])));
+            // As one key with its joints marked, the parts are guesses to the intake, which skips any on another's host.
+            let marked =
+                Vec::from_iter(bounds.windows(2).map(|part| &text[part[0]..part[1]])).join(",https://");
+            let marked = GivenKey::checked(*kind, &marked).ok();
+            parts.push(marked.filter(|it| !kind.at_intake().reads_as_prefix(it.text.as_bytes())).with_context(|| {
+                format!("{text:?} may be a URL and a pattern that have run together: give each by itself, or if it is one URL, write the inner host's dots as %2E")
+            })?);
         }
     }
     keys.extend(parts);
@@ -77,8 +86,24 @@ mod tests {
             ["https://a.example/x/", "a.example/y"],
             ["a.example/x/", "www.a.example/y"],
         ] {
-            assert_eq!(added(&[&parts.concat(), "b.example/z", "www.a.example/z"]), parts);
+            assert_eq!(
+                added(&[&parts.concat(), "b.example/z", "www.a.example/z"]),
+                [parts.join(",https://")]
+            );
         }
+    }
+
+    #[test]
+    fn no_cut_is_made_at_a_relative_paths_first_word_or_in_a_lone_argument_and_none_makes_a_pattern() {
+        assert_eq!(added(&["blog/one", "a.example/blog/two"]), [""; 0]);
+        let key = |text| vec![GivenKey::checked(GivenKind::Url, text).unwrap()];
+        let search = "a.example/search?q=site:a.example/*";
+        for text in ["a.example/sites/a.example/a.jpg", search] {
+            let mut keys = key(text);
+            add_parts(&mut keys, 1, &mut HashSet::new()).unwrap();
+            assert_eq!(keys, key(text));
+        }
+        assert!(add_parts(&mut key(search), 0, &mut HashSet::new()).is_err());
     }
 
     #[test]

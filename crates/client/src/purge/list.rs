@@ -19,7 +19,7 @@ const MAX_SEPARATORS: usize = 64;
 const ESCAPES: &str =
     "inside a key, write a comma as %2C, a semicolon as %3B, a bar as %7C and a space as %20";
 
-pub fn read(path: &Path, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()> {
+pub fn read(path: &Path, kind: Option<GivenKind>, keys: &mut Vec<GivenKey>) -> Result<()> {
     let ends_in = |path: &Path, end| path.extension().is_some_and(|found| found.eq_ignore_ascii_case(end));
     let (text, name) = if ends_in(path, "gz") {
         let inflate =
@@ -28,8 +28,12 @@ pub fn read(path: &Path, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()
     } else {
         (files::read_text(path)?, path.into())
     };
-    let parse = if ends_in(&name, "csv") || ends_in(&name, "tsv") { parse_sheet } else { parse };
-    parse(&text, kind, keys).with_context(|| format!("nothing was purged: in {}", path.display()))
+    let parsed = if ends_in(&name, "csv") || ends_in(&name, "tsv") {
+        kind.map_or_else(|| sheet::kind(&text), Ok).and_then(|kind| parse_sheet(&text, kind, keys))
+    } else {
+        parse(&text, kind.unwrap_or(GivenKind::Url), keys)
+    };
+    parsed.with_context(|| format!("nothing was purged: in {}", path.display()))
 }
 
 fn parse(text: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()> {
@@ -220,6 +224,23 @@ mod tests {
         ] {
             let error = format!("{:#}", sheet_keys(text, kind).unwrap_err());
             assert!(error.contains(words), "{text:?}: {error}");
+        }
+    }
+
+    #[test]
+    fn a_sheets_heading_says_what_its_keys_are_unless_that_is_in_doubt() {
+        for (text, kind) in [
+            ("\u{feff}Prefix\r\na.example/news\r\n", Some(GivenKind::Prefix)),
+            ("Report\nn;\"hosts\"\n1;a.example\n", Some(GivenKind::Host)),
+            ("tag,n\nhost,1\n", Some(GivenKind::Tag)),
+            ("url,referrer\na.example/x,a.example/y\n", Some(GivenKind::Url)),
+            ("a.example/x,host\n", Some(GivenKind::Url)),
+            ("url,tag\na.example/x,\n,hats\n", None),
+            ("host,path\na.example,/x\n", None),
+            ("Address,Host\na.example/x,a.example\n", None),
+            ("Page,Tags\na.example/x,hats\n", None),
+        ] {
+            assert_eq!(sheet::kind(text).ok(), kind, "{text:?}");
         }
     }
 

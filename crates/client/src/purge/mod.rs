@@ -42,9 +42,9 @@ pub struct PurgeArgs {
     /// Read a list, one key a line, or a spreadsheet's .csv, from this file, which may be a .gz. With -, send the lines of standard input as they come
     #[arg(long, short, value_name = "FILE")]
     file: Vec<PathBuf>,
-    /// What the lines of a list are
-    #[arg(long, value_enum, default_value = "url", requires = "file")]
-    kind: GivenKind,
+    /// What the lines of a list are [default: url, or as a spreadsheet's heading says]
+    #[arg(long, value_enum, requires = "file")]
+    kind: Option<GivenKind>,
     /// Keep the copies, so that edges can revalidate them
     #[arg(long)]
     soft: bool,
@@ -108,7 +108,8 @@ pub fn run(args: PurgeArgs) -> Result<ExitCode> {
         saved += size;
     }
     let has_stream = args.file.iter().any(|path| path == "-");
-    let refused = if has_stream { stream::send(args.kind, manner, &mut sender, &mut output)? } else { 0 };
+    let kind = args.kind.unwrap_or(GivenKind::Url);
+    let refused = if has_stream { stream::send(kind, manner, &mut sender, &mut output)? } else { 0 };
     let is_done = output.ids.zip(args.wait).is_none_or(|(ids, until)| wait(&mut sender, &ids, &until));
     ensure!(refused == 0, "{refused} of the lines were not purged, and any others were");
     Ok(if is_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -3,6 +3,7 @@
 use std::io::Read;
 
 use anyhow::{Result, bail};
+use clap::ValueEnum;
 use csv::{ReaderBuilder, StringRecord};
 
 use super::key::{GivenKind, is_skipped};
@@ -13,6 +14,33 @@ const DELIMITERS: [u8; 3] = *b"\t;,";
 pub struct Cell {
     pub line: u64,
     pub text: String,
+}
+
+/// The kind of key that the headings name. A column of hosts or tags may only describe the pages in another, and to purge
+/// it would empty a site. So a sheet with both is refused.
+pub fn kind(text: &str) -> Result<GivenKind> {
+    let is_page = |cell: &&str| cell.starts_with('/') || is_address(cell, GivenKind::Url);
+    let pages = |line| loose_cells(line).filter(is_page).count();
+    let named = |line| {
+        let kinds = GivenKind::value_variants().iter().copied();
+        Vec::from_iter(kinds.filter(|&kind| loose_cells(line).any(|cell| is_name(cell, kind))))
+    };
+    let mut lines = text.trim_start_matches('\u{feff}').split(['\n', '\r']);
+    let is_above_keys = |line| pages(line) == 0 || is_skipped(line, GivenKind::Url);
+    let headings =
+        lines.by_ref().take_while(|&line| is_above_keys(line)).map(named).find(|kinds| !kinds.is_empty());
+    match headings.as_deref() {
+        None | Some([GivenKind::Url]) => Ok(GivenKind::Url),
+        Some(&[kind]) if lines.all(|line| pages(line) <= usize::from(kind == GivenKind::Prefix)) => Ok(kind),
+        _ => bail!(
+            "its columns have several kinds of key: say which to purge with --kind url, tag, prefix or host"
+        ),
+    }
+}
+
+/// A line's cells, before the delimiter is known.
+fn loose_cells(line: &str) -> impl Iterator<Item = &str> + Clone {
+    line.split(DELIMITERS.map(char::from)).map(|cell| cell.trim().trim_matches('"').trim())
 }
 
 pub fn key_column(text: &str, kind: GivenKind) -> Result<Vec<Cell>> {
@@ -90,7 +118,7 @@ fn line_of(row: &StringRecord, text: &str) -> u64 {
 fn title_bytes(text: &str, kind: GivenKind) -> usize {
     let mut bytes = 0;
     for line in text.split_inclusive('\n') {
-        let mut cells = line.split(DELIMITERS.map(char::from)).map(|cell| cell.trim().trim_matches('"'));
+        let mut cells = loose_cells(line);
         if kind == GivenKind::Tag || cells.clone().any(|cell| is_address(cell, kind)) {
             break;
         }

@@ -134,6 +134,19 @@ fn standard_input_is_sent_as_it_comes_and_a_bad_line_stops_no_other() {
 }
 
 #[test]
+fn a_sheet_of_prefixes_purges_folders_and_a_bad_line_costs_no_later_one() {
+    let site = Site::start();
+    let run = |arguments: &[&str], input| purge(&[site.intake(0)], site.token(), arguments, input);
+    let sheet = site.testbed.dir().join("folders.csv").display().to_string();
+    std::fs::write(&sheet, "prefix\np0.example/news\n").unwrap();
+    site.check(&["/news/a", "/blog/two", "/i/b.example/a", "/x", "/y"].map(page), &[page("/")], || {
+        expect(run(&["--wait", "--file", &sheet], ""), 0, "done");
+        let lines = "blog/one\nb.example/a\np0.example/blog/two\np0.example/i/b.example/a\np0.example/xp0.example/y\n";
+        expect(run(&["--wait", "--file", "-"], lines), 2, "2 of the lines were not purged");
+    });
+}
+
+#[test]
 fn a_list_in_gzip_is_purged_now_and_again() {
     let site = Site::start();
     let sheet = site.testbed.dir().join("pages.csv");
