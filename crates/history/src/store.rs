@@ -10,7 +10,9 @@ use crate::row::{Gap, Range, Row, RowSource, Rows, SourceCursor, Wanted, owner};
 pub(crate) const FILE_NAME: &str = "history.sqlite";
 const FORMAT: u32 = 1;
 /// One reply to [`Wanted`] ends with the row that passes this.
-const COPY_BYTES: usize = 512 << 10;
+/// A keeper fetches one answer at a time, in about four round trips. So across an ocean, an answer must hold a second
+/// of a burst. With the largest row on top, it must still fit in one call.
+const COPY_BYTES: usize = 2 << 20;
 /// What a row takes besides its data, with its indexes.
 const ROW_OVERHEAD_BYTES: usize = 200;
 

@@ -450,3 +450,15 @@ async fn each_network_has_its_own_purge_and_time_of_being_done_at_one_position()
     assert_eq!(find(Some(networks[2])).await, (requests[1].clone(), None));
     assert_eq!(find(Some(networks[1])).await, first);
 }
+
+#[tokio::test]
+async fn one_answer_copies_a_second_of_a_burst() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (owner, next) = (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
+    (1..=40).for_each(|position| owner.record([(id(position), &noise("p0", 40_000))]));
+    owner.search(query(Some("nobody"))).await.unwrap();
+    let (held, wanted) = (owner.holdings(), next.wanted(0, CopyLane::Bulk).await.unwrap());
+    assert!(held.rows_beyond(&[], 0, CopyLane::Bulk) > 4);
+    next.keep(&wanted, owner.rows_for(wanted.clone()).await.unwrap()).await.unwrap();
+    assert_eq!(held.rows_beyond(&[&next.holdings()], 0, CopyLane::Bulk), 0);
+}

@@ -24,6 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(10);
 /// A copy that is less far behind its source than this has caught up. A survey, a commit and a look take some of it.
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
+/// A copy that had caught up and is then this far behind begins a new backlog, which the status shows.
+const FALLEN_BEHIND_AFTER: Duration = Duration::from_secs(10);
 /// Not only the roster's: a restored history can hold the streams of a network that had more intakes.
 const STREAMS: Range<u8> = 0..MAX_INTAKES as u8;
 const LANES: [CopyLane; 2] = [CopyLane::Quiet, CopyLane::Bulk];
@@ -54,6 +56,8 @@ struct Other {
     duty: [u64; 2],
     /// What the other intake held, and when. It is kept until this intake has copied that much.
     backlog: Option<(HistoryHoldings, Instant)>,
+    /// While there is no backlog: what it held lately, and when.
+    sample: Option<(HistoryHoldings, Instant)>,
     /// The backlog is copied, but the other intake has not been heard since, as when the copying fills the link.
     is_overdue: bool,
     /// The streams that this intake kept when it last heard the other.
@@ -167,6 +171,21 @@ impl PeerHoldings {
         let kept = kept_by(&self.roster, own).into_iter();
         let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));
         for (_, other) in self.others.iter_mut().filter(|(index, _)| self.roster.has(**index)) {
+            if other.backlog.is_none() {
+                let is_lacked = |(sample, _): &(HistoryHoldings, Instant)| {
+                    let lacks =
+                        |it: &HistoryHoldings, stream, lane| it.rows_beyond(&[held], stream, lane) > 0;
+                    lanes.iter().any(|&(stream, lane, _)| {
+                        lacks(sample, stream, lane) && lacks(&other.holdings, stream, lane)
+                    })
+                };
+                // It must have been heard that much later, since nothing can be copied from an intake that is down.
+                let due = other.sample.take_if(|(_, taken)| other.heard - *taken >= FALLEN_BEHIND_AFTER);
+                other.backlog = due.filter(is_lacked);
+                if other.backlog.is_none() {
+                    other.sample.get_or_insert_with(|| (other.holdings.clone(), other.heard));
+                }
+            }
             while let Some((backlog, taken)) = &other.backlog {
                 let mut is_copied = true;
                 for (stream, lane, most) in &mut lanes {
@@ -301,13 +320,15 @@ impl HistoryKeeper {
             let duty = [self.recorder.run(), view.roster.version];
             let known = view.others.remove(&index);
             let worked = known.as_ref().map_or(self.started, |known| known.worked);
-            let backlog = known.filter(|known| known.duty == duty).map(|known| known.backlog);
+            let known = known.filter(|known| known.duty == duty);
+            let (backlog, sample) = known.map(|known| (known.backlog, known.sample)).unzip();
             let other = Other {
                 kept: kept_by(&view.roster, self.peers.own),
                 heard: now,
                 worked: if holdings.is_writable { now } else { worked },
                 duty,
                 is_overdue: false,
+                sample: sample.flatten(),
                 backlog: backlog.unwrap_or_else(|| Some((holdings.clone(), now))),
                 holdings,
             };
@@ -395,6 +416,7 @@ mod tests {
             worked: now,
             duty: [0; 2],
             backlog,
+            sample: None,
             is_overdue: false,
             kept: STREAMS.collect(),
         };
@@ -414,6 +436,14 @@ mod tests {
             assert_eq!(view.refill(now, 1, &keeper.holdings()) == 0, is_refilled, "at purge {position}");
             assert!(!view.is_asking(1));
         }
+
+        // It had caught up, and now falls behind.
+        let other = view.others.get_mut(&0).unwrap();
+        other.heard += FALLEN_BEHIND_AFTER;
+        let now = other.heard;
+        assert!(view.refill(now, 1, &keeper.holdings()) > 0);
+        copy().await;
+        assert_eq!((view.refill(now, 1, &keeper.holdings()), view.is_asking(1)), (0, false));
     }
 
     #[test]
@@ -426,7 +456,16 @@ mod tests {
                 (Instant::now(), kept_by(&view.roster, 0), Default::default());
             view.others.insert(
                 index,
-                Other { holdings, heard: now, worked: now, duty, backlog, is_overdue: false, kept },
+                Other {
+                    holdings,
+                    heard: now,
+                    worked: now,
+                    duty,
+                    backlog,
+                    sample: None,
+                    is_overdue: false,
+                    kept,
+                },
             );
         };
         (1..4).for_each(|index| survey(&mut view, index));

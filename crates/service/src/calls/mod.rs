@@ -1,7 +1,8 @@
 //! Questions and answers between nodes, for people rather than for purges: the history, and `larkspur explain`.
 //!
 //! They use the protocol's port and packet keys, so they need no port of their own. Long ones go by
-//! the bulk transport, too slowly to crowd out the push. A question must change nothing, since it can be replayed.
+//! the bulk transport, which backs off before it crowds out the push.
+//! A question must change nothing, since it can be replayed.
 
 mod packet;
 mod switchboard;
@@ -126,6 +127,15 @@ mod tests {
         }
     }
 
+    fn keep_sending(own: Calls, mut link: impl Network + Send + 'static) {
+        tokio::spawn(async move {
+            loop {
+                own.send_due(&mut link);
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        });
+    }
+
     /// A caller, and the address of a node that repeats a question ten times.
     fn pair(sent: &Arc<AtomicUsize>) -> (Calls, SocketAddr) {
         let addresses: [SocketAddr; 2] =
@@ -133,13 +143,7 @@ mod tests {
         let [caller, callee] = addresses.map(|address| Calls::new(address, BulkThread::new().unwrap()));
         callee.answer_with(async |question| question.repeat(10));
         for (own, other) in [(&caller, &callee), (&callee, &caller)] {
-            let (own, mut link) = (own.clone(), Link(other.clone(), Arc::clone(sent), 0));
-            tokio::spawn(async move {
-                loop {
-                    own.send_due(&mut link);
-                    tokio::time::sleep(Duration::from_millis(1)).await;
-                }
-            });
+            keep_sending(own.clone(), Link(other.clone(), Arc::clone(sent), 0));
         }
         (caller, addresses[1])
     }
@@ -150,8 +154,41 @@ mod tests {
         let (caller, callee) = pair(&sent);
         let long = URL.repeat(4_000);
         assert_eq!(caller.call(callee, long.clone(), Duration::from_secs(9)).await, Some(long.repeat(10)));
-        assert!(sent.load(Ordering::Relaxed) as f64 <= 8e6 / 8.0 * began.elapsed().as_secs_f64());
+        let most_bytes_per_s = f64::from(switchboard::MBIT_S) * 125_000.0 * 8.0 / 7.0;
+        assert!(sent.load(Ordering::Relaxed) as f64 <= most_bytes_per_s * began.elapsed().as_secs_f64());
         assert_eq!(caller.call(callee, Vec::new(), Duration::from_secs(9)).await, Some(Vec::new()));
+    }
+
+    /// Each datagram takes 75 ms.
+    struct Ocean(Calls);
+
+    impl Network for Ocean {
+        fn send(&mut self, _: &[SocketAddr], message: &[u8]) {
+            let (other, message) = (self.0.clone(), message.to_vec());
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(75)).await;
+                other.take(Duration::ZERO, &message);
+            });
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_call_after_another_carries_the_history_of_a_burst_across_an_ocean() {
+        let addresses = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let [caller, callee] = addresses.map(|address| Calls::new(address, BulkThread::new().unwrap()));
+        callee.answer_with(async |_| vec![0; 2 << 20]);
+        for (own, other) in [(&caller, &callee), (&callee, &caller)] {
+            keep_sending(own.clone(), Ocean(other.clone()));
+        }
+        let (began, mut bytes) = (Instant::now(), 0);
+        while began.elapsed() < Duration::from_secs(20) {
+            bytes += caller.call(addresses[1], Vec::new(), Duration::from_secs(2)).await.unwrap().len();
+            // The rows wait for the next commit.
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let mbit_s = bytes as f64 / 125_000.0 / began.elapsed().as_secs_f64();
+        println!("{mbit_s:.1} Mbit/s");
+        assert!(mbit_s > 16.0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -14,7 +14,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::packet::{CallBody, CallPacket, CallPayload, LIMITS};
 use crate::random_u64;
 
-const MBIT_S: u32 = 7;
+/// The history of a burst takes 15 Mbit/s with short URLs, and its copy is fetched only for a part of the time. On a
+/// thinner link the transport slows down by itself, as it does in catch-up.
+pub const MBIT_S: u32 = 100;
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 /// An answer is kept for this long after its caller was last heard.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
