@@ -183,14 +183,16 @@ impl KeyList {
             .with_labels_of(self, &LABELS)
     }
 
-    /// With no sign of the other keys, which a reason might name, or `None` if it lists only those.
+    /// With no sign of any other keys, and so without the reason, which might name them. `None` if it has only those.
     pub(crate) fn only(&self, is_kept: impl Fn((KeyKind, &[u8])) -> bool) -> Option<Self> {
-        if self.iter().all(&is_kept) {
-            return Some(self.clone());
-        }
         let mut kept = Self::default();
         self.iter().filter(|&key| is_kept(key)).for_each(|(kind, text)| kept.push(kind, [text]));
         (kept.count > 0).then(|| kept.with_labels_of(self, &[TENURE, AGAIN]))
+    }
+
+    pub(crate) fn without_reason(&self) -> Self {
+        let kept = self.only(|_| true).unwrap_or_default();
+        Self { count: self.count, omitted: self.omitted, ..kept }
     }
 
     fn first(&self, bytes: usize) -> impl Iterator<Item = (KeyKind, &[u8])> {

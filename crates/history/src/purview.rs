@@ -24,9 +24,24 @@ impl Purview {
         self.scope.allows(kind, key) || self.www_alias && self.scope.allows(kind, &twin())
     }
 
+    /// A scope has every tag or none.
+    pub fn has_tags(&self) -> bool {
+        self.has((KeyKind::Tag, b""))
+    }
+
     /// `None` if it has none of them.
     pub fn part_of(&self, keys: &KeyList) -> Option<KeyList> {
-        keys.only(|key| self.has(key))
+        self.shown(keys, |_| false)
+    }
+
+    /// All that the token may see of a purge. That includes a key which `covers` its page, since the page's URL tells
+    /// as much, unless the key is a tag. It includes the reason only if every key is known to be within the scope.
+    pub(crate) fn shown(&self, keys: &KeyList, covers: impl Fn((KeyKind, &[u8])) -> bool) -> Option<KeyList> {
+        match keys.iter().all(|key| self.has(key)) {
+            true if keys.is_abridged() => Some(keys.without_reason()),
+            true => Some(keys.clone()),
+            false => keys.only(|key| self.has(key) || key.0 != KeyKind::Tag && covers(key)),
+        }
     }
 
     /// Names the first key that it lacks.

@@ -40,7 +40,7 @@ pub struct Query {
     pub key_bytes: usize,
     /// Purges of an earlier [`crate::KeyList::tenure`] are a former publisher's, and are left out.
     pub tenure: u64,
-    /// Other keys are left out, unless they cover the subject.
+    /// Other keys are left out, unless they cover the subject's URL.
     pub purview: Option<Purview>,
 }
 
@@ -111,9 +111,10 @@ impl ResultPage<'_> {
         let (keys, matcher) = (&mut record.request.keys, self.matcher.as_ref());
         let covers = |key: (_, &_)| matcher.and_then(|it| it.relate(key)) == Some(Relation::Covers);
         let is_abridged = keys.is_abridged();
-        let is_hidden = query.purview.as_ref().is_some_and(|purview| {
-            keys.only(|key| purview.has(key) || covers(key)).map(|shown| *keys = shown).is_none()
-        });
+        let is_hidden = query
+            .purview
+            .as_ref()
+            .is_some_and(|purview| purview.shown(keys, covers).map(|shown| *keys = shown).is_none());
         let matches = if is_hidden { Some(Vec::new()) } else { matcher.map(|matcher| matcher.matches(keys)) };
         match matches.as_deref() {
             Some([]) if is_abridged => {

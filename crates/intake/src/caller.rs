@@ -78,15 +78,19 @@ impl Caller {
         Some(Purview { scope: token.scope.clone(), www_alias: self.www_alias })
     }
 
-    /// The keys of a purge that the caller may see.
+    /// The keys of a purge that the caller may see. A former publisher's purge under the same ID is none of its own.
     pub fn shown(&self, keys: KeyList) -> Result<KeyList, ApiError> {
+        if keys.tenure() < self.tenure {
+            return Err(ApiError::NO_SUCH_PURGE);
+        }
         let Some(purview) = self.purview() else { return Ok(keys) };
         purview.part_of(&keys).ok_or_else(|| ApiError::OutOfScope("that purge".into()))
     }
 
     /// Refuses a question about a page or a tag that the caller could not purge. `text` is for the error message.
     pub fn require_reach(&self, subject: &SearchSubject, text: &str) -> Result<(), ApiError> {
-        self.shown(subject.keys().clone()).map(drop).map_err(|_| ApiError::OutOfScope(quote(text)))
+        let is_reached = self.purview().is_none_or(|purview| purview.part_of(subject.keys()).is_some());
+        if is_reached { Ok(()) } else { Err(ApiError::OutOfScope(quote(text))) }
     }
 
     /// Whether `table` would still authenticate the caller.

@@ -99,11 +99,10 @@ impl History {
             let question = PeerQuestion::Brief { publisher: publisher.into(), id: Spot::new(0, id) };
             self.peers.ask::<Option<RecordedRequest>>(address, &question, patience).await
         };
-        let request = match self.recorder.recent(publisher, id) {
+        match self.recorder.recent(publisher, id) {
             None => Box::pin(self.seek(publisher, id, ask)).await.ok()?,
             recent => recent,
-        };
-        request.filter(|it| it.keys.tenure() >= self.publishers.current().tenure_began_ms(publisher))
+        }
     }
 
     /// Asks the likeliest intakes first, and returns the first record that any gives. `None` only if all answer that

@@ -6,8 +6,13 @@ use larkspur_service::inquiry::{CopyState, CopyView, PageState};
 use super::listing::timestamp;
 use super::messages::{CopyFinding, CopyVerdict, ListedPurge, Match, PurgeListing, Relation};
 
-/// `asked_ms` is when the edge answered.
-pub fn diagnose(holding: PageState, history: &PurgeListing, asked_ms: u64) -> Vec<CopyFinding> {
+/// `asked_ms` is when the edge answered. Unless the asker `sees_tags`, `history` has no purge by tag.
+pub fn diagnose(
+    holding: PageState,
+    history: &PurgeListing,
+    asked_ms: u64,
+    sees_tags: bool,
+) -> Vec<CopyFinding> {
     let without_copy = |verdict, reason: &str, purge: Option<&ListedPurge>| {
         let purge = purge.map(|purge| purge.id.clone());
         vec![CopyFinding { verdict, reason: reason.into(), purge, fetched_at: None, copy: None }]
@@ -22,7 +27,7 @@ pub fn diagnose(holding: PageState, history: &PurgeListing, asked_ms: u64) -> Ve
             None,
         ),
         PageState::Copies(copies) => {
-            copies.into_iter().map(|copy| of_copy(copy, history, asked_ms)).collect()
+            copies.into_iter().map(|copy| of_copy(copy, history, asked_ms, sees_tags)).collect()
         }
         PageState::Unguarded => without_copy(CopyVerdict::Unguarded, UNGUARDED, None),
         PageState::Gate { is_confirmed: false, .. } => {
@@ -55,7 +60,7 @@ const NOT_AS_SPELLED: &str =
 const UNGUARDED: &str = "its cache is down or does not consult the gate, so no purge is known to reach it";
 const UNCONFIRMED: &str = "it cannot confirm that it has every purge, so it asks the origin on every read";
 
-fn of_copy(copy: CopyView, history: &PurgeListing, asked_ms: u64) -> CopyFinding {
+fn of_copy(copy: CopyView, history: &PurgeListing, asked_ms: u64, sees_tags: bool) -> CopyFinding {
     let fetched_at = timestamp(asked_ms.saturating_sub(copy.fetched_ms_ago));
     let covers =
         |one: &Match| one.relation == Relation::Covers && (one.kind != "tag" || copy.tags.contains(&one.key));
@@ -95,6 +100,8 @@ fn of_copy(copy: CopyView, history: &PurgeListing, asked_ms: u64) -> CopyFinding
         (_, None, None) => {
             let caveat = if copy.omitted_tags > 0 || history.next.is_some() || !history.complete {
                 "No purge that was found covers it, but the search was not complete"
+            } else if !sees_tags {
+                "No purge that was found covers it, but purges by tag are outside this token's scope"
             } else {
                 "No purge in the history covers it"
             };
@@ -158,7 +165,7 @@ mod tests {
         let history =
             json!({"purges": [purge], "kept_since": timestamp(0), "complete": true, "warnings": []});
         let history = serde_json::from_value(history).unwrap();
-        of_copy(serde_json::from_value(copy).unwrap(), &history, 5000).verdict
+        of_copy(serde_json::from_value(copy).unwrap(), &history, 5000, true).verdict
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Query, SearchSubject};
+use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Purview, Query, SearchSubject};
 use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
 use larkspur_service::city_in_name;
 use larkspur_service::inquiry::{EdgeView, Inquiry, PageState, RequestedPage};
@@ -80,6 +80,12 @@ impl History {
             warnings.extend(unexamined_readings(&ticket.url, &url));
         }
 
+        // The search and the verdicts are made from the views, so what is hidden here is in no part of the reply.
+        let purview = asker.and_then(Caller::purview);
+        let sees_tags = purview.as_ref().is_none_or(Purview::has_tags);
+        if !sees_tags {
+            views.iter_mut().for_each(|(.., view)| hide_tags(view));
+        }
         let tags = carried_tags(views.iter().map(|(.., view)| view));
         let subject = tags.iter().fold(SearchSubject::page(&url).with_near_misses(), SearchSubject::with_tag);
         let query = Query {
@@ -90,14 +96,14 @@ impl History {
             limit: MAX_PURGES,
             key_bytes: BRIEF_KEY_BYTES,
             tenure: asker.map_or(0, |asker| asker.tenure),
-            purview: asker.and_then(Caller::purview),
+            purview,
         };
         let history = self.page(self.search(&query).await?).await?;
         let report = |(city, address, asked_ms, EdgeView { name, holding })| EdgeReport {
             name,
             city,
             address: asker.is_none().then_some(address),
-            findings: diagnose(holding, &history, asked_ms),
+            findings: diagnose(holding, &history, asked_ms, sees_tags),
         };
         let mut keys = KeyList::default();
         keys.push_url(&url);
@@ -193,6 +199,12 @@ fn as_read(publisher: &str, url: &str) -> Result<RequestedPage, ApiError> {
         authority: format!("{host}{port}"),
         target: format!("{slash}{target}"),
     })
+}
+
+fn hide_tags(view: &mut EdgeView) {
+    if let PageState::Copies(copies) = &mut view.holding {
+        copies.iter_mut().for_each(|copy| (copy.tags, copy.omitted_tags) = (Vec::new(), 0));
+    }
 }
 
 fn carried_tags<'a>(views: impl Iterator<Item = &'a EdgeView>) -> Vec<Tag> {

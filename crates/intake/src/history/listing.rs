@@ -127,9 +127,6 @@ impl History {
             "that purge was saved, but its record has expired, was dropped or was lost",
         ))?;
         if let Some(asker) = asker {
-            if found.record.request.keys.tenure() < asker.tenure {
-                return Err(ApiError::NO_SUCH_PURGE);
-            }
             found.record.request.keys = asker.shown(found.record.request.keys)?;
         }
         let kept_since_ms = found.record.spot.at_ms;

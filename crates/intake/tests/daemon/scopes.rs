@@ -4,7 +4,7 @@ use larkspur_history::wall_ms;
 use larkspur_service::new_token;
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, eventually, hard};
+use crate::fixture::{Fixture, eventually, hard, issue_token};
 use crate::wire::{Reply, request};
 
 /// One of p0's.
@@ -184,6 +184,42 @@ fn a_token_is_shown_only_what_it_could_purge_and_what_covers_its_pages() {
         &format!("purges/{foreign}"),
     ] {
         get(rest).expect(403, "scope");
+    }
+}
+
+#[test]
+fn a_token_reads_a_reason_only_if_it_could_have_sent_the_whole_purge() {
+    let mut intake = Fixture::start();
+    let holder = Holder::new(&mut intake, json!({"prefixes": ["p0.example/blog"]}));
+    // The history keeps no text past the first MiB, where this one leaves the scope.
+    let mut long = vec![format!("p0.example/blog/{}", "a".repeat(1000)); 2000];
+    (long[0], long[1999]) = ("p0.example/blog/a".into(), "p0.example/shop".into());
+    for mut body in [json!({"all": true}), json!({"hosts": ["p0.example"]}), json!({"urls": long})] {
+        body["reason"] = json!("secret");
+        intake.purge(0, body).id();
+    }
+    intake.purge(0, json!({"prefixes": ["p0.example/blog"], "reason": "a typo"})).id();
+    for question in ["purges", "explain"] {
+        let reply = holder
+            .call(&intake, &format!("GET /v1/{question}?url=p0.example/blog/a"), "")
+            .expect(200, "a typo");
+        assert!(reply.text.matches("token_id").count() == 4 && !reply.text.contains("secret"), "{reply:?}");
+    }
+}
+
+#[test]
+fn a_new_publisher_gets_no_receipt_of_a_former_one_with_its_id() {
+    let mut intake = Fixture::start();
+    let former = intake.purge(2, json!({"tags": ["a"]})).id();
+    let mut publisher = intake.publishers.remove(2);
+    intake.push_publishers();
+    publisher.tokens.clear();
+    intake.tokens[2] = issue_token(&mut publisher);
+    intake.publishers.push(publisher);
+    intake.push_publishers();
+    let own = intake.purge(2, json!({"tags": ["a"]})).id();
+    for (id, status) in [(former, 404), (own, 200)] {
+        intake.call(format!("GET /v1/purges/{id}"), &[&intake.bearer(2)], "").expect(status, "");
     }
 }
 

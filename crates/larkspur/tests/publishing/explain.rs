@@ -136,3 +136,21 @@ fn an_edge_that_is_out_of_touch_is_not_passed_over_in_silence() {
         text.contains("cannot reach 1 of the")
     });
 }
+
+#[test]
+fn a_pages_tags_and_their_purges_are_shown_only_to_a_token_that_may_purge_tags() {
+    let site = Site::start();
+    let edge = site.manifest.edges().last().unwrap();
+    let purge = site.purge_at(0, 0, "wait=applied", json!({"tags": ["embargo"]}));
+    site.get(&edge.http, &page("/blog/a").with("x-reply-surrogate-key", "embargo")).text().unwrap();
+    for (kinds, is_shown) in [(json!(["urls"]), false), (json!(["urls", "tags"]), true)] {
+        let request = site.client.post(format!("{}/v1/publishers/p0/tokens", site.intake(0)));
+        let request = request.bearer_auth(&site.manifest.operator_token).json(&json!({"kinds": kinds}));
+        let made: Value = request.send().unwrap().json().unwrap();
+        let url = format!("{}/v1/explain?url=p0.example/blog/a&edge={}", site.intake(0), edge.name);
+        let text =
+            site.client.get(url).bearer_auth(made["token"].as_str().unwrap()).send().unwrap().text().unwrap();
+        assert_eq!([text.contains("embargo"), text.contains(&purge)], [is_shown; 2], "{text}");
+        assert_eq!(text.contains("purges by tag are outside"), !is_shown, "{text}");
+    }
+}

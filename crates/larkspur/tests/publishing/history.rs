@@ -218,8 +218,8 @@ fn a_new_publisher_with_a_former_ones_id_sees_only_its_own_purges() {
 
     assert_eq!(ids(&site.list(0, &[("since", "7d")])), [&*own]);
     assert_eq!(site.ask(0, 0, "/v1/purges", &[("id", &former)]).0, 404);
-    let (_, receipt) = site.ask(0, 0, &format!("/v1/purges/{former}"), &[]);
-    assert!(receipt["id"] == *former && !receipt.to_string().contains("embargoed"), "{receipt}");
+    let (status, receipt) = site.ask(0, 0, &format!("/v1/purges/{former}"), &[]);
+    assert!(status == 404 && !receipt.to_string().contains("embargoed"), "{receipt}");
     let (_, explanation) = site.ask(0, 0, "/v1/explain", &[("url", "https://p0.example/embargoed")]);
     assert_eq!(ids(&explanation["history"]), [own]);
     assert!(site.command(None, &["history", "--json"]).1.contains(&former));
