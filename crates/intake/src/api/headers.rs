@@ -5,35 +5,56 @@ use larkspur_keys::Tag;
 use crate::failure::{ApiError, quote};
 use crate::head::RequestHead;
 
-/// What HTTP itself, clients, proxies and tracers add. `x-` is left off.
+/// What HTTP itself, clients, proxies and tracers add. Names are whole, since a site's own `X-Content-Id` or `X-Date`
+/// looks much like one of these.
 #[rustfmt::skip]
 const HARMLESS: &[&str] = &[
     // HTTP, and browsers
-    "authorization", "cache-control", "connection", "cookie", "date", "dnt", "early-data", "expect", "from",
-    "host", "http2-settings", "keep-alive", "max-forwards", "origin", "pragma", "priority", "range", "referer",
-    "te", "trailer", "transfer-encoding", "upgrade", "upgrade-insecure-requests", "user-agent", "via",
+    "accept", "accept-charset", "accept-encoding", "accept-language", "alt-used", "authorization", "cache-control",
+    "connection", "content-digest", "content-encoding", "content-language", "content-length", "content-md5",
+    "content-type", "cookie", "date", "dnt", "early-data", "expect", "from", "host", "http2-settings", "if-match",
+    "if-modified-since", "if-none-match", "if-range", "if-unmodified-since", "keep-alive", "max-forwards", "origin",
+    "pragma", "priority", "proxy-authorization", "proxy-connection", "range", "referer", "sec-gpc", "te", "trailer",
+    "transfer-encoding", "upgrade", "upgrade-insecure-requests", "user-agent", "via",
     // Clients. A purge reaches every variant, so the headers that pick one are here too.
-    "api-key", "cache-debug", "device", "fastly-purge-environment", "fastly-soft-purge", "idempotency-key",
-    "postman-token", "purge-reason", "purge-secret", "purge-source", "purge-token", "requested-with",
-    "ua-device", "user-context-hash", "vc-purge-key",
+    "api-key", "cache-debug", "fastly-debug", "fastly-key", "fastly-purge-environment", "fastly-soft-purge",
+    "idempotency-key", "postman-token", "purge-reason", "purge-secret", "purge-source", "purge-token", "x-api-key",
+    "x-auth-email", "x-auth-key", "x-auth-token", "x-cache-debug", "x-device", "x-idempotency-key",
+    "x-purge-reason", "x-purge-secret", "x-purge-source", "x-purge-token", "x-requested-with", "x-ua-device",
+    "x-user-context-hash", "x-vc-purge-key",
     // Proxies and load balancers
-    "cdn-loop", "cluster-client-ip", "forwarded", "forwarded-prefix", "larkspur-sender", "nginx-proxy",
-    "queue-start", "real-ip", "scheme",
-    "surrogate-capability", "true-client-ip", "unique-id", "url-scheme", "varnish",
+    "cdn-loop", "client-cert", "client-cert-chain", "client-ip", "forwarded", "larkspur-sender",
+    "surrogate-capability", "true-client-ip", "x-client-ip", "x-cluster-client-ip", "x-forwarded-by",
+    "x-forwarded-client-cert", "x-forwarded-for", "x-forwarded-host", "x-forwarded-method", "x-forwarded-path",
+    "x-forwarded-port", "x-forwarded-prefix", "x-forwarded-proto", "x-forwarded-protocol", "x-forwarded-scheme",
+    "x-forwarded-server", "x-forwarded-ssl", "x-nginx-proxy", "x-original-forwarded-for", "x-original-host",
+    "x-queue-start", "x-real-ip", "x-request-start", "x-scheme", "x-unique-id", "x-url-scheme", "x-varnish",
+    // Clouds
+    "akamai-origin-hop", "cf-connecting-ip", "cf-connecting-ipv6", "cf-ew-via", "cf-ray", "cf-visitor", "cf-worker",
+    "cloudfront-forwarded-proto", "fastly-client", "fastly-client-ip", "fastly-ff", "fastly-orig-accept-encoding",
+    "fastly-ssl", "fastly-temp-xff", "fly-client-ip", "fly-region", "fly-request-id", "x-akamai-config-log-detail",
+    "x-amz-cf-id", "x-amz-content-sha256", "x-amz-date", "x-amz-security-token", "x-amzn-trace-id",
+    "x-appgw-trace-id", "x-arr-log-id", "x-arr-ssl", "x-azure-clientip", "x-azure-fdid", "x-azure-ref",
+    "x-azure-requestchain", "x-azure-requestchainv2", "x-azure-socketip", "x-kong-request-id",
+    "x-ms-client-request-id", "x-ms-request-id", "x-ms-request-root-id", "x-vercel-id",
     // Tracers
-    "b3", "baggage", "cloud-trace-context", "correlation-context", "correlation-id", "datadog-tags",
-    "dynatrace", "elastic-apm-traceparent", "grpc-trace-bin", "newrelic", "sentry-trace", "span-id", "sw8",
-    "traceparent", "tracestate", "uber-trace-id",
+    "b3", "baggage", "correlation-context", "correlation-id", "elastic-apm-traceparent", "grpc-trace-bin",
+    "newrelic", "request-context", "request-id", "sentry-trace", "span-id", "sw8", "trace-id", "traceparent",
+    "tracestate", "uber-trace-id", "x-client-trace-id", "x-cloud-trace-context", "x-correlation-id",
+    "x-datadog-tags", "x-dynatrace", "x-ot-span-context", "x-request-id", "x-span-id", "x-trace-id",
 ];
 
-/// The same, by the first word of the name.
+/// The same, by the start of the name. Each belongs to one product, and is on no origin's replies to pick pages by.
 #[rustfmt::skip]
 const HARMLESS_FAMILIES: &[&str] = &[
-    "accept", "akamai", "amz", "amzn", "appgw", "arr", "auth", "azure", "b3", "blackfire", "cf", "client",
-    "cloudfront", "consumer", "content", "datadog", "envoy", "fastly", "fly", "forwarded", "goog", "honeycomb",
-    "if", "instana", "kong", "l5d", "ms", "newrelic", "original", "ot", "proxy", "request", "sec", "ssl",
-    "stainless", "sw8", "trace", "uberctx", "vercel",
+    "cf-access-", "cf-ip", "cloudfront-is-", "cloudfront-viewer-", "fly-forwarded-", "l5d-", "ot-baggage-",
+    "ot-tracer-", "sec-ch-", "sec-fetch-", "ssl-client-", "sw8-", "uberctx-", "x-amzn-mtls-", "x-amzn-oidc-",
+    "x-amzn-tls-", "x-b3-", "x-blackfire-", "x-datadog-", "x-envoy-", "x-goog-authenticated-", "x-goog-iap-",
+    "x-honeycomb-", "x-instana-", "x-newrelic-", "x-ssl-client-", "x-stainless-", "x-vercel-ip-",
 ];
+
+/// In these a gateway repeats the request's own target. With any other value, they name another page.
+const ECHOES: &[&str] = &["x-forwarded-uri", "x-original-uri", "x-original-url", "x-request-uri"];
 
 /// A name with one of these words picks pages, whoever made it up.
 #[rustfmt::skip]
@@ -43,21 +64,21 @@ const SELECTING_WORDS: &[&str] = &[
 ];
 
 /// For `PURGE` and its kin. Every site gives them headers of its own, so only the harmless can be listed.
-pub fn refuse_unknown(head: &RequestHead, is_used: impl Fn(&str) -> bool) -> Result<(), ApiError> {
+pub fn refuse_unknown(
+    head: &RequestHead,
+    target: &[u8],
+    is_used: impl Fn(&str) -> bool,
+) -> Result<(), ApiError> {
     refuse(head, |name| {
-        let is_in_family =
-            bare(name).split('-').next().is_some_and(|first| HARMLESS_FAMILIES.contains(&first));
-        !is_used(name) && !HARMLESS.contains(&bare(name)) && (!is_in_family || selects(name))
+        let is_in_family = || HARMLESS_FAMILIES.iter().any(|start| name.starts_with(start)) && !selects(name);
+        let is_echo = || ECHOES.contains(&name) && head.headers.get_all(name).iter().all(|it| it == target);
+        !(is_used(name) || HARMLESS.contains(&name) || is_in_family() || is_echo())
     })
 }
 
 /// For the APIs that have a fixed place for keys. Their callers' gateways may add any other header.
 pub fn refuse_selectors(head: &RequestHead, used: &[&str]) -> Result<(), ApiError> {
-    refuse(head, |name| selects(name) && !used.contains(&name) && !HARMLESS.contains(&bare(name)))
-}
-
-fn bare(name: &str) -> &str {
-    name.strip_prefix("x-").unwrap_or(name)
+    refuse(head, |name| selects(name) && !used.contains(&name) && !HARMLESS.contains(&name))
 }
 
 fn selects(name: &str) -> bool {

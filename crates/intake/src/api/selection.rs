@@ -1,5 +1,7 @@
 //! Which pages a `PURGE` or a `BAN` picks, by its target and the headers of Varnish's many clients.
 
+use std::collections::HashSet;
+
 use larkspur_keys::{Host, Tag};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_publishers::{Publisher, Publishers};
@@ -63,9 +65,9 @@ pub fn read(
     publishers: &Publishers,
     host: Option<&Host>,
     target: &[u8],
-    order: PurgeOrder<'static>,
+    mut order: PurgeOrder<'static>,
 ) -> Result<PurgeOrder<'static>, ApiError> {
-    headers::refuse_unknown(head, |name| selector(name).is_some())?;
+    headers::refuse_unknown(head, target, |name| selector(name).is_some())?;
     let (mut is_regex, mut wants_tags) =
         (head.method == "BAN", matches!(head.method.as_str(), "PURGEKEYS" | "PURGETAGS"));
     for mode in values(head, Selector::Mode) {
@@ -83,33 +85,55 @@ pub fn read(
     // Tags carry no host, so nothing later would show that they were meant for another publisher's site.
     let hosts = hosts(head, publisher, publishers, host)?;
     let has = |wanted| values(head, wanted).next().is_some();
+    if let Some(value) = values(head, Selector::Everything).find(|value| !says_yes(value)) {
+        let message = format!(
+            "a header that purges everything has the value {}; send 1, or leave it out",
+            quote(value)
+        );
+        return Err(ApiError::BadRequest(message));
+    }
     if has(Selector::Everything) {
         return Ok(order.with_everything(true));
     }
-    let mut patterns: Vec<_> = values(head, Selector::PathPattern).collect();
-    if wants_tags || has(Selector::Tags) || has(Selector::TagPattern) || has(Selector::Typo3Page) {
+    let patterns: Vec<_> = values(head, Selector::PathPattern).collect();
+    let is_root = matches!(target, b"" | b"/");
+    let has_tags = wants_tags || has(Selector::Tags) || has(Selector::TagPattern) || has(Selector::Typo3Page);
+    let mixed =
+        || ApiError::BadRequest("send tags and a path pattern in separate requests, the tags to /".into());
+    if has_tags {
         // In a `BAN`, the other headers can only narrow the tags down. Elsewhere nobody can tell.
-        if head.method != "BAN" && !patterns.is_empty() {
-            return Err(ApiError::BadRequest("send tags and a path pattern in separate requests".into()));
+        if head.method != "BAN" && !patterns.is_empty() || is_regex && !is_root {
+            return Err(mixed());
         }
-        return with_tags(head, order);
-    }
-    if let Some(types) = values(head, Selector::TypePattern).find(|types| !matches!(*types, b".*" | b".+")) {
+        order = with_tags(head, order)?;
+        // Any other target may be a page or only where purges are sent, so it is purged too.
+        if is_root || order.size() == 0 {
+            return Ok(order);
+        }
+    } else if let Some(types) =
+        values(head, Selector::TypePattern).find(|types| !matches!(*types, b".*" | b".+"))
+    {
         let message = format!("cannot pick pages by the content type {}; use tags or a path", quote(types));
         return Err(ApiError::BadRequest(message));
     }
     if !target.is_empty() && !target.starts_with(b"/") && !target.starts_with(b"?") {
         return Err(ApiError::BadRequest(format!("the target {} is not a path", quote(target))));
     }
-    let is_root = matches!(target, b"" | b"/");
     if head.method == "BAN" && is_root && patterns.is_empty() && !has(Selector::HostPattern) {
         return Ok(order.with_everything(true));
     }
+    if has(Selector::HostPattern) {
+        refuse_further_hosts(head, publisher, &hosts)?;
+    }
     // Beside a pattern in a header, `/` is only a placeholder.
     let names_target = patterns.is_empty() || !is_root;
-    patterns.extend((names_target && is_regex).then_some(if is_root { b"/" } else { target }));
-    let paths = patterns.into_iter().map(|text| pattern::paths(text).map_err(unclear(text)));
-    let (paths, mut order) = (paths.collect::<Result<Vec<_>, _>>()?.concat(), order);
+    let mut paths = Vec::new();
+    for text in patterns {
+        paths.extend(pattern::paths_anywhere(text).map_err(unclear(text))?);
+    }
+    if names_target && is_regex {
+        paths.extend(pattern::paths(if is_root { b"/" } else { target }).map_err(unclear(target))?);
+    }
     if let Some(wildcard) = hosts.iter().find(|host| host.starts_with('*')) {
         if paths.contains(&(LiteralKind::Prefix, b"/".to_vec())) {
             return Ok(order.with_everything(true));
@@ -132,6 +156,9 @@ pub fn read(
     }
     for host in hosts {
         let on_host = |path: &[u8]| [host.as_bytes(), path].concat();
+        if has_tags && LiteralKind::Url.reads_as_prefix(&on_host(target)) {
+            return Err(mixed());
+        }
         order = order.with_literal(paths.iter().map(|(kind, path)| (*kind, on_host(path))));
         order = order.with(LiteralKind::Url, plain_target.map(on_host));
     }
@@ -148,9 +175,18 @@ pub fn refuse_anothers(publisher: &Publisher, publishers: &Publishers, host: &Ho
     Ok(())
 }
 
+/// Some caches look only at whether such a header is there, and others at its value.
+fn says_yes(value: &[u8]) -> bool {
+    matches!(&value.to_ascii_lowercase()[..], b"" | b"1" | b"true" | b"yes" | b"on" | b"all" | b"*" | b".*")
+}
+
 fn with_tags(head: &RequestHead, mut order: PurgeOrder<'static>) -> Result<PurgeOrder<'static>, ApiError> {
     order = order.with(LiteralKind::Tag, values(head, Selector::Tags).map(<[u8]>::to_vec));
-    order = order.with(LiteralKind::Tag, values(head, Selector::Typo3Page).map(Tag::of_typo3_page));
+    for text in values(head, Selector::Typo3Page) {
+        let pages =
+            pattern::tags(text).and_then(|pages| pages.ok_or(Unclear::NotTags)).map_err(unclear(text))?;
+        order = order.with(LiteralKind::Tag, pages.iter().map(|page| Tag::of_typo3_page(page.as_bytes())));
+    }
     for text in values(head, Selector::TagPattern) {
         // Symfony's client lists tags unescaped under the name that its Varnish client uses for a pattern.
         order = if head.method == "PURGETAGS" {
@@ -187,6 +223,19 @@ fn hosts(
         Some(host) => vec![host.to_string()],
         None => publisher.hosts.clone(),
     })
+}
+
+/// To Varnish, the pattern `shop\.example` also matches `img.shop.example`. The sender may mean that or not.
+fn refuse_further_hosts(head: &RequestHead, publisher: &Publisher, named: &[String]) -> Result<(), ApiError> {
+    let named = named.iter().flat_map(Host::parse);
+    let twins = named.clone().filter(|_| publisher.www_alias).map(|host| host.www_twin());
+    let reached = HashSet::<_>::from_iter(named.chain(twins).map(|host| host.to_string()));
+    // `X-VC-Purge-Host` is one plugin's, which sends a name and never a pattern.
+    for text in ["x-host", "x-purge-host"].into_iter().flat_map(|name| head.headers.get_all(name)) {
+        let others = publisher.hosts.iter().filter(|host| !reached.contains(*host));
+        pattern::refuse_hosts_within(text.as_bytes(), others).map_err(unclear(text.as_bytes()))?;
+    }
+    Ok(())
 }
 
 fn values(head: &RequestHead, wanted: Selector) -> impl Iterator<Item = &[u8]> {

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 
 use larkspur_keys::KeyError;
 use larkspur_protocol::MAX_REQUEST_PURGES;
+use percent_encoding::percent_encode_byte;
 
 use crate::settings::MAX_BODY_BYTES;
 
@@ -89,6 +90,21 @@ pub enum Unclear {
     NotPaths,
     #[error("a pattern must spell out whole hosts, as ^(a.example|b.example)$ does, or be .*")]
     NotHosts,
+    #[error(
+        "with no ^ it also matches in the middle of a path, as /news/ does in /de/news/; begin each choice with ^, as \
+         in ^/(news|de/news)/"
+    )]
+    LoosePath,
+    #[error(
+        "it may also match a part of another of your hosts; write whole hosts as in ^(a.example|b.example)$"
+    )]
+    LooseHost,
+    #[error(
+        "it may be one address, or several of which one is a whole folder; send each as a key of its own, or if it is \
+         one, write its {0:?} as {escaped}",
+        escaped = String::from_iter(.0.to_string().bytes().map(percent_encode_byte))
+    )]
+    OneOrSeveral(char),
 }
 
 /// What comes before a ` # comment`.

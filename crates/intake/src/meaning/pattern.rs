@@ -32,7 +32,39 @@ pub fn hosts(pattern: &[u8]) -> Result<Option<Vec<String>>, Unclear> {
     names(pattern).ok_or(Unclear::NotHosts)
 }
 
-/// The paths that a pattern names, each as a URL's or as a prefix. It is taken to start at the root.
+/// Refuses a pattern of hosts that lacks an anchor, if it may therefore match one of `others`.
+pub fn refuse_hosts_within<'a>(
+    pattern: &[u8],
+    others: impl Iterator<Item = &'a String>,
+) -> Result<(), Unclear> {
+    let mut loose = spell(pattern).unwrap_or_default();
+    loose.retain(|it| !(it.starts_with(ANCHOR) && it.ends_with(ANCHOR)));
+    let as_text = |it: &String| it.replace(ANY_LETTER, ".").replace(WORD_BOUNDARY, "").to_ascii_lowercase();
+    let loose = Vec::from_iter(loose.iter().map(as_text));
+    for (index, host) in others.enumerate() {
+        let whole = format!("{ANCHOR}{host}{ANCHOR}");
+        // A wildcard has longer names that end in any of its own.
+        let is_below = |name: &str| {
+            host.strip_prefix('*').is_some_and(|end| name.trim_end_matches(ANCHOR).ends_with(end))
+        };
+        if index * loose.len() > MAX_SPELLINGS
+            || loose.iter().any(|name| whole.contains(name) || is_below(name))
+        {
+            return Err(Unclear::LooseHost);
+        }
+    }
+    Ok(())
+}
+
+/// As [`paths`], for a pattern in a header. Varnish looks for that anywhere in a path, which no key can express.
+pub fn paths_anywhere(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear> {
+    let paths = paths(pattern)?;
+    let is_covered = paths.contains(&(LiteralKind::Prefix, b"/".to_vec()))
+        || spell(pattern).is_some_and(|all| all.iter().all(|spelling| spelling.starts_with(ANCHOR)));
+    if is_covered { Ok(paths) } else { Err(Unclear::LoosePath) }
+}
+
+/// The paths that a pattern names, each as a URL's or as a prefix. It starts at the root, as a request's target does.
 pub fn paths(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear> {
     // WordPress plugins add `.*` to a path without escaping the path.
     let is_path = |path: &&[u8]| path.starts_with(b"/") && sign(path).is_none();
@@ -103,9 +135,13 @@ fn names(pattern: &[u8]) -> Option<Option<Vec<String>>> {
         let is_separator = |letter: char| letter == ANCHOR || letter == ',' || letter.is_ascii_whitespace();
         // `^cat_` and `node:` are only the starts of names.
         if !spelling.ends_with(is_separator)
-            && (spelling.starts_with(ANCHOR) && !spelling.ends_with(ANYTHING)
+            && (spelling.starts_with([ANCHOR, ',']) && !spelling.ends_with(ANYTHING)
                 || spelling.ends_with(['_', ':', '-']))
         {
+            return None;
+        }
+        // And `_17(,|$)` is only the end of one.
+        if spelling.starts_with(['_', ':', '-']) && spelling.ends_with(ANCHOR) {
             return None;
         }
         for word in spelling.split(is_separator).filter(|word| !word.is_empty()) {
@@ -248,7 +284,8 @@ mod tests {
             let pattern =
                 [random.choice(["/", "^/"]).unwrap(), &middle, random.choice(ENDINGS).unwrap()].concat();
             let Ok(keys) = paths(pattern.as_bytes()) else { continue };
-            let engine = Regex::new(&format!("^(?:{pattern})")).unwrap();
+            let start = if paths_anywhere(pattern.as_bytes()).is_ok() { "" } else { "^" };
+            let engine = Regex::new(&format!("{start}(?:{pattern})")).unwrap();
             for path in all_paths.iter().filter(|path| engine.is_match(path)) {
                 assert!(keys.iter().any(|key| is_reached(path, key)), "{pattern} misses {path}");
                 matches += 1;

@@ -1,9 +1,19 @@
 //! A script that joins URLs sends several as one. Image and video servers have real URLs that look the same.
 
-use larkspur_keys::{Url, is_blank};
+use std::net::IpAddr;
+
+use larkspur_keys::{Host, Url, is_blank};
+
+use super::wildcards;
+
+pub struct Part {
+    pub address: String,
+    /// The sign at which it was cut off, if paths have that sign in such a place too, as `/full/198,/0` has.
+    pub doubt: Option<char>,
+}
 
 /// The addresses that the text may be a list of, or none. A path among them is on the host of the address before it.
-pub fn parts(text: &str, is_prefix: bool) -> Vec<String> {
+pub fn parts(text: &str, is_prefix: bool) -> Vec<Part> {
     let query = text.find('?').unwrap_or(text.len());
     let is_separator = |letter: char| is_blank(letter) || ",;|".contains(letter);
     let separators = text.match_indices(is_separator).zip(text.split(is_separator).skip(1));
@@ -21,14 +31,24 @@ pub fn parts(text: &str, is_prefix: bool) -> Vec<String> {
     starts.extend([0, text.len()]);
     starts.sort_unstable();
     let mut host = String::new();
-    let parts = starts.windows(2).map(|part| text[part[0]..part[1]].trim_matches(is_separator));
-    let on_a_host = parts.filter(|part| !part.is_empty()).map(|part| match Url::split(part.as_bytes()) {
-        Ok((own, ..)) => {
-            host = own.to_string();
-            part.to_owned()
-        }
-        Err(_) if part.starts_with('/') => format!("{host}{part}"),
-        Err(_) => part.to_owned(),
+    let parts =
+        starts.windows(2).map(|part| (&text[..part[0]], text[part[0]..part[1]].trim_matches(is_separator)));
+    let on_a_host = parts.filter(|(_, part)| !part.is_empty()).map(|(before, part)| {
+        let address = match Url::split(part.as_bytes()) {
+            Ok((own, ..)) => {
+                host = own.to_string();
+                part.to_owned()
+            }
+            Err(_) if part.starts_with('/') => format!("{host}{part}"),
+            Err(_) => part.to_owned(),
+        };
+        let earlier = before.trim_end_matches(is_separator);
+        let doubt = match before.chars().next_back().filter(|&last| is_separator(last)) {
+            _ if earlier.is_empty() || wildcards::under(earlier.as_bytes()).is_some() => None,
+            Some(separator) => part.starts_with('/').then_some(separator),
+            None => Some(':'),
+        };
+        Part { address, doubt }
     });
     on_a_host.collect()
 }
@@ -49,10 +69,16 @@ fn inner_schemes(url: &[u8]) -> impl Iterator<Item = usize> {
 /// Whether it starts with a scheme, or with a host and a slash.
 fn starts_url(text: &str) -> bool {
     let Some((first, _)) = text.split_once('/') else { return false };
-    let last_label = first.rsplit_once('.').map_or("", |(_, label)| label);
+    let is_host = |host: Host| {
+        let name = host.as_str();
+        let last_label = name.rsplit_once('.').map_or("", |(_, label)| label);
+        name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+            || name == "localhost"
+            || name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
+                && last_label.len() > 1
+                && last_label.starts_with(|letter: char| letter.is_ascii_alphabetic())
+    };
     first.eq_ignore_ascii_case("http:")
         || first.eq_ignore_ascii_case("https:")
-        || first.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-.".contains(&byte))
-            && last_label.len() > 1
-            && last_label.starts_with(|letter: char| letter.is_ascii_alphabetic())
+        || Host::parse(first).is_ok_and(is_host)
 }

@@ -1,9 +1,10 @@
 //! The readings of a URL or a prefix. A percent-escaped character is always literal.
 
-use larkspur_keys::{Escape, KeyError, Url, is_invisible};
+use larkspur_keys::{Escape, KeyError, Prefix, Url, is_invisible};
 
 use super::key::{Distinct, LiteralKind, Unclear, without_comment};
-use super::{query, several, wildcards};
+use super::several::{self, Part};
+use super::{query, wildcards};
 
 pub fn is_plain(text: &[u8]) -> bool {
     let is_plain = |byte: u8| {
@@ -30,9 +31,15 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
         let whole = larkspur_keys::text(layer);
         let is_prefix = kind == LiteralKind::Prefix
             || wildcards::under(trimmed(without_fragment(kind, &whole)).as_bytes()).is_some();
-        for address in [whole.to_string()].into_iter().chain(several::parts(&whole, is_prefix)) {
+        let as_one = Part { address: whole.to_string(), doubt: None };
+        for Part { address, doubt } in [as_one].into_iter().chain(several::parts(&whole, is_prefix)) {
             let address = without_fragment(kind, &address);
-            add(kind, trimmed(address).as_bytes(), found)?;
+            let reach = add(kind, trimmed(address).as_bytes(), found)?;
+            // A wrong guess may cost a page, but not a folder or a host.
+            if let (LiteralKind::Prefix, Some(sign)) = (reach, doubt) {
+                let fault = Prefix::parse(whole.as_bytes()).err().filter(|_| kind == LiteralKind::Prefix);
+                return Err(fault.map_or(Unclear::OneOrSeveral(sign), Unclear::from));
+            }
             // What was trimmed off may be part of the path.
             if trimmed(address) != address {
                 _ = add(kind, address.replace(' ', "%20").as_bytes(), found);
@@ -75,18 +82,21 @@ fn trimmed(address: &str) -> &str {
     address.trim_matches(|letter| is_invisible(letter) || ",;|\"'<>".contains(letter))
 }
 
-/// Adds the least that covers the address both as text and as the pattern that it may be.
-fn add(kind: LiteralKind, address: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
+/// Adds the least that covers the address both as text and as the pattern that it may be. Returns the widest kind.
+fn add(kind: LiteralKind, address: &[u8], found: &mut Distinct) -> Result<LiteralKind, Unclear> {
     let (page, query) = address.split_at(memchr::memchr(b'?', address).unwrap_or(address.len()));
-    if let Some(folder) = wildcards::folder(page)? {
+    if let Some(folder) = wildcards::folder(page, query)? {
         found.add(LiteralKind::Prefix, folder);
+        Ok(LiteralKind::Prefix)
     } else if kind == LiteralKind::Prefix {
         found.add(kind, wildcards::any_query(address).unwrap_or(address));
+        Ok(kind)
     } else if let Some(spellings) = query::spellings(query).filter(|_| !wildcards::is_in_query(query)) {
         spellings.iter().for_each(|query| found.add(kind, &[page, query].concat()));
+        Ok(kind)
     } else {
         found.add(LiteralKind::Url, page);
         found.add(LiteralKind::Queries, page);
+        Ok(LiteralKind::Queries)
     }
-    Ok(())
 }

@@ -4,15 +4,23 @@ use larkspur_keys::{Tag, Url};
 
 use super::key::Unclear;
 
-/// The folder that has every page which `page` may stand for, if it may be a pattern. `page` has no query.
-pub fn folder(page: &[u8]) -> Result<Option<&[u8]>, Unclear> {
+/// The folder that has every page which `page` may stand for, if it may be a pattern. `query` is the rest of its URL.
+pub fn folder<'a>(page: &'a [u8], query: &[u8]) -> Result<Option<&'a [u8]>, Unclear> {
     let Ok((.., path)) = Url::split(page) else { return Ok(None) };
-    let Some(sign) = sign(under(path).unwrap_or(path)) else { return Ok(under(page)) };
+    let is_top = |folder: &[u8]| Url::parse(folder).map(|folder| folder.segments().next().is_none());
+    let Some(sign) = sign(under(path).unwrap_or(path)) else {
+        // With a query, as in `/*?lang=de`, it picks only some of the host's pages.
+        let picks_some = !matches!(query, b"" | b"?" | b"?*" | b"?.*");
+        return match under(page).zip(sign(path)) {
+            Some((folder, sign)) if picks_some && is_top(folder)? => Err(Unclear::UrlPattern(sign.into())),
+            _ => Ok(under(page)),
+        };
+    };
     // If it is a pattern, then these signs are too, wherever they stand.
     let first = path.iter().position(|byte| br"*+\{([|".contains(byte)).unwrap_or_default();
     let folder = &path[..memchr::memrchr(b'/', &path[..first]).map_or(0, |slash| slash + 1)];
     let folder = &page[..page.trim_ascii_end().len() - path.len() + folder.len()];
-    if Url::parse(folder)?.segments().next().is_none() {
+    if is_top(folder)? {
         return Err(Unclear::UrlPattern(sign.into()));
     }
     Ok(Some(folder))

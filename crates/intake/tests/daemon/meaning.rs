@@ -134,6 +134,47 @@ fn a_url_that_may_be_several_is_purged_whole_and_in_parts() {
 }
 
 #[test]
+fn a_second_url_is_found_in_any_spelling_of_its_host() {
+    let intake = Fixture::start();
+    for host in ["p0.example:8443", "bücher.example", "P0.example."] {
+        let [one, other] = ["a", "b"].map(|path| format!("{host}/{path}"));
+        let whole = format!("{one} {other}");
+        let wanted = [&whole, &one, &other].map(|url| format!("url:{url}"));
+        intake.assert_purges(&requests(&intake, "urls", &whole)[0], &wanted.each_ref().map(String::as_str));
+    }
+}
+
+#[test]
+fn no_guess_empties_a_folder_or_a_host() {
+    let intake = Fixture::start();
+    for (field, key, advice) in [
+        ("urls", "p0.example/full/198,/*", "%2C"),
+        ("urls", "p0.example/full/198,/0/*.jpg", "%2C"),
+        ("urls", "p0.example/a;/.*", "%3B"),
+        ("urls", "p0.example/search?q=a /*", "%20"),
+        ("urls", "p0.example/search?q=site:https://p0.example/*", "%3A"),
+        ("prefixes", "p0.example/full/198,/0", "%2C"),
+        ("urls", "p0.example/*?lang=de", "whole host"),
+        ("urls", r"p0.example/.*?\.css", "whole host"),
+        ("prefixes", "p0.example/*?lang=de", "whole host"),
+    ] {
+        for request in requests(&intake, field, key) {
+            intake.wire().send(request).reply().expect(400, advice);
+        }
+    }
+    intake.assert_nothing_was_purged();
+    let cases: &[(&str, &[&str])] = &[
+        ("p0.example/full/198%2C/*", &["prefix:p0.example/full/198,"]),
+        ("p0.example/a/*,/b/*", &["prefix:p0.example/a", "prefix:p0.example/b"]),
+        ("p0.example/a/*?lang=de", &["prefix:p0.example/a"]),
+        ("p0.example/*?*", &["prefix:p0.example"]),
+    ];
+    for (key, wanted) in cases {
+        intake.assert_purges(&requests(&intake, "urls", key)[0], wanted);
+    }
+}
+
+#[test]
 fn a_query_is_purged_in_each_spelling_that_a_client_may_have_given_it() {
     let intake = Fixture::start();
     let families: &[&[&str]] = &[

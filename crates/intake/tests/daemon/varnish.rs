@@ -17,8 +17,8 @@ fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
         // W3 Total Cache, Proxy Cache Purge, Varnish Caching and WP Rocket
         ("PURGE /.*", &["prefix:p0.example"]),
         ("PURGE /a_(b)/.*\nX-Purge-Method: regex", &["prefix:p0.example/a_(b)", "prefix:p0.example/a_b"]),
-        ("BAN /\nX-Url: /.well-known/a.b/.*", &["prefix:p0.example/.well-known/a.b"]),
-        ("BAN /\nX-Url: /a(/.*", &["prefix:p0.example/a("]),
+        ("BAN /\nX-Url: ^/.well-known/a.b/.*", &["prefix:p0.example/.well-known/a.b"]),
+        ("BAN /a(/.*", &["prefix:p0.example/a("]),
         ("PURGE /a?.*\nX-Purge-Method: regex", &["url:p0.example/a", "queries:p0.example/a"]),
         ("BAN /\nX-Url: ^/a(\\?.*)?$", &["url:p0.example/a", "queries:p0.example/a"]),
         ("BAN /\nX-Url: /?.*", &["prefix:p0.example", "url:p0.example/", "queries:p0.example/"]),
@@ -54,7 +54,7 @@ fn a_pattern_that_spells_out_tags_paths_or_everything_is_purged() {
             &["tag:a-1", "tag:b<c"],
         ),
         (
-            "BAN /\nX-Url: /a/.*\nX-Host: .*\nX-Content-Type: .*",
+            "BAN /\nX-Url: ^/a/.*\nX-Host: .*\nX-Content-Type: .*",
             &["prefix:p0.example/a", "prefix:bücher.example/a"],
         ),
         (
@@ -152,6 +152,59 @@ fn what_clients_proxies_and_tracers_add_is_harmless() {
         X-Amzn-Trace-Id: 1\ntraceparent: 1\nbaggage: a=b\nsentry-trace: 1\nx-datadog-tags: a=b\nX-B3-TraceId: 1\n\
         Sec-Fetch-Mode: cors";
     intake.assert_purges(&addressed(&intake, head), &["url:p0.example/a"]);
+}
+
+#[test]
+fn a_sites_own_header_is_refused_however_much_it_looks_like_a_harmless_one() {
+    let intake = Fixture::start();
+    let names = "x-content-id content-location x-client-id x-request-path x-original-url x-ot-organization x-ms-page \
+        x-auth-group x-consumer-id x-amz-meta-id x-goog-meta-id x-date x-origin x-accept-id x-forwarded-page cf-page";
+    for (name, method) in names.split(' ').flat_map(|name| [(name, "PURGE"), (name, "BAN")]) {
+        intake.wire().send(addressed(&intake, &format!("{method} /\n{name}: /17"))).reply().expect(400, name);
+    }
+    intake.assert_nothing_was_purged();
+    intake.assert_purges(
+        &addressed(&intake, "PURGE /a?b=1\nX-Original-URL: /a?b=1"),
+        &["url:p0.example/a?b=1"],
+    );
+}
+
+#[test]
+fn a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused() {
+    let mut intake = Fixture::start();
+    intake.publishers[0].hosts.extend(["www.p0.example".into(), "*.wide.example".into()]);
+    intake.push_publishers();
+    for (head, words) in [
+        ("BAN /\nX-Url: /events/", "middle of a path"),
+        ("BAN /\nX-Url: /a.html$", "middle of a path"),
+        ("BAN /\nX-Url: ^/a/|/b/", "middle of a path"),
+        ("BAN /\nX-Url: (^/de)?/a/.*", "middle of a path"),
+        ("PURGE /\nX-Purge-Regex: /a/.*", "middle of a path"),
+        ("BAN /\nX-Url: ^/a/\nX-Host: p0\\.example", "another of your hosts"),
+        ("BAN /\nX-Host: p0.example$", "another of your hosts"),
+        ("BAN /\nX-Host: a.wide.example", "another of your hosts"),
+        ("PURGE /news/.*\nX-Purge-Method: regex\nxkey: a", "separate requests"),
+        ("PURGE /*\nxkey: a", "separate requests"),
+        ("BAN /news/\nCache-Tags: a", "separate requests"),
+        ("BAN /\nCache-Tags: _17(,|$)", "whole tags"),
+        ("BAN /\nCache-Tags: ,product", "whole tags"),
+        ("PURGEKEYS /a", "nothing to purge"),
+        ("PURGE /a\nClear-Cache: false", "leave it out"),
+        ("BAN /\nVarnish-Ban-All: 0", "leave it out"),
+    ] {
+        intake.wire().send(addressed(&intake, head)).reply().expect(400, words);
+    }
+    intake.assert_nothing_was_purged();
+    let cases: &[(&str, &[&str])] = &[
+        ("PURGE /hat\nSurrogate-Key: hats", &["url:p0.example/hat", "tag:hats"]),
+        ("BAN /\nVarnish-Ban-TYPO3-Pid: 7|8", &["tag:pageid_7", "tag:pageid_8"]),
+        ("BAN /\nX-Url: ^/a/\nX-Host: ^p0\\.example$", &["prefix:p0.example/a"]),
+        ("BAN /\nX-Host: (www\\.)?p0\\.example", &["prefix:p0.example", "prefix:www.p0.example"]),
+        ("PURGE /a\nX-VC-Purge-Host: p0.example", &["url:p0.example/a"]),
+    ];
+    for (head, wanted) in cases {
+        intake.assert_purges(&addressed(&intake, head), wanted);
+    }
 }
 
 #[test]
