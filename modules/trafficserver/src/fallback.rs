@@ -4,11 +4,12 @@
 //! own error. But a purge can come later, and a rule can open them again. So safety rests on the delivery alone: a reply
 //! that is made from the copy, other than at once, is judged again.
 
-use larkspur_policy::{Occasion, SharedGate, Visit, is_failure};
+use std::time::UNIX_EPOCH;
+
+use larkspur_policy::{Directives, Occasion, SharedGate, Visit, is_failure};
 
 use crate::head::MessageHead;
 use crate::names::RequestNames;
-use crate::stand_in::StaleTerms;
 use crate::stored;
 use crate::transaction::Transaction;
 
@@ -60,6 +61,26 @@ impl FoundCopy {
             (stamp, _) => stamp == self.stamp,
         }
     }
+}
+
+/// What a copy's own head says of serving it stale.
+pub struct StaleTerms {
+    head: Vec<u8>,
+    ttl_left_s: f64,
+}
+
+impl StaleTerms {
+    pub fn of(copy: &MessageHead<'_>, is_fresh: bool) -> Option<Self> {
+        let ttl_left_s = if is_fresh { 1.0 } else { stated_ttl_left_s(copy)?.min(0.0) };
+        Some(Self { head: copy.to_text(|_| true), ttl_left_s })
+    }
+}
+
+/// Traffic Server tells a plugin only whether a copy has expired, and not when.
+fn stated_ttl_left_s(copy: &MessageHead<'_>) -> Option<f64> {
+    let lifetime_s = Directives::of(|| copy.lines().into_iter())?.max_age.unwrap_or(0);
+    let age_s = UNIX_EPOCH.elapsed().ok()?.as_secs_f64() - copy.date_s()? as f64 + copy.age_s() as f64;
+    Some(lifetime_s as f64 - age_s)
 }
 
 /// Has Traffic Server fall back on the copy after any failure, or after none.

@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use larkspur_policy::SharedGate;
 
 use crate::entry::CacheEntry;
-use crate::slices::FirstSlice;
 
 /// The number of no transaction, for a request whose reply is discarded.
 pub const NOBODY: u64 = 0;
@@ -47,6 +46,20 @@ pub fn note(gate: &SharedGate, whole: Option<u64>) {
             state.entry.take().into_iter().for_each(CacheEntry::remove);
         }
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SliceStanding {
+    Live,
+    Unconfirmed,
+    /// So is any reply that no cache may store.
+    Purged,
+}
+
+#[derive(Clone)]
+pub struct FirstSlice {
+    pub stamp: Vec<u8>,
+    pub when_sent: SliceStanding,
 }
 
 /// The first slice of a transaction that is still open. If it has had none, it takes `next` for that.

@@ -4,21 +4,8 @@ use larkspur_policy::{SharedGate, Visit};
 
 use crate::head::MessageHead;
 use crate::names::RequestNames;
-use crate::{parts, stored};
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
-    Live,
-    Unconfirmed,
-    /// So is any reply that no cache may store.
-    Purged,
-}
-
-#[derive(Clone)]
-pub struct FirstSlice {
-    stamp: Vec<u8>,
-    when_sent: Standing,
-}
+use crate::parts::{self, FirstSlice, SliceStanding};
+use crate::stored;
 
 /// Whether a purge may have come between the first slice of the transaction `whole` and this one.
 pub fn may_mix(gate: &SharedGate, names: &RequestNames, whole: u64, slice: &MessageHead<'_>) -> bool {
@@ -28,9 +15,9 @@ pub fn may_mix(gate: &SharedGate, names: &RequestNames, whole: u64, slice: &Mess
     let standing = |stamp: &[u8]| {
         let mut visit = Visit::arrive();
         match names.lend(|request| visit.judge(gate, request, stamp)) {
-            true => Standing::Live,
-            false if visit.is_only_unconfirmed() => Standing::Unconfirmed,
-            false => Standing::Purged,
+            true => SliceStanding::Live,
+            false if visit.is_only_unconfirmed() => SliceStanding::Unconfirmed,
+            false => SliceStanding::Purged,
         }
     };
     let stamp = stored::stamp(slice);

@@ -1,11 +1,8 @@
 //! Serves a refused copy all the same, where its publisher has chosen an old page over an error or a wait.
 
-use std::time::UNIX_EPOCH;
-
-use larkspur_policy::{Directives, Occasion, SharedGate, Visit, unkept};
+use larkspur_policy::{Occasion, SharedGate, Visit, unkept};
 
 use crate::fallback::FoundCopy;
-use crate::head::MessageHead;
 use crate::names::{READER, RequestNames};
 use crate::parts::NOBODY;
 use crate::route::hash;
@@ -16,19 +13,6 @@ pub enum StandIn {
     Now,
     /// With the hash of its cache key.
     IfFetchFails(u64),
-}
-
-/// What a copy's own head says of serving it stale.
-pub struct StaleTerms {
-    pub head: Vec<u8>,
-    pub ttl_left_s: f64,
-}
-
-impl StaleTerms {
-    pub fn of(copy: &MessageHead<'_>, is_fresh: bool) -> Option<Self> {
-        let ttl_left_s = if is_fresh { 1.0 } else { stated_ttl_left_s(copy)?.min(0.0) };
-        Some(Self { head: copy.to_text(|_| true), ttl_left_s })
-    }
 }
 
 /// Call it at the lookup, since no hook runs between a failed connection and the choice of a reply.
@@ -55,13 +39,6 @@ pub fn choose(
         (fallback, None) => return fallback.map(|(_, page)| StandIn::IfFetchFails(page)),
     }
     Some(StandIn::Now)
-}
-
-/// Traffic Server tells a plugin only whether a copy has expired, and not when.
-fn stated_ttl_left_s(copy: &MessageHead<'_>) -> Option<f64> {
-    let lifetime_s = Directives::of(|| copy.lines().into_iter())?.max_age.unwrap_or(0);
-    let age_s = UNIX_EPOCH.elapsed().ok()?.as_secs_f64() - copy.date_s()? as f64 + copy.age_s() as f64;
-    Some(lifetime_s as f64 - age_s)
 }
 
 fn refresh(transaction: &Transaction, names: &RequestNames) -> Option<()> {

@@ -4,11 +4,11 @@ use larkspur_policy::{Served, unkept};
 
 use super::{Exchange, NextHook, store_only_template};
 use crate::conditions;
-use crate::fallback::{self, FoundCopy};
+use crate::fallback::{self, FoundCopy, StaleTerms};
 use crate::head::MessageHead;
 use crate::retry::Attempts;
 use crate::route::{self, ShieldRoute};
-use crate::stand_in::{self, StaleTerms, StandIn};
+use crate::stand_in::{self, StandIn};
 use crate::stored;
 use crate::sys::*;
 use crate::transaction::Transaction;
