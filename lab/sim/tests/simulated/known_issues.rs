@@ -1,6 +1,6 @@
-//! Misses of the promises of time that are known. Each test fails once its case passes.
+//! Misses of the promises of time that are known. Each `known_issue_` fails once its case passes.
 
-use larkspur_scenario::{Args, Plan};
+use larkspur_scenario::{Args, Plan, SAFETY_CHECKS};
 
 use crate::catch_up::late_after_heavy_loss;
 use crate::trial::{Run, Trial};
@@ -42,12 +42,16 @@ fn known_issue_a_burst_is_slow_over_city_links_that_could_carry_it_several_times
     }
 }
 
+/// The seed chooses the starved servers, and they slow others only if one has a role.
 #[test]
 #[should_panic(expected = "some servers miss the promise of speed")]
 fn known_issue_sound_servers_are_slow_until_starved_ones_have_lost_their_roles() {
-    let trial = Trial::lasting(3).args(|args| (args.servers, args.settle) = (Some(120), Some(0.0)));
-    let starved = "where = 'all', role = 'edge', percent = 30, group = 2, one_in = 3, cores = 0.05";
-    assert_fast(trial.burst(40_000).lossy(0.0..3.0).fault("stalls", 0.0..3.0, starved).run());
+    for seed in 0..10 {
+        let trial = Trial::lasting(3)
+            .args(|args| (args.seed, args.servers, args.settle) = (seed, Some(120), Some(0.0)));
+        let starved = "where = 'all', role = 'edge', percent = 30, group = 2, one_in = 3, cores = 0.05";
+        assert_fast(trial.burst(40_000).lossy(0.0..3.0).fault("stalls", 0.0..3.0, starved).run());
+    }
 }
 
 /// An intake goes on taking purges that it cannot save, and must copy them all before it acknowledges the next.
@@ -74,19 +78,30 @@ fn known_issue_a_slow_intake_clock_makes_receipts_outlast_the_lowest_bound() {
     }
 }
 
-fn chaos(seed: u64) -> Run {
-    Run::of(Plan::new(&Args { seed, ..Args::scenario("chaos") }).unwrap(), 1)
+/// Washington's intake reboots. It has a bare majority with Chicago, and Frankfurt's datagrams are this late each way.
+fn reboot_among_slow_peers(delay_ms: u32) -> Run {
+    let intakes = ["washington", "chicago", "frankfurt"].map(String::from).into();
+    let trial = Trial::lasting(14).args(|args| (args.servers, args.intakes) = (Some(8), intakes));
+    let trial = trial.fault("delay", 1.0..13.0, &format!("where = 'frankfurt', ms = {delay_ms}"));
+    trial.intakes("kill", 2.0..3.0, &["washington"]).run()
 }
 
-/// Its peers' answers take longer than it waits, so it goes on with a bare majority, and sweeps.
+/// A peer's answer takes 4 s and it waits for 3 s, so it goes on with a bare majority, and sweeps.
 #[test]
 #[should_panic(expected = "unpurged copies are revalidated")]
 fn known_issue_an_intake_that_reboots_among_slow_peers_has_every_copy_revalidated() {
-    assert_eq!(
-        chaos(8_201_644).report.checks["no-over-purge"].violations,
-        0,
-        "unpurged copies are revalidated"
-    );
+    let run = reboot_among_slow_peers(2000);
+    run.passes(&Vec::from_iter(SAFETY_CHECKS.into_iter().filter(|&check| check != "no-over-purge")));
+    assert_eq!(run.report.checks["no-over-purge"].violations, 0, "unpurged copies are revalidated");
+}
+
+#[test]
+fn an_intake_that_reboots_among_peers_that_answer_in_two_seconds_has_no_copy_revalidated() {
+    reboot_among_slow_peers(1000).is_safe();
+}
+
+fn chaos(seed: u64) -> Run {
+    Run::of(Plan::new(&Args { seed, ..Args::scenario("chaos") }).unwrap(), 1)
 }
 
 #[test]
