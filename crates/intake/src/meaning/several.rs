@@ -6,14 +6,14 @@ use larkspur_keys::{Host, Url, is_blank};
 
 use super::wildcards;
 
-pub struct Part {
+pub struct ListedAddress {
     pub address: String,
     /// The sign at which it was cut off, if paths have that sign in such a place too, as `/full/198,/0` has.
     pub doubt: Option<char>,
 }
 
 /// The addresses that the text may be a list of, or none. A path among them is on the host of the address before it.
-pub fn parts(text: &str, is_prefix: bool) -> Vec<Part> {
+pub fn parts(text: &str, is_prefix: bool) -> Vec<ListedAddress> {
     let query = text.find('?').unwrap_or(text.len());
     let is_separator = |letter: char| is_blank(letter) || ",;|".contains(letter);
     let separators = text.match_indices(is_separator).zip(text.split(is_separator).skip(1));
@@ -48,7 +48,7 @@ pub fn parts(text: &str, is_prefix: bool) -> Vec<Part> {
             Some(separator) => part.starts_with('/').then_some(separator),
             None => Some(':'),
         };
-        Part { address, doubt }
+        ListedAddress { address, doubt }
     });
     on_a_host.collect()
 }

@@ -3,7 +3,7 @@
 use larkspur_keys::{Escape, KeyError, Prefix, Url, is_invisible};
 
 use super::key::{Distinct, LiteralKind, Unclear, without_comment};
-use super::several::{self, Part};
+use super::several::{self, ListedAddress};
 use super::{query, wildcards};
 
 pub fn is_plain(text: &[u8]) -> bool {
@@ -31,8 +31,9 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
         let whole = larkspur_keys::text(layer);
         let is_prefix = kind == LiteralKind::Prefix
             || wildcards::under(trimmed(without_fragment(kind, &whole)).as_bytes()).is_some();
-        let as_one = Part { address: whole.to_string(), doubt: None };
-        for Part { address, doubt } in [as_one].into_iter().chain(several::parts(&whole, is_prefix)) {
+        let as_one = ListedAddress { address: whole.to_string(), doubt: None };
+        for ListedAddress { address, doubt } in [as_one].into_iter().chain(several::parts(&whole, is_prefix))
+        {
             let address = without_fragment(kind, &address);
             let reach = add(kind, trimmed(address).as_bytes(), found)?;
             // A wrong guess may cost a page, but not a folder or a host.
