@@ -42,4 +42,4 @@ Sparing the other four intakes' cities in that phase's splits would have been si
 A test of the history failed once. It had to see a warning about a silent intake in the 3 s for which that was down, and a search waits 3 s for an answer. The intake now stays down until the warning is seen.
 
 `larkspur intakes remove` was once refused for want of a majority, with all eight intakes running, at 10% loss and a load of 600 on 32 cores. A peer counts only if it was heard in the last second,
-and in the same second an intake logged that too few disks saved in time. The phase still fails on such a refusal, since one on a machine that keeps up would be a bug.
+and in the same second an intake logged that too few disks saved in time. That has since been [fixed](a-removal-was-refused-for-one-silent-second.md).

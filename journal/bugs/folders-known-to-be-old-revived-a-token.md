@@ -9,4 +9,7 @@
 **Fix and cost.** As for [two empty disks](most-disks-were-bad-and-tokens-worked.md). Tables that outlive all their logs are held too, since only the logs could show them to be current. The manual already ended that procedure with an approval.
 An intake that has been shown a later version also renews no lease for tokens until the loss is reported.
 
+**What remains.** If every machine has rebooted too, nothing but a server can show the loss, and tokens work until one is heard. In one run with a server in reach, none of 17,910 tries got through.
+No wait for servers was added, so nothing guarantees that order.
+
 **Tests.** `a_majority_of_empty_old_or_damaged_disks_reports_a_loss_before_any_token_is_taken`, `logs_that_are_all_lost_begin_a_new_network_with_the_same_table`.

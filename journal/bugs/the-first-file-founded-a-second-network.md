@@ -7,6 +7,7 @@
 **Cause.** Only a file that had been pulled showed that it was a backup.
 
 **Fix.** An intake that has worked leaves `publishers.jsonl.used` beside the file, bound to the keys. A founder that finds it [presumes a loss](most-disks-were-bad-and-tokens-worked.md), so one such founder holds the whole network.
+So does one that hears a server of an earlier network. Until that was added, new machines beside a running server took the token 13 times before the alarm.
 Where the folder cannot be written, as under the packages' unit, any first file with a token is held. The manual's steps put none in it.
 
 | Option | Why not |

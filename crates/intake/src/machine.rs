@@ -399,7 +399,7 @@ impl Machine for IntakeMachine {
             self.table
                 .confirmation
                 .lacks_table
-                .store(status.state == IntakeState::LacksTable, Ordering::Relaxed);
+                .store(status.state == IntakeState::LacksTable || status.is_table_frozen, Ordering::Relaxed);
             self.health.note(now, &status);
             if now - self.started >= START_GRACE {
                 self.log_state(now, &status);
@@ -515,9 +515,9 @@ fn explain(status: &IntakeStatus) {
         IntakeState::Accepting if status.awaits_approval => {
             tracing::error!("not accepting purges: {APPROVAL_ADVICE}")
         }
-        IntakeState::Accepting if status.is_table_frozen => tracing::warn!(
+        IntakeState::Accepting if status.is_table_frozen => tracing::error!(
             ?silent,
-            "accepting purges, but no change to the publishers until the silent intakes are back. If they are gone \
+            "refusing purges and changes: the silent intakes may hold a revocation. Start them. If they are gone \
              for good, run `larkspur intakes give-up`"
         ),
         IntakeState::Accepting => tracing::info!(epoch = status.epoch, "accepting purges"),

@@ -58,6 +58,10 @@ pub fn used_mark_path(publishers: &Path) -> PathBuf {
 /// Whether a network that begins now must wait for an approval. Where no mark can be left, the lack of one proves
 /// nothing, so any file with a token waits. A file that cannot be read may be mended, and counts as having one.
 pub fn may_be_restore(publishers: &Path, fingerprint_key: &[u8; 32]) -> bool {
+    needs_approval(publishers, fingerprint_key, can_be_marked(publishers))
+}
+
+fn needs_approval(publishers: &Path, fingerprint_key: &[u8; 32], can_be_marked: bool) -> bool {
     let lets_anyone_in = || match publishers_file::read(publishers) {
         Ok(file) => {
             file.publishers.operators().len() > 0
@@ -68,7 +72,7 @@ pub fn may_be_restore(publishers: &Path, fingerprint_key: &[u8; 32]) -> bool {
     let mark = used_mark_path(publishers);
     match is_named_in(&mark, fingerprint_key) {
         Ok(Some(true)) | Err(_) => true,
-        Ok(_) => !can_be_marked(&mark) && lets_anyone_in(),
+        Ok(_) => !can_be_marked && lets_anyone_in(),
     }
 }
 
@@ -112,6 +116,23 @@ pub fn check_parts(data: &Path, log: &Stored, table: &StoredTable) -> Result<()>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_first_file_needs_an_approval_once_it_is_used_or_if_it_has_a_token_and_cannot_be_marked() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("publishers.jsonl");
+        let verdicts =
+            |key| [true, false].map(|can_be_marked| needs_approval(&file, &[key; 32], can_be_marked));
+        assert_eq!(verdicts(1), [false, false]);
+        let mut line = serde_json::json!({"id": "a", "hosts": ["a.example"], "origin": "http://192.0.2.1"});
+        std::fs::write(&file, line.to_string()).unwrap();
+        assert_eq!(verdicts(1), [false, false]);
+        line["tokens"] = ["ab".repeat(32)].into();
+        std::fs::write(&file, line.to_string()).unwrap();
+        assert_eq!(verdicts(1), [false, true]);
+        claim(&used_mark_path(&file), &[1; 32]);
+        assert_eq!([verdicts(1), verdicts(2)], [[true, true], [false, true]]);
+    }
 
     #[test]
     fn a_folder_of_other_secrets_is_refused_unchanged() {

@@ -105,9 +105,10 @@ impl Birth {
         self.table.is_some()
     }
 
-    /// Whether this machine may have been in a network before that one.
+    /// Whether this machine, or a node that it has heard of, may have been in a network before that one.
     pub fn may_know_earlier(&self, network: NetworkId) -> bool {
-        self.own.may_be_restore || self.table.is_some_and(|table| table != network)
+        let was_shown = self.latest.is_named() && self.latest < network;
+        self.own.may_be_restore || was_shown || self.table.is_some_and(|table| table != network)
     }
 
     /// Whether this intake's table of publishers, if it has one, belongs with that network. Another table would replace

@@ -150,3 +150,19 @@ fn two_empty_disks_of_three_are_held_though_no_node_knows_of_a_later_change() {
     await_the_alarm(&machines, "CHANGES LOST");
     repeat_the_revocation_and_approve(&machines);
 }
+
+#[test]
+fn tables_that_outlive_their_logs_are_held_even_in_a_network_that_was_once_restored() {
+    let mut machines = Machines::start();
+    let first = machines.file(0);
+    lose_a_revocation(&mut machines, &first);
+    machines.restore();
+    machines.daemons.fill_with(|| None);
+    for name in &NODES[..EDGE] {
+        let entries = fs::read_dir(machines.site.path().join(name).join("data").join(name)).unwrap();
+        let files = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
+        files.for_each(|file| fs::remove_file(file).unwrap());
+    }
+    machines.start_intakes();
+    try_the_revoked_token_until_it_is_held(&machines);
+}

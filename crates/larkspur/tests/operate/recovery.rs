@@ -62,11 +62,17 @@ fn after_a_power_cut_a_bare_majority_confirms_servers_and_takes_tokens_once_the_
     cut_power(&mut machines, &[0, 1, 2]);
     assert!(restart(&mut machines, &[0, 1]) < Duration::from_secs(7));
     machines.restart(&[EDGE]);
-    assert_eq!(machines.site.purge(0, &machines.tokens[0]), 503);
+    let api = |path| client().get(format!("http://{}:7402{path}", machines.site.ip(0)));
+    eventually("the refusal says what to do", || {
+        let reply = api("/v1/purges?tag=a").bearer_auth(&machines.tokens[0]).send().unwrap();
+        assert_eq!(reply.status(), 503);
+        reply.text().unwrap().contains("intakes give-up")
+    });
+    assert_eq!(api("/readyz").send().unwrap().status(), 503);
     let status = machines.site.run(&format!("status {}", machines.site.admin(0)));
     assert_eq!(status.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&status.stdout).contains("publishers_frozen: in chicago"));
-    machines.site.refused(&machines.on(0, "token add b"));
+    assert!(machines.site.refused(&machines.on(0, "token add b")).contains("intakes give-up"));
 
     let secrets = format!("--secrets {}/secrets.toml", NODES[0]);
     machines.site.ok(&format!("intakes give-up --admin {} {secrets}", machines.site.admin(0)));
@@ -113,7 +119,7 @@ fn a_snapshot_that_is_booted_undoes_no_revocation() {
     cut_power(&mut machines, &[0, 1, 2]);
     machines.restart(&[1, 2]);
     assert_eq!([1, 2].map(|intake| machines.site.purge(intake, &machines.tokens[0])), [503; 2]);
-    machines.site.refused(&machines.on(1, "token add b"));
+    assert!(machines.site.refused(&machines.on(1, "token add b")).contains("intakes give-up"));
     machines.restart(&[0, EDGE]);
     for intake in 0..EDGE {
         eventually("the token is refused", || machines.site.purge(intake, &machines.tokens[0]) == 401);
@@ -140,4 +146,19 @@ fn a_folder_that_an_intake_has_moved_away_from_is_known_for_old_when_it_moves_ba
     fs::remove_dir_all(data(&machines, 1)).unwrap();
     machines.start_intakes();
     machines.site.await_status(0, |status| status["publishers_await_approval"] == true);
+}
+
+#[test]
+fn a_removal_outlasts_a_short_silence_of_an_intake_that_remains() {
+    let machines = Machines::start();
+    let site = &machines.site;
+    let version = site.status(0)["intake"]["node"]["table_version"].as_u64();
+    machines.signal(2, Signal::STOP);
+    site.await_status(0, |status| status["intake"]["intakes"][2]["silent_ms"].as_u64() > Some(1000));
+    let mut removal =
+        site.command(&format!("intakes remove tokyo --admin {}", site.admin(0))).spawn().unwrap();
+    // The request is judged as soon as its note is saved.
+    site.await_status(0, |status| status["intake"]["node"]["table_version"].as_u64() > version);
+    machines.signal(2, Signal::CONT);
+    assert!(removal.wait().unwrap().success());
 }

@@ -287,3 +287,16 @@ fn one_founder_that_knows_of_an_earlier_network_has_the_first_version_report_a_l
         assert_eq!(net.acknowledged_change((witness + 1) % 3, b"a"), REPORT);
     }
 }
+
+#[test]
+fn so_does_a_server_of_an_earlier_network_that_the_founders_hear() {
+    let mut net = Net::new(3);
+    let [_] = net.add_city("north");
+    save_without_the_third(&mut net);
+    for intake in 0..3 {
+        net[intake].host.disk = Disk::empty(3);
+        net.restart(intake);
+    }
+    net.run_until(secs(10), |net| net.state(0) == IntakeState::Accepting);
+    assert_eq!(net.acknowledged_change(0, b"a"), REPORT);
+}

@@ -1,10 +1,11 @@
 //! `/v1/intakes`.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use http::{Method, StatusCode};
-use larkspur_protocol::{PeerStatus, RosterChange, Standing};
+use larkspur_protocol::{PeerStatus, RosterChange, RosterRefusal, Standing};
 use larkspur_publishers::{AuditAction, ChangeRequest, Operation, OperatorRole, Publishers};
 use larkspur_types::Time;
 use serde::Deserialize;
@@ -20,6 +21,9 @@ use crate::failure::ApiError;
 use crate::machine::IntakeMachine;
 use crate::publishers::on;
 use crate::roster;
+
+/// Too few intakes must have been up for this long before a change is refused. Load or loss can silence one for a second.
+const DOWN_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -57,11 +61,18 @@ pub async fn change(
     if is_needed || visit.idempotency_key().is_some() {
         note_once(visit, city, detail, is_needed).await?;
     }
+    let clock = &visit.service.clock;
+    let mut refuse_at = deadline.min(clock.now() + DOWN_PATIENCE);
     loop {
         let (rules, change) = (rules.clone(), change.clone());
-        let intakes = ask(visit, move |machine, now| rules.ask_for(machine, now, change)).await?;
-        if intakes.iter().any(is_done) {
-            return Ok(json_reply(StatusCode::OK, &json!({"intakes": intakes})));
+        match ask(visit, move |machine, now| rules.ask_for(machine, now, change).map(Ok)).await? {
+            Ok(intakes) if intakes.iter().any(is_done) => {
+                return Ok(json_reply(StatusCode::OK, &json!({"intakes": intakes})));
+            }
+            Ok(_) => refuse_at = clock.now() + DOWN_PATIENCE,
+            Err(error)
+                if error.downcast_ref() == Some(&RosterRefusal::TooFewUp) && clock.now() < refuse_at => {}
+            Err(error) => return Err(conflict(error)),
         }
         pause(visit, deadline).await?;
     }
