@@ -281,6 +281,29 @@ fn a_host_has_not_moved_while_a_server_may_serve_its_former_owners_copies_stale(
     steps.iter().for_each(|step| _ = machines.run(0, step));
 }
 
+fn restore(machines: &mut Machines, backup: &str) {
+    machines.daemons[..EDGE].fill_with(|| None);
+    for intake in INTAKES {
+        fs::remove_dir_all(machines.site.path().join(NODES[intake]).join("data")).unwrap();
+        machines.put_file(intake, backup);
+    }
+    machines.restore();
+}
+
+#[test]
+#[should_panic = "the receipt is done"]
+fn known_issue_a_restore_waits_for_no_origin_that_came_and_went_after_its_backup() {
+    let mut machines = start(Machines::prepare());
+    machines.run(0, "publisher pull");
+    let backup = machines.file(0);
+    assert_reroute_is_done(&machines, 9);
+    machines.signal(EDGE, Signal::STOP);
+    machines.run(0, &format!("publisher set a --origin {} --no-wait", machines.origin));
+    restore(&mut machines, &backup);
+    let receipt = machines.purge(0, &machines.tokens[0], "a.example");
+    assert_ne!(receipt["done"], true, "the receipt is done, though the edge may ask the lost origin");
+}
+
 #[test]
 fn a_restore_with_a_shorter_origin_lease_waits_out_those_of_the_lost_network() {
     for lost_s in [3600, 86_400] {
@@ -293,13 +316,8 @@ fn a_restore_with_a_shorter_origin_lease_waits_out_those_of_the_lost_network() {
         machines = start(machines);
         machines.run(0, "publisher pull");
         let backup = machines.file(0);
-        machines.daemons[..EDGE].fill_with(|| None);
         edit(&machines, &setting, "[intake]\norigin_lease_s = 10\n");
-        for intake in INTAKES {
-            fs::remove_dir_all(machines.site.path().join(NODES[intake]).join("data")).unwrap();
-            machines.put_file(intake, &backup);
-        }
-        machines.restore();
+        restore(&mut machines, &backup);
         machines.run(0, &format!("{REROUTE} --no-wait"));
         let wait_s = machines.site.status(0)["intake"]["misrouting_for_s"].as_u64();
         assert!(wait_s > Some(lost_s), "it waits {wait_s:?} s for leases of {lost_s} s");

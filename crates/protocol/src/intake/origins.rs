@@ -43,7 +43,8 @@ impl Intake {
     /// Call it for each table that is installed. One that `is_restored` came from an earlier network, whose leases edges
     /// may still hold.
     pub fn notice_table(&mut self, now: Time, is_restored: bool) {
-        self.has_first_table = !is_restored;
+        // A table that it has not seen begin may have been kept from an earlier network by another intake.
+        self.has_first_table = !is_restored && (self.has_first_table || self.node.table.installed() == 1);
         if is_restored {
             self.origins.notice_restore(now);
         }

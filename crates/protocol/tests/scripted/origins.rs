@@ -582,3 +582,21 @@ fn no_change_of_origin_stays_done_on_the_way_back_from_a_mistaken_start() {
     net.run_while(secs(20), |net| net.routes_done() < version);
     assert!(net.table_done() >= version && net.has_origin_lease(edge), "the script has missed its aim");
 }
+
+#[test]
+fn empty_intakes_that_are_handed_a_kept_table_take_it_for_no_first_networks() {
+    let (mut net, [edge, _]) = network(3);
+    let version = net.acknowledged_change(0, b"b");
+    net.settle();
+    net.isolate(&[edge]);
+    (0..3).for_each(|intake| net.crash(intake));
+    net.forget_network();
+    net[0].host.disk = net[0].host.disk.without_log();
+    (1..3).for_each(|intake| net[intake].host.disk = Disk::empty(3));
+    (0..3).for_each(|intake| net.restart(intake));
+    net.run(secs(15));
+    assert!(net.all_have(version), "the script has missed its aim");
+    (0..3).for_each(|intake| net.with_intake(intake, |intake, now, _| intake.notice_table(now, false)));
+    let next = net.acknowledged_change(0, b"c");
+    net.run_while(secs(20), |net| net.routes_done() < next);
+}
