@@ -41,6 +41,8 @@ pub(crate) struct Mentions {
     last_reading: Option<TimedReading>,
     /// The latest grantor's estimate, while the stream's own intake is silent.
     stand_in: Option<TimedReading>,
+    /// When this process first heard of the stream, and the first epoch that had not ended by then.
+    first_heard: Option<(Time, u32)>,
 }
 
 /// An intake first named this position at `heard`, so its frame and all before it existed by then.
@@ -91,6 +93,8 @@ impl TimedReading {
 
 impl Mentions {
     pub fn hear(&mut self, asked: Time, now: Time, vouch: &StreamVouch) {
+        self.first_heard
+            .get_or_insert((now, vouch.clock.epoch.saturating_add(vouch.guessed_ms.is_none().into())));
         if self.named.back().is_none_or(|newest| newest.position < vouch.position) {
             self.named.truncate(MAX_MENTIONS - 1);
             let reading_before = self.last_reading;
@@ -115,13 +119,17 @@ impl Mentions {
     /// date counts. If clocks erred only one way between the two readings, that is never early. A silent intake gives
     /// no reading from after the frame, so the grantor's estimate stands in for that. A new process has no reading from
     /// before, so it allows for the most that healthy clocks can have drifted.
+    ///
+    /// If the frame's epoch had ended before that process first heard of the stream, only the intakes' wall clocks may
+    /// have timed the gap. Nothing then orders the frame against a copy, so it drops every copy from before that moment.
     pub fn date(&self, now: Time, frame: FrameRef<'_>, age: Duration, came: Time) -> Dates {
         let Some(first) = self.first_of(frame.position) else { return Dates::new(now, age, came) };
         let stand_in = self.stand_in.and_then(|reading| reading.age_in_hindsight(now, frame));
         let by_after = stand_in.map_or(age, |it| it.min(age));
         let by_before = first.reading_before.and_then(|reading| reading.age(now, frame));
         let age = by_before.map_or(by_after - most_drift(by_after), |it| it.min(by_after));
-        Dates::new(now, age, first.heard.min(came))
+        let unordered = self.first_heard.filter(|&(_, running)| frame.position.epoch() < running);
+        Dates::new(now, unordered.map_or(age, |(until, _)| age.min(now - until)), first.heard.min(came))
     }
 
     fn first_of(&self, position: Position) -> Option<&Mention> {

@@ -13,6 +13,8 @@ pub struct Disk {
     pub marks: Marks,
     /// In true time.
     pub(super) marks_written: Option<Duration>,
+    /// How far the machine's wall clock has been stepped forward since then.
+    pub wall_clock_step: Duration,
     /// What the log's checkpoint records. Damage to `frames` leaves it alone.
     pub once_held: Positions,
     pub(super) ever_synced: Vec<SpanSet>,
@@ -37,6 +39,7 @@ impl Disk {
             frames: Vec::new(),
             marks,
             marks_written: None,
+            wall_clock_step: Duration::ZERO,
             once_held: Positions::zero(intakes),
             ever_synced: vec![SpanSet::default(); intakes],
             unsynced: None,
@@ -54,7 +57,8 @@ impl Disk {
     }
 
     pub fn open(&self, now: Duration) -> Stored {
-        let marks_age = self.marks_written.map_or(Duration::ZERO, |written| now - written);
+        let marks_age =
+            self.marks_written.map_or(Duration::ZERO, |written| now - written + self.wall_clock_step);
         let mut held: Vec<_> = self.marks.discarded.iter().copied().map(SpanSet::through).collect();
         self.frames.iter().for_each(|frame| held[usize::from(frame.stream)].insert(frame.span()));
         let is_end =
@@ -86,7 +90,7 @@ impl Disk {
         self.frames.extend(batch.frames);
         if let Some(mut marks) = batch.marks {
             marks.discarded.raise_to(&self.marks.discarded);
-            (self.marks, self.marks_written) = (marks, Some(now));
+            (self.marks, self.marks_written, self.wall_clock_step) = (marks, Some(now), Duration::ZERO);
         }
         for (synced, &through) in self.ever_synced.iter_mut().zip(self.marks.discarded.iter()) {
             synced.insert(Span { after: Position(0), through });

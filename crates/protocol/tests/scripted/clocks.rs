@@ -542,6 +542,29 @@ fn a_clock_that_loses_in_a_split_in_which_the_intake_restarts_softens_no_purge()
     assert_eq!(softened(&net, south, purge, issued), Duration::ZERO);
 }
 
+/// A new process has no reading from before the purge, and the stream's clock has crossed a restart by wall clocks.
+#[test]
+fn a_step_of_every_intakes_wall_clock_softens_no_purge_that_a_stopped_edge_has_missed() {
+    for returning in [0..3, 1..3] {
+        let (mut net, _, south) = network();
+        let bookmark = net[south].edge().unwrap().bookmark();
+        net.excused.push(south);
+        net.isolate(&[south]);
+        let (issued, purge) = (net[south].now(), net.acknowledged_purge(0));
+        net.run(secs(1));
+        for intake in 0..3 {
+            net.crash(intake);
+            net[intake].host.disk.wall_clock_step = secs(60);
+        }
+        returning.for_each(|intake| net.restart_process(intake));
+        net.run(secs(5));
+        net.resume(south, bookmark);
+        net.heal();
+        net.run_until(secs(10), |net| net.has_applied(south, purge));
+        assert_eq!(softened(&net, south, purge, issued), Duration::ZERO);
+    }
+}
+
 /// Only a clock could show that the copy is the later, and no clock may decide that one is served unchecked.
 #[test]
 fn a_copy_that_was_fetched_in_a_split_after_its_purge_keeps_its_body_and_is_checked_once() {

@@ -142,7 +142,7 @@ impl Schedule {
             relays.map(|relay| self.rates[relay].integrate(late.clone(), loss)).fold(0, Micros::max);
         Some(
             (2 * (error_us(server) + error_us(intake))).max(relay_us)
-                + self.silence_at_start_us(server, intake, &gap),
+                + self.unordered_at_start_us(server, intake, arrived_us, &gap),
         )
     }
 
@@ -166,21 +166,10 @@ impl Schedule {
         error_us(server, span) + self.stand_in_gain_us(&longer) + error_us(intake, longer)
     }
 
-    /// A new process may have to take a stream's clock from any intake's estimate, and that from a wall clock.
+    /// A new process may have to take a stream's clock from any intake's estimate.
     fn stand_in_gain_us(&self, span: &Range<Micros>) -> Micros {
-        let step_us = |fault: &ScheduledFault| match fault.action()? {
-            NodeFault::ClockStep { ms } => Some((ms.abs() * 1e3) as Micros),
-            _ => None,
-        };
-        let gain_us = |intake: usize| {
-            let faults = self.faults.iter().filter(|fault| {
-                fault.victims.contains(&intake)
-                    && fault.overlaps(span.start, span.end)
-                    && self.restarts_within(intake, span)
-            });
-            self.rates[intake].integrate(span.clone(), |rate| (rate - 1.0).max(0.0))
-                + faults.filter_map(step_us).sum::<Micros>()
-        };
+        let gain_us =
+            |intake: usize| self.rates[intake].integrate(span.clone(), |rate| (rate - 1.0).max(0.0));
         (0..self.isolation.len()).map(gain_us).sum()
     }
 
@@ -193,14 +182,24 @@ impl Schedule {
         })
     }
 
-    /// A server that starts while an intake is silent has only other nodes' word for the age of its last reading.
-    /// That may not make a date earlier, so the silence counts as an error until the server hears a newer one.
-    fn silence_at_start_us(&self, server: usize, intake: usize, gap: &Range<Micros>) -> Micros {
+    /// A server that starts after the purge's intake has stopped or fallen silent cannot order the purge against the
+    /// copies from before its first grant. One that starts in such a silence counts that as an error for later purges.
+    fn unordered_at_start_us(
+        &self,
+        server: usize,
+        intake: usize,
+        arrived_us: Micros,
+        gap: &Range<Micros>,
+    ) -> Micros {
         let starts_us = self.outages(server).map(|outage| outage.end_us).filter(|at_us| gap.contains(at_us));
-        let silence_us = |at_us| {
-            let absence = self.standing[intake].absences().find(|absence| absence.contains(&at_us))?;
-            Some(at_us - absence.start)
+        let unordered_us = |at_us: Micros| {
+            let own = self.standing[server].absences().find(|absence| absence.contains(&at_us));
+            let heard_us = own.map_or(at_us, |absence| absence.end);
+            let silence = self.standing[intake].absences().find(|it| it.start <= heard_us && at_us < it.end);
+            let since_us = silence.map_or(arrived_us, |silence| silence.start.min(arrived_us));
+            (silence.is_some() || self.restarts_within(intake, &(arrived_us..heard_us)))
+                .then_some(heard_us - since_us)
         };
-        starts_us.filter_map(silence_us).fold(0, Micros::max)
+        starts_us.filter_map(unordered_us).fold(0, Micros::max)
     }
 }
