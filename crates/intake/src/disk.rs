@@ -100,10 +100,10 @@ impl DiskWriter {
                 if matches!(synced, Err(Error::Full)) {
                     self.protocol.send(IntakeCommand::DiskFull);
                 }
-                synced
+                synced.map(|discarded| IntakeCommand::Synced { discarded, expiring: log.expiring().into() })
             });
             match committed {
-                Ok(discarded) => self.protocol.send(IntakeCommand::Synced { discarded }),
+                Ok(synced) => self.protocol.send(synced),
                 Err(error) => return self.fail("the log", &error),
             }
         }

@@ -54,6 +54,7 @@ pub enum IntakeCommand {
     },
     Synced {
         discarded: Positions,
+        expiring: Box<Positions>,
     },
     DiskFull,
     DiskFailed,
@@ -334,16 +335,22 @@ impl Machine for IntakeMachine {
                 _ = outcome.send(Err(TableRefusal::Unavailable))
             }
             IntakeCommand::Submit { purges, again_after_s, ticket } => {
+                let again = again_after_s.map(|seconds| (ticket.account(), seconds));
                 self.last_ticket += 1;
                 let number = self.last_ticket;
                 self.unsettled.insert(number, (ticket, now));
                 let (intake, mut host) = self.with_host(outbox);
-                match again_after_s {
+                match again {
                     None => intake.submit(now, number, &purges, &mut host),
-                    Some(seconds) => intake.submit_twice(number, &purges, seconds, &mut host),
+                    Some((account, seconds)) => {
+                        intake.submit_twice(number, account, &purges, seconds, &mut host)
+                    }
                 }
             }
-            IntakeCommand::Synced { discarded } => self.intake.handle_synced(now, &discarded),
+            IntakeCommand::Synced { discarded, expiring } => {
+                self.intake.handle_synced(now, &discarded);
+                self.intake.handle_expiring(&expiring);
+            }
             IntakeCommand::DiskFull => self.intake.handle_disk_full(),
             IntakeCommand::DiskFailed => self.intake.handle_disk_failure(),
             IntakeCommand::Read { read, frames } => self.intake.handle_read(now, read, frames),

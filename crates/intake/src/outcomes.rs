@@ -2,6 +2,8 @@
 //!
 //! One commit settles many requests, so they share one wake-up. A request's memory never leaves its thread.
 
+use std::hash::BuildHasher;
+
 use larkspur_history::{RecordedRequest, Recorder};
 use larkspur_protocol::{PurgeId, Refusal};
 use tokio::sync::{mpsc, oneshot};
@@ -53,6 +55,11 @@ impl SaveOutcomes {
 }
 
 impl SaveTicket {
+    /// The same for all of a publisher's requests.
+    pub fn account(&self) -> u64 {
+        rustc_hash::FxBuildHasher.hash_one(self.1.request.as_ref().map(|request| &request.publisher))
+    }
+
     pub fn settle(self, outcome: SaveOutcome) {
         _ = self.0.send((outcome, self.1));
     }

@@ -103,6 +103,19 @@ impl LogIndex {
         extents
     }
 
+    /// Adds the chunks in which the stream's frames lie.
+    pub fn list_chunks(&self, stream: usize, chunks: &mut SpanSet) {
+        let stream = &self.0[stream];
+        let openings = stream.openings.iter().map(|(span, _)| chunk_of(span.through));
+        for chunk in stream.chunks.iter().map(|&(chunk, _)| chunk).chain(openings) {
+            let after = chunk.saturating_mul(CHUNK_FRAMES);
+            chunks.insert(Span {
+                after: Position(after),
+                through: Position(after.saturating_add(CHUNK_FRAMES)),
+            });
+        }
+    }
+
     pub fn held(&self, stream: usize) -> &SpanSet {
         &self.0[stream].held
     }

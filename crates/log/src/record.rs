@@ -53,6 +53,8 @@ pub enum LogRecord<'a> {
     Repeated(Box<Positions>),
     /// Follows each state, once there is [`Marks::unread`] or [`Marks::left_branches`].
     Coverage(Vec<(u8, Span)>, Vec<(u8, u16, Position)>),
+    /// Follows each state: [`Marks::orphans`] and [`Marks::has_lost_log`]. Releases up to 0.5.0 wrote none.
+    Owed(Vec<(u8, Span)>, bool),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.

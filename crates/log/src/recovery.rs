@@ -263,6 +263,9 @@ impl Recovered {
                 LogRecord::Coverage(unread, left) => {
                     (self.stored.marks.unread, self.stored.marks.left_branches) = (unread, left)
                 }
+                LogRecord::Owed(orphans, has_lost_log) => {
+                    (self.stored.marks.orphans, self.stored.marks.has_lost_log) = (orphans, has_lost_log)
+                }
                 LogRecord::Network(network) => self.stored.marks.network = network,
             }
         }
@@ -295,6 +298,7 @@ impl Recovered {
         let earlier = std::mem::replace(&mut self.stored.marks, marks);
         (self.stored.marks.owes_sweep, self.stored.marks.repeated) = (earlier.owes_sweep, earlier.repeated);
         (self.stored.marks.unread, self.stored.marks.left_branches) = (earlier.unread, earlier.left_branches);
+        (self.stored.marks.orphans, self.stored.marks.has_lost_log) = (earlier.orphans, earlier.has_lost_log);
         for (fence, earlier) in self.stored.marks.fences.iter_mut().zip(&earlier.fences) {
             fence.branch = earlier.branch;
         }

@@ -39,13 +39,19 @@ pub fn full_weight(segments: &VecDeque<Segment>, options: &LogOptions) -> u64 {
     share.max(SMALL_SEGMENT_BYTES).min(options.segment_bytes())
 }
 
-pub fn due(segments: &VecDeque<Segment>, uptime: Duration, options: &LogOptions) -> Expiry {
+/// Stops at the first segment that may not go.
+pub fn due(
+    segments: &VecDeque<Segment>,
+    uptime: Duration,
+    options: &LogOptions,
+    may_go: impl Fn(&Segment) -> bool,
+) -> Expiry {
     // The newest segment counts as full, so that it has room to grow.
     let sealed = segments.range(..segments.len() - 1);
     let mut total =
         sealed.clone().map(weight).sum::<u64>() + options.segment_bytes() + checkpoint::FILE_BYTES as u64;
     let mut expiry = Expiry::default();
-    for (segment, next) in sealed.zip(segments.range(1..)) {
+    for (segment, next) in sealed.take_while(|it| may_go(it)).zip(segments.range(1..)) {
         if uptime.saturating_sub(next.began) < options.retention {
             if total <= options.max_disk_bytes {
                 break;

@@ -27,6 +27,9 @@ const STATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A full disk never deletes this many newest segments. One of them has the latest marks, even if the other is new.
 const KEPT_SEGMENTS: usize = 2;
 
+/// What is owed for so many of the oldest segments is copied ahead of time, since a full disk has no room for that.
+const NEXT_TO_GO: usize = 2;
+
 /// The writing side of the log.
 ///
 /// [`Self::append`] and [`Self::sync`] alternate. A commit's records are synced first, then the checkpoint is saved,
@@ -49,7 +52,7 @@ pub struct Log {
     phase: WriterPhase,
     /// Present while the marks in memory must still be committed, with the frames that must go with them.
     owed: Option<Vec<Frame>>,
-    /// How far a full disk may delete each stream. `None` sets no limit.
+    /// How far a full disk may delete each stream. Until that is set, the marks decide.
     spare: Option<Positions>,
 }
 
@@ -135,6 +138,7 @@ impl Log {
         stored.marks.discarded.raise_to(&log.state.marks.discarded);
         stored.held.clone_from(&log.held);
         stored.ends = log.ends();
+        stored.chunks = (0..log.held.len()).map(|stream| log.chunks(stream)).collect();
         // The marks' age is measured last, since the syncs above can be slow.
         let now_ms = wall_ms(&*log.shared.storage);
         stored.marks_age =
@@ -151,6 +155,22 @@ impl Log {
             frames.into_iter().find(|frame| frame.position == span.through)
         };
         spans.filter_map(last_frame).collect()
+    }
+
+    fn chunks(&self, stream: usize) -> SpanSet {
+        let mut chunks = SpanSet::default();
+        self.shared.segments.read().iter().for_each(|segment| segment.index.list_chunks(stream, &mut chunks));
+        chunks
+    }
+
+    /// How far each stream would be dropped if nothing were owed for it, or will be next. The intake should copy what it
+    /// needs of that, and then raise [`larkspur_protocol::Marks::unneeded`].
+    pub fn expiring(&self) -> Positions {
+        let segments = self.shared.segments.read();
+        let due = retention::due(&segments, self.state.uptime, &self.options, |_| true).segments;
+        let oldest = segments.range(..due.max(NEXT_TO_GO.min(segments.len().saturating_sub(KEPT_SEGMENTS))));
+        let highest = |stream| oldest.clone().map(|it| it.index.highest(stream)).max().unwrap_or_default();
+        (0..self.held.len()).map(highest).collect()
     }
 
     /// What was unreadable when the log was opened.
@@ -196,7 +216,9 @@ impl Log {
             self.held[usize::from(frame.stream)].insert(frame.span());
         }
         let mut frames = batch.frames.clone();
-        let expiry = retention::due(&self.shared.segments.read(), uptime, &self.options);
+        let droppable = self.state.marks.droppable();
+        let may_go = |segment: &Segment| self.is_within(segment, droppable.as_ref());
+        let expiry = retention::due(&self.shared.segments.read(), uptime, &self.options, may_go);
         if expiry.segments > 0 {
             frames.extend(self.discard(&expiry));
         }
@@ -288,13 +310,17 @@ impl Log {
         self.delete_through(oldest)
     }
 
-    /// Whether every vote in the oldest segment is spare. Frames above a gap are no vote, and peers may never report
-    /// them.
     fn is_oldest_spare(&self) -> bool {
-        let oldest = &self.shared.segments.read()[0].index;
-        let votes =
-            self.held.iter().enumerate().map(|(stream, held)| oldest.highest(stream).min(held.prefix()));
-        self.spare.as_ref().is_none_or(|spare| spare.covers(&votes.collect()))
+        let spare = self.spare.clone().or_else(|| self.state.marks.droppable());
+        self.is_within(&self.shared.segments.read()[0], spare.as_ref())
+    }
+
+    /// Whether every vote in the segment is within the limit. Frames above a gap are no vote, and peers may never report
+    /// them.
+    fn is_within(&self, segment: &Segment, limit: Option<&Positions>) -> bool {
+        let held = self.held.iter().enumerate();
+        let votes = held.map(|(stream, held)| segment.index.highest(stream).min(held.prefix()));
+        limit.is_none_or(|limit| limit.covers(&votes.collect()))
     }
 
     fn pay_owed(&mut self) -> Result<(), Error> {
@@ -388,6 +414,8 @@ impl Log {
             }
             if !self.state.marks.repeated.is_empty() {
                 encoder.push(&LogRecord::Repeated(self.state.marks.repeated.clone().into()));
+                encoder
+                    .push(&LogRecord::Owed(self.state.marks.orphans.clone(), self.state.marks.has_lost_log));
             }
             let larkspur_protocol::Marks { unread, left_branches, .. } = &self.state.marks;
             if !unread.is_empty() || !left_branches.is_empty() {

@@ -1,8 +1,10 @@
 mod common;
 
+use std::time::Duration;
+
 use common::*;
-use larkspur_log::{Log, MemoryDisk};
-use larkspur_protocol::{Batch, Position};
+use larkspur_log::{Log, LogOptions, MemoryDisk};
+use larkspur_protocol::{Batch, Marks, Position, Positions};
 
 #[test]
 fn frames_stay_for_the_retention_and_go_soon_after_and_the_marks_outlive_them() {
@@ -92,4 +94,33 @@ fn a_quiet_streams_last_frame_outlives_the_retention() {
     let (_, stored) = open(&disk, small());
     assert_eq!(stored.marks.discarded[1], Position(3));
     assert!(stored.ends.iter().any(|end| (end.stream, end.position) == (1, Position(3))));
+}
+
+/// A log of 200 s under these marks, and under a longer retention than [`small`] has.
+fn with_a_debt(marks: Marks) -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, LogOptions { retention: Duration::from_secs(400), ..small() });
+    log.commit(at(0), &Batch { frames: Vec::new(), marks: Some(marks) }).unwrap();
+    (1..=200).for_each(|second| _ = log.commit(at(second), &batch(0, [second])).unwrap());
+    disk
+}
+
+#[test]
+fn neither_a_lower_limit_nor_a_full_disk_drops_a_frame_for_which_something_is_owed() {
+    let up_to = |position| Positions::from_iter([Position(position); INTAKES]);
+    let debts = [
+        Marks { repeated: up_to(20), ..marks(1) },
+        Marks { repeated: up_to(200), orphans: vec![(0, span(20, 21))], ..marks(1) },
+    ];
+    for debt in debts {
+        let (mut log, stored) = open(&with_a_debt(debt.clone()), small());
+        assert_eq!(stored.marks.orphans, debt.orphans);
+        assert!(log.commit(at(0), &batch(0, [201])).unwrap()[0] <= Position(20));
+        while log.make_room().is_ok() {}
+        assert_eq!(read(&log, 0, span(20, 201)), Vec::from_iter(21..=201));
+
+        let expiring = log.expiring()[0];
+        let paid = Batch { frames: Vec::new(), marks: Some(Marks { unneeded: Some(up_to(201)), ..debt }) };
+        assert!(expiring > Position(70) && log.commit(at(0), &paid).unwrap()[0] == expiring);
+    }
 }

@@ -39,19 +39,7 @@ impl Coverage {
     }
 
     pub fn exclude(&mut self, stream: u8, span: Span) {
-        if span.is_empty() || self.unread.contains(&(stream, span)) {
-            return;
-        }
-        self.unread.push((stream, span));
-        if self.unread.len() > MAX_UNREAD {
-            let mut pairs = (0..MAX_UNREAD).flat_map(|later| (0..later).map(move |earlier| (earlier, later)));
-            let (earlier, later) = pairs
-                .find(|&(earlier, later)| self.unread[earlier].0 == self.unread[later].0)
-                .expect("there are fewer streams than spans");
-            let span = self.unread.remove(later).1;
-            let Span { after, through } = &mut self.unread[earlier].1;
-            (*after, *through) = (span.after.min(*after), span.through.max(*through));
-        }
+        add_span(&mut self.unread, stream, span);
     }
 
     /// Call it before any frame is taken under these fences. Returns whether a stream may have forked.
@@ -72,6 +60,24 @@ impl Coverage {
         }
         self.fences.clone_from(fences);
         has_forked
+    }
+}
+
+/// Adds to a list that must fit a record of the log. If it is full, its two oldest spans of one stream become one.
+pub(super) fn add_span(spans: &mut Vec<(u8, Span)>, stream: u8, span: Span) {
+    let has_it = |&(known, within): &(u8, Span)| known == stream && within.intersection(span) == Some(span);
+    if span.is_empty() || spans.iter().any(has_it) {
+        return;
+    }
+    spans.push((stream, span));
+    if spans.len() > MAX_UNREAD {
+        let mut pairs = (0..MAX_UNREAD).flat_map(|later| (0..later).map(move |earlier| (earlier, later)));
+        let (earlier, later) = pairs
+            .find(|&(earlier, later)| spans[earlier].0 == spans[later].0)
+            .expect("there are fewer streams than spans");
+        let span = spans.remove(later).1;
+        let Span { after, through } = &mut spans[earlier].1;
+        (*after, *through) = (span.after.min(*after), span.through.max(*through));
     }
 }
 

@@ -66,12 +66,21 @@ pub struct Marks {
     /// Every repeat that was asked for up to here is done. It is empty in a log from before there were repeats.
     #[serde(skip)]
     pub repeated: Positions,
-    /// But for those in these spans of these streams, which a sweep has covered, or the log had dropped at a start.
+    /// But for those in these spans of these streams, which a later frame has covered, or the intake could not read.
     #[serde(skip)]
     pub unread: Vec<(u8, Span)>,
     /// And but for those on other branches than the present ones, unless the log followed that branch so far.
     #[serde(skip)]
     pub left_branches: Vec<(u8, u16, Position)>,
+    /// The purges in these spans of these streams are to be sent again, since a sweep has covered them.
+    #[serde(skip)]
+    pub orphans: Vec<(u8, Span)>,
+    /// The log has been empty, old or damaged, and the intake has not heard from every voter since.
+    #[serde(skip)]
+    pub has_lost_log: bool,
+    /// The log drops nothing beyond these, since something may be owed for it. It is not stored.
+    #[serde(skip)]
+    pub unneeded: Option<Positions>,
     /// The intake is in no working majority, so its log must not age: a frame that expired before a majority had it
     /// would cost every edge its cache. It is not stored.
     #[serde(skip)]
@@ -92,8 +101,26 @@ impl Marks {
             repeated: Positions::default(),
             unread: Vec::new(),
             left_branches: Vec::new(),
+            orphans: Vec::new(),
+            has_lost_log: false,
+            unneeded: None,
             is_cut_off: false,
         }
+    }
+
+    /// How far the log may drop each stream, if there is a limit. Until an intake has said, the stored marks decide.
+    pub fn droppable(&self) -> Option<Positions> {
+        let stored =
+            || (!self.repeated.is_empty()).then(|| Self::before(&self.orphans, self.repeated.clone()));
+        self.unneeded.clone().or_else(stored)
+    }
+
+    pub(crate) fn before(spans: &[(u8, Span)], mut positions: Positions) -> Positions {
+        for &(stream, span) in spans {
+            let position = &mut positions[usize::from(stream)];
+            *position = span.after.min(*position);
+        }
+        positions
     }
 
     pub fn resize(&mut self, intakes: usize) {
@@ -119,6 +146,8 @@ pub struct Stored {
     pub marks: Marks,
     /// For each stream: everything through `marks.discarded`, and the span of each intact frame.
     pub held: Vec<SpanSet>,
+    /// For each stream: the chunks in which any frame lies, even one that is damaged or that a later one covers.
+    pub chunks: Vec<SpanSet>,
     /// The last frame of each span of `held`, unless that is discarded.
     pub ends: Vec<Frame>,
     /// The furthest that each stream may ever have been held without a gap. Beyond `held` after damage.
@@ -132,6 +161,7 @@ impl Stored {
         Self {
             marks: Marks::empty(intakes),
             held: vec![SpanSet::default(); intakes],
+            chunks: vec![SpanSet::default(); intakes],
             ends: Vec::new(),
             once_held: Positions::zero(intakes),
             marks_age: Duration::ZERO,

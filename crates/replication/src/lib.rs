@@ -28,17 +28,22 @@ mod memo;
 mod mileage;
 mod networks;
 mod orphans;
+mod owed;
 mod patience;
 mod peer_status;
 mod pending;
 mod quorum;
+mod recall;
 mod recovery_guard;
 mod repeats;
 mod reporter;
 mod reports;
 mod request;
 mod routes;
+mod second_sweeps;
+mod turns;
 mod vote_record;
+mod waiting;
 mod walk;
 mod writer;
 
@@ -59,7 +64,6 @@ use backfill::Backfill;
 use birth::Birth;
 use claimer::Claimer;
 use copies::Copies;
-use countdown::Horizon;
 pub use disk::{Batch, Marks, NetworkMarks, Read, Stored};
 use framer::Framer;
 use lost_changes::OutdatedDisks;
@@ -171,7 +175,7 @@ impl Replication {
             voted_at: stored.marks.voted_at.map(|at| at + Duration::from_millis(500)),
             vote_record: None,
             skip: (0, 0),
-            orphans: Orphans::default(),
+            orphans: Orphans::new(&stored),
             repeats: Repeats::new(&stored),
             writer: GroupCommit::new(stored, now),
             reporter: Reporter::new(own.index, intakes),
@@ -296,10 +300,6 @@ impl Replication {
         self.writer.discarded()
     }
 
-    pub fn spare_frames(&self, now: Time) -> Positions {
-        self.copies.spare(now, self.index, self.quorum.voters())
-    }
-
     pub fn state(&self) -> IntakeState {
         let is_open = self.framer.as_ref().is_some_and(|framer| framer.is_open(self.saved));
         match self.quorum.phase() {
@@ -370,16 +370,6 @@ impl Replication {
         }
     }
 
-    /// The memos follow the purges in one epoch, so their being saved and done speaks for the purges too.
-    pub fn submit_twice(&mut self, ticket: u64, purges: &[Purge], after_s: u16) -> Result<(), Refusal> {
-        if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
-            return Err(Refusal::BadSize);
-        }
-        let first = self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering))?.append(purges);
-        self.repeats.submit(ticket, first.branch, purges, after_s);
-        Ok(())
-    }
-
     fn check_open(&self) -> Result<(), Refusal> {
         match self.state() {
             IntakeState::Accepting if self.writer.is_full() => Err(Refusal::Overloaded),
@@ -387,20 +377,6 @@ impl Replication {
             IntakeState::DiskFailed => Err(Refusal::DiskFailed),
             IntakeState::NoMajority => Err(Refusal::NoMajority),
             _ => Err(Refusal::Recovering),
-        }
-    }
-
-    pub fn tick_repeats(
-        &mut self,
-        now: Time,
-        horizon: Horizon,
-        done: &Positions,
-        settle: &mut impl FnMut(u64, SaveResult),
-    ) {
-        self.repeats.review(now, self.quorum.synced(), done);
-        match self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering)) {
-            Ok(framer) => self.repeats.tick(now, framer, &self.quorum, self.writer.discarded(), horizon),
-            Err(refusal) => self.repeats.refuse(refusal, settle),
         }
     }
 
@@ -413,6 +389,7 @@ impl Replication {
         settle: &mut impl FnMut(u64, SaveResult),
     ) -> Option<(u32, Recovery)> {
         let phase = self.quorum.phase();
+        self.repeats.has_lost_log |= self.quorum.is_outdated();
         if let Some(framer) = self.framer.take_if(|_| phase != Phase::Recovered) {
             let has_failed = self.state() == IntakeState::DiskFailed;
             let refusal = if has_failed { Refusal::DiskFailed } else { Refusal::Recovering };
@@ -457,27 +434,6 @@ impl Replication {
         }
     }
 
-    /// Queues a frame of any stream for the disk.
-    pub fn save(&mut self, frame: Frame) {
-        self.orphans.notice(&frame, self.quorum.synced());
-        self.repeats.notice(&frame);
-        self.writer.add(frame);
-    }
-
-    /// Seals the orphans that have been read, and says which to read next.
-    pub fn adopt_orphans(&mut self) -> Option<Read> {
-        let framer = self.check_open().ok().and(self.framer.as_mut())?;
-        if let purges @ [_, ..] = &self.orphans.take_purges()[..] {
-            framer.append(purges);
-        }
-        self.orphans.take_read()
-    }
-
-    /// Returns whether the read was for orphans or repeats.
-    pub fn handle_read(&mut self, read: Read, frames: &[Frame]) -> bool {
-        self.orphans.handle_read(read, frames) || self.repeats.handle_read(read, frames)
-    }
-
     pub fn take_batch(&mut self, now: Time, streams: &Streams, events: &mut Events) -> Option<Batch> {
         let clocks = streams.iter().map(|(_, stream)| stream.clock.estimate(now)).collect();
         let (discarded, given_up) = (self.writer.discarded().clone(), self.backfill.given_up());
@@ -485,6 +441,7 @@ impl Replication {
             self.voted_at = Some(self.birth.wall_time(now));
         }
         self.repeats.follow_branches(&self.quorum);
+        self.repeats.notice_given_up(self.quorum.synced(), given_up);
         let marks = Marks {
             fences: self.quorum.fences().clone(),
             clocks,
@@ -497,6 +454,9 @@ impl Replication {
             repeated: self.repeats.finished().clone(),
             unread: self.repeats.coverage.unread.clone(),
             left_branches: self.repeats.coverage.left_branches.clone(),
+            orphans: self.orphans.owed.clone(),
+            has_lost_log: self.repeats.has_lost_log,
+            unneeded: Some(self.unneeded()),
             is_cut_off: !(self.has_majority && self.is_recovered()),
         };
         let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);
@@ -613,6 +573,10 @@ impl Replication {
         replacement: impl Fn(ChunkName) -> Option<Vec<Frame>>,
     ) {
         self.backfill.give_up_discarded(now, &self.quorum, behind_for);
+        for (stream, hole) in Vec::from_iter(self.repeats.recall.holes()) {
+            let frames = replacement(ChunkName { stream, position: hole.after.next() });
+            frames.iter().flatten().for_each(|frame| self.repeats.notice_stored(frame));
+        }
         self.backfill.mend_damage(now, &self.quorum, replacement, &mut self.writer);
         if let Some(lost) = self.guard.beyond_mending(now, &self.quorum) {
             self.backfill.give_up(&lost);

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use larkspur_base::Voters;
 use larkspur_frame::{Frame, MAX_FRAME_PURGES, MEMOS_MARK};
 use larkspur_types::Purge;
 use larkspur_types::position::{Position, Positions};
@@ -35,11 +36,21 @@ pub(super) enum Memo {
         since: Position,
         seconds: u16,
     },
-    /// A request that still waits, and that a log has dropped.
+    /// A request that still waits, and that a log may lose.
     Copied {
         request: RequestId,
         after_s: u16,
         purges: Vec<[u8; Purge::BYTES]>,
+    },
+    /// As `Waited`, for the requests of another stream and branch up to this one. Two streams' memos may count the same time.
+    Watched {
+        last: RequestId,
+        seconds: u16,
+    },
+    /// This stream's intake knows of no loss from its log, and has passed on every request that it held at this sweep.
+    Intact {
+        sweep: RequestId,
+        voters: Voters,
     },
 }
 
@@ -63,6 +74,11 @@ impl RequestId {
     pub fn all_through(branch: u16, stream: u8, position: Position) -> RangeInclusive<Self> {
         let at = |position, index| Self { branch, memo: MemoId { stream, position, index } };
         at(Position(0), 0)..=at(position, u8::MAX)
+    }
+
+    /// The frame that opens an epoch holds no memos.
+    pub fn is_of_sweep(&self) -> bool {
+        self.memo.position.sequence() == 0
     }
 
     /// Each memo of a request but the first begins a frame.

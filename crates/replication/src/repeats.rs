@@ -3,8 +3,8 @@
 //! A request is a memo in a frame, so every intake has it, and it survives what a purge does. Each intake times every
 //! request. The one that took it sends the purges, and any other does if its turn comes and no memo says that they went.
 //!
-//! Invariant: a request that this intake has read stays in `waiting` until a repeat of it is saved and done.
-//! If its log drops the request sooner, a sweep covers it or a stream forks, it writes a copy.
+//! Invariant: a request stays in `waiting`, and in the log, until a memo says that a repeat of it is saved. The intake
+//! writes a copy if the log is soon to drop its frame, a later frame covers it, or a stream forks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -22,74 +22,94 @@ use crate::disk::{Read, Stored};
 use crate::framer::Framer;
 use crate::memo::{MAX_MEMO_PURGES, Memo, MemoId, Memos, RequestId};
 use crate::quorum::Quorum;
+use crate::recall::Recall;
 use crate::request::{PurgeId, Refusal, SaveResult};
-use crate::walk::Walk;
+use crate::second_sweeps::{self, Words};
+use crate::turns::Turns;
+use crate::waiting::{RepeatRequest, Waiting, ends};
 
 /// 100,000 a second, so that what fell due in an outage does not crowd out fresh purges.
 const PURGES_PER_TICK: usize = 2000;
 /// At one for each step, they outlast the longest time for which a publisher may serve stale.
 const MAX_PAST: usize = 12_000;
 const MAX_WITNESSED: usize = 100_000;
+/// An intake that is still copying a long log keeps only so many saved repeats until they are done.
+const MAX_REPEATED_UNTIL_ABREAST: usize = 20_000;
 
-struct RepeatRequest {
-    purges: Box<[[u8; Purge::BYTES]]>,
-    after_s: u16,
-    /// The request itself, or its latest copy.
-    memo: MemoId,
+/// A request that has yet to be sealed.
+struct Ticket {
+    number: u64,
+    account: u64,
+    /// The frame and index of its first memo among the unsealed, and the frame of its last.
+    first: (u64, u8),
+    last: u64,
 }
 
 #[derive(Default)]
 pub struct Repeats {
-    /// A start reads the log from `finished` on.
-    walk: Walk,
+    pub(super) recall: Recall,
     /// See [`crate::Marks::repeated`].
     finished: Positions,
     /// What was synced at later times. One of these becomes `finished`, so that a start which reads a request also
     /// reads the memo of its repeat, in whichever stream that is.
     later: VecDeque<Positions>,
     next_review: Time,
-    waiting: BTreeMap<RequestId, RepeatRequest>,
-    /// Each waiting request that the log has dropped within this, or that a sweep has covered, has a later copy.
-    copied: Option<Positions>,
+    waiting: Waiting,
+    /// The log has dropped these, or is soon to.
+    expiring: Positions,
+    /// Whether each request that is at risk has a later copy.
+    is_all_copied: bool,
     /// A request outside it may be known only to intakes that are away.
     pub(super) coverage: Coverage,
-    /// The requests outside it whose repeats this process has seen done.
-    witnessed: BTreeSet<RequestId>,
+    /// The latest requests outside it whose repeats this process has seen done, and the same in order.
+    witnessed: (BTreeSet<RequestId>, VecDeque<RequestId>),
+    /// See [`crate::Marks::has_lost_log`].
+    pub(super) has_lost_log: bool,
+    words: Words,
     countdown: Countdown,
     /// For each stream, the requests whose waits have ended, and when.
     due: [VecDeque<(Time, RequestId)>; MAX_INTAKES],
+    /// Those that it falls to this intake to send.
+    turns: Turns,
     /// Sent by this intake, and not yet saved.
     sent: Vec<(Position, Vec<RequestId>)>,
-    /// Where each request's repeat was saved.
-    repeated: BTreeMap<RequestId, MemoId>,
-    /// Every repeat that has been forgotten lies within this.
+    /// Where each request's repeat was saved, and whether the request has been read.
+    repeated: BTreeMap<RequestId, (MemoId, bool)>,
+    /// Every repeat that has been forgotten, by this process or an earlier one, lies within this.
     forgotten: Positions,
     /// `finished` and `forgotten` as they were at some times, so that later repeats do not hold up an old one's receipt.
     past: VecDeque<(Time, Positions, Positions)>,
     unsealed: Memos,
-    /// Each with the frame and index of its first memo among the unsealed, and the frame of its last.
-    tickets: Vec<(u64, (u64, u8), u64)>,
-    /// Since when it has had every memo that the others had saved.
-    abreast_since: Option<Time>,
+    /// The kinds that release 0.5.0 does not know have frames of their own, since it reads no further than one of those.
+    unsealed_apart: Memos,
+    tickets: Vec<Ticket>,
+    /// Of the requests that were sealed at the last tick.
+    accounts: BTreeMap<RequestId, u64>,
+    /// Since when it has had every memo that the others had saved, and what it had synced then.
+    abreast: Option<(Time, Positions)>,
     /// When the stretch began that the next [`Memo::Waited`] counts, the last frame before that, and whose requests waited.
     stretch: Option<(Time, Position, Vec<u16>)>,
+    /// When the stretch began that the next [`Memo::Watched`] counts, and the last requests that waited then.
+    watch: Option<(Time, Vec<RequestId>)>,
 }
 
 impl Repeats {
     pub(super) fn new(stored: &Stored) -> Self {
-        let mut repeats = Self { finished: stored.marks.repeated.clone(), ..Self::default() };
-        if repeats.finished.is_empty() {
-            repeats.finished = stored.held.iter().map(SpanSet::prefix).collect();
-        }
-        (repeats.forgotten, repeats.coverage) = (repeats.finished.clone(), Coverage::new(&stored.marks));
-        for (stream, held) in (0..).zip(&stored.held) {
-            let unfinished = Span { after: repeats.finished[usize::from(stream)], through: held.highest() };
-            // The last process may have ended before it had copied what the log dropped.
-            let dropped = Span { through: stored.marks.discarded[usize::from(stream)], ..unfinished };
-            repeats.coverage.exclude(stream, dropped);
-            let spans = held.spans().filter_map(|span| span.intersection(unfinished));
-            repeats.walk.unread.extend(spans.map(|span| (stream, span)));
-        }
+        let held: Positions = stored.held.iter().map(SpanSet::prefix).collect();
+        let finished = if stored.marks.repeated.is_empty() { &held } else { &stored.marks.repeated };
+        // The repeat of a finished request can lie anywhere in the log.
+        let mut forgotten = stored.once_held.clone();
+        forgotten.raise_to(&held);
+        let mut repeats = Self {
+            recall: Recall::new(stored, finished),
+            finished: finished.clone(),
+            coverage: Coverage::new(&stored.marks),
+            has_lost_log: stored.marks.has_lost_log || !held.covers(&stored.once_held),
+            expiring: stored.marks.discarded.clone(),
+            forgotten,
+            ..Self::default()
+        };
+        repeats.exclude_holes();
         repeats
     }
 
@@ -97,64 +117,113 @@ impl Repeats {
         &self.finished
     }
 
+    /// How far the log may drop each stream. What has yet to be read may hold any request.
+    pub(super) fn unneeded(&self) -> Positions {
+        let mut unneeded = self.waiting.unneeded();
+        if !self.recall.walk.is_over() {
+            unneeded.lower_to(&self.finished);
+        }
+        unneeded
+    }
+
     pub fn take_read(&mut self) -> Option<Read> {
-        self.walk.take_read()
+        self.recall.walk.take_read()
     }
 
     /// Returns whether the read was its own.
     pub(super) fn handle_read(&mut self, read: Read, frames: &[Frame]) -> bool {
-        self.walk.handle_read(read, frames).map(|frames| frames.for_each(|it| self.notice(it))).is_some()
+        let Some(frames) = self.recall.walk.handle_read(read, frames) else { return false };
+        frames.for_each(|frame| self.notice_stored(frame));
+        self.exclude_holes();
+        true
     }
 
-    fn has_read_log(&self) -> bool {
-        self.walk.unread.is_empty()
+    /// Takes a frame from the log, or one that a peer has supplied in place of a damaged one.
+    pub(super) fn notice_stored(&mut self, frame: &Frame) {
+        self.recall.see(frame);
+        self.notice(frame);
+    }
+
+    fn exclude_holes(&mut self) {
+        self.recall.holes().for_each(|(stream, hole)| self.coverage.exclude(stream, hole));
+    }
+
+    /// The log is to count these as held, though it has had them only as far as `synced`.
+    pub(super) fn notice_given_up(&mut self, synced: &Positions, given_up: &Positions) {
+        for (stream, &through) in given_up.iter().enumerate() {
+            self.coverage.exclude(stream as u8, Span { after: synced[stream], through });
+        }
+    }
+
+    pub fn notice_expiring(&mut self, expiring: &Positions) {
+        self.is_all_copied &= self.expiring.covers(expiring);
+        self.expiring.raise_to(expiring);
     }
 
     pub(super) fn follow_branches(&mut self, quorum: &Quorum) {
         if self.coverage.follow(quorum.fences(), quorum.synced()) {
-            // Other logs may have other frames where these memos lie, so each counts as dropped.
-            self.waiting.values_mut().for_each(|request| request.memo.position = Position(0));
-            self.copied = None;
+            self.waiting.notice_fork();
+            self.is_all_copied = false;
         }
     }
 
     /// Takes any stream's frames, in any order.
     pub(super) fn notice(&mut self, frame: &Frame) {
-        if frame.is_sweep() {
-            self.coverage.exclude(frame.stream, frame.span());
-            self.copied = None;
+        // If a request among the positions that it covers has an ID, the logs that had it are lost or away.
+        if frame.skipped > 0 {
+            self.coverage.exclude(frame.stream, Span { through: frame.position.previous(), ..frame.span() });
+            self.is_all_copied = false;
         }
-        for (id, memo) in Memo::all_in(frame) {
+        if frame.position <= self.finished[usize::from(frame.stream)] {
+            return;
+        }
+        if frame.is_sweep() {
+            second_sweeps::requests(frame).for_each(|(id, request)| self.add(id, request));
+        }
+        for (place, memo) in Memo::all_in(frame) {
             match memo {
-                _ if id.is_within(&self.finished) => {}
                 Memo::Padding => {}
                 Memo::Again { branch, after_s, purges } => {
-                    let request = RequestId { branch, memo: id };
-                    self.add(request, RepeatRequest { purges: purges.into(), after_s, memo: id })
+                    self.read_request(RequestId { branch, memo: place }, place, after_s, purges)
                 }
                 Memo::Copied { request, after_s, purges } => {
-                    self.add(request, RepeatRequest { purges: purges.into(), after_s, memo: id })
+                    self.read_request(request, place, after_s, purges)
                 }
                 Memo::Repeated { request, at } => {
-                    self.repeated.entry(request).or_insert(MemoId { position: at, ..id });
+                    let repeat = MemoId { position: at, ..place };
+                    self.repeated.entry(request).or_insert((repeat, false)).1 |= self.waiting.remove(request);
+                    self.countdown.forget(request);
                 }
                 Memo::Waited { branch, since, seconds } => {
-                    self.countdown.credit(branch, id.stream, since, seconds)
+                    let last = *RequestId::all_through(branch, place.stream, since).end();
+                    self.countdown.credit(last, place, seconds)
                 }
+                Memo::Watched { last, seconds } => self.countdown.credit(last, place, seconds),
+                Memo::Intact { sweep, voters } => _ = self.words.hear(sweep, voters, place.stream),
             }
         }
+    }
+
+    fn read_request(&mut self, id: RequestId, place: MemoId, after_s: u16, purges: Vec<[u8; Purge::BYTES]>) {
+        // Only the process that took a request knows whose it is. At any other, small ones take turns with large ones.
+        let account = self.accounts.remove(&id).unwrap_or(purges.len().next_power_of_two() as u64);
+        self.add(id, RepeatRequest { purges: purges.into(), after_s, account, place });
     }
 
     fn add(&mut self, id: RequestId, request: RepeatRequest) {
         let after_s = request.after_s;
         let is_finished =
-            id.memo.is_within(&self.finished) && self.coverage.includes(id) || self.witnessed.contains(&id);
-        if !is_finished && self.waiting.insert(id, request).is_none() {
+            id.memo.is_within(&self.finished) && self.coverage.includes(id) || self.witnessed.0.contains(&id);
+        if let Some((_, is_read)) = self.repeated.get_mut(&id) {
+            *is_read = true;
+        } else if !is_finished && self.waiting.add(id, request) {
             self.countdown.add(id, after_s);
+            let place = self.waiting.get(id).map(|request| request.place);
+            self.is_all_copied &= !place.is_some_and(at_risk(&self.expiring, &self.coverage));
         }
     }
 
-    pub fn submit(&mut self, ticket: u64, branch: u16, purges: &[Purge], after_s: u16) {
+    pub fn submit(&mut self, (number, account): (u64, u64), branch: u16, purges: &[Purge], after_s: u16) {
         let mut places = purges.chunks(MAX_MEMO_PURGES).enumerate().map(|(part, purges)| {
             if part > 0 {
                 self.unsealed.end_frame();
@@ -166,40 +235,45 @@ impl Repeats {
             })
         });
         let first = places.next().expect("a request has purges");
-        self.tickets.push((ticket, first, places.fold(first, |_, next| next).0));
+        self.tickets.push(Ticket { number, account, first, last: places.fold(first, |_, next| next).0 });
     }
 
     /// For a tick at which the intake takes no purges.
     pub(super) fn refuse(&mut self, refusal: Refusal, settle: &mut impl FnMut(u64, SaveResult)) {
-        (self.unsealed, self.abreast_since, self.stretch) = Default::default();
-        self.tickets.drain(..).for_each(|(ticket, ..)| settle(ticket, Err(refusal)));
+        (self.unsealed, self.abreast, self.stretch, self.watch) = Default::default();
+        self.tickets.drain(..).for_each(|ticket| settle(ticket.number, Err(refusal)));
+        // Another intake may come to go first.
+        while let Some(request) = self.turns.pop() {
+            self.due[usize::from(request.memo.stream)].push_front((Time::ZERO, request));
+        }
     }
 
-    pub(super) fn tick(
-        &mut self,
-        now: Time,
-        framer: &mut Framer,
-        quorum: &Quorum,
-        discarded: &Positions,
-        horizon: Horizon,
-    ) {
+    pub(super) fn tick(&mut self, now: Time, framer: &mut Framer, quorum: &Quorum, horizon: Horizon) {
         let is_confirmed = quorum.confirmed_as_of(now).is_some_and(|at| now - at < INTAKE_UNHEARD_AFTER);
-        self.abreast_since = self.abreast_since.or(Some(now)).filter(|_| is_confirmed && self.has_read_log());
-        if let Some(abreast_since) = self.abreast_since {
+        if is_confirmed && self.recall.walk.is_over() {
+            let abreast_since = self.abreast.get_or_insert_with(|| (now, quorum.synced().clone())).0;
+            self.copy_at_risk();
+            self.answer_sweeps(now, framer, quorum);
             self.countdown.begin(now);
-            while let Some(request) = self.countdown.pop(now, horizon) {
+            while let Some(request) = self.countdown.pop(now, horizon, |it| self.waiting.get(it).is_some()) {
                 self.due[usize::from(request.memo.stream)].push_back((now, request));
             }
             self.note_saved(now, framer);
-            self.send_due(now, abreast_since, framer, quorum);
-            self.copy_dropped(discarded, framer, quorum.index());
+            self.take_turns(now, abreast_since, quorum);
+            self.send(framer);
             self.note_time(now, framer, quorum.index(), horizon);
+            self.note_others_time(now, quorum.index(), horizon);
+        } else {
+            self.abreast = None;
         }
         let Position(start) = framer.seal_memos(now, self.unsealed.take());
-        for (ticket, (first, index), last) in self.tickets.drain(..) {
-            let frames = (last - first + 1) as u8 | PurgeId::TWICE;
-            framer.hold(now, ticket, framer.id(Position(start + last), frames, index), 0);
+        self.accounts.clear();
+        for Ticket { number, account, first: (first, index), last } in self.tickets.drain(..) {
+            let id = framer.id(Position(start + last), (last - first + 1) as u8 | PurgeId::TWICE, index);
+            self.accounts.extend(RequestId::all_of(id).map(|request| (request, account)));
+            framer.hold(now, number, id, 0);
         }
+        framer.seal_memos(now, self.unsealed_apart.take());
     }
 
     /// An empty frame may yet cover a repeat that no majority has, so only a saved one is noted.
@@ -214,21 +288,28 @@ impl Repeats {
         }
     }
 
-    fn send_due(&mut self, now: Time, abreast_since: Time, framer: &mut Framer, quorum: &Quorum) {
-        let (mut requests, mut purges) = (Vec::new(), Vec::new());
+    /// Takes on the due requests that the intakes before it have left.
+    fn take_turns(&mut self, now: Time, abreast_since: Time, quorum: &Quorum) {
         for (stream, due) in (0..).zip(&mut self.due).filter(|(_, due)| !due.is_empty()) {
             let goes_first = |index: u8| index.wrapping_sub(stream) < quorum.index().wrapping_sub(stream);
             let rank = quorum.in_touch(now).filter(|peer| peer.recovered && goes_first(peer.index)).count();
             let has_turn = |ended: Time| now - ended.max(abreast_since) >= REPEAT_TURN * rank as u32;
-            while let Some((_, request)) =
-                due.pop_front_if(|it| purges.len() < PURGES_PER_TICK && has_turn(it.0))
-            {
-                if let Some(waiting) =
-                    self.waiting.get(&request).filter(|_| !self.repeated.contains_key(&request))
-                {
-                    purges.extend(waiting.purges.iter().copied().map(Purge::from_bytes));
-                    requests.push(request);
+            while let Some((_, id)) = due.pop_front_if(|it| has_turn(it.0)) {
+                if let Some(request) = self.waiting.get(id) {
+                    self.turns.push(request.account, id);
                 }
+            }
+        }
+    }
+
+    fn send(&mut self, framer: &mut Framer) {
+        let (mut requests, mut purges) = (Vec::new(), Vec::new());
+        while purges.len() < PURGES_PER_TICK
+            && let Some(id) = self.turns.pop()
+        {
+            if let Some(request) = self.waiting.get(id).filter(|_| !self.words.waive(id)) {
+                purges.extend(request.purges.iter().copied().map(Purge::from_bytes));
+                requests.push(id);
             }
         }
         if !purges.is_empty() {
@@ -236,21 +317,31 @@ impl Repeats {
         }
     }
 
-    /// A start knows only the requests that are in the logs.
-    fn copy_dropped(&mut self, discarded: &Positions, framer: &Framer, own: u8) {
-        if self.copied.as_ref().is_some_and(|copied| copied.covers(discarded)) {
+    fn copy_at_risk(&mut self) {
+        let (is_at_risk, write) = (at_risk(&self.expiring, &self.coverage), |it| _ = self.unsealed.push(&it));
+        self.is_all_copied = self.is_all_copied || self.waiting.copy(PURGES_PER_TICK, is_at_risk, write);
+    }
+
+    /// Gives its word for each sweep, once a majority has all that it came back with, and notes the sweeps that are waived.
+    fn answer_sweeps(&mut self, now: Time, framer: &Framer, quorum: &Quorum) {
+        let voters = quorum.voters();
+        if self.waiting.sweeps.is_empty() {
+            // Whatever it lost, it has again once it has all that every other voter has.
+            let has_copied = |peer: &&larkspur_wire::Report| peer.recovered && peer.is_caught_up;
+            let peers = quorum.in_touch(now).filter(has_copied).map(|peer| peer.index);
+            self.has_lost_log &= voters.among(peers.chain([quorum.index()])) < voters.count();
             return;
         }
-        let mut room = PURGES_PER_TICK;
-        for (&request, RepeatRequest { purges, after_s, memo }) in &mut self.waiting {
-            let is_dropped = memo.is_within(discarded) || memo.is_among(&self.coverage.unread);
-            if is_dropped && !self.repeated.contains_key(&request) {
-                let Some(left) = room.checked_sub(purges.len()) else { return };
-                self.unsealed.push(&Memo::Copied { request, after_s: *after_s, purges: purges.to_vec() });
-                (room, *memo) = (left, MemoId { stream: own, position: framer.next_position(), index: 0 });
+        let has_handed_over = self.is_all_copied
+            && !self.has_lost_log
+            && self.abreast.as_ref().is_some_and(|(_, synced)| quorum.saved().covers(synced));
+        for &request in &self.waiting.sweeps {
+            if self.words.waive(request) {
+                self.unsealed.push(&Memo::Repeated { request, at: framer.saved() });
+            } else if has_handed_over && self.words.hear(request, voters, quorum.index()) {
+                self.unsealed_apart.push(&Memo::Intact { sweep: request, voters });
             }
         }
-        self.copied = Some(discarded.clone());
     }
 
     /// Lets an intake that starts later go on with this one's waits, and not begin them again.
@@ -263,72 +354,94 @@ impl Repeats {
         }
         if self.stretch.is_none() {
             let sealed = framer.next_position().previous();
-            let branches = Vec::from_iter(self.branches_waiting(own, sealed));
+            let firsts = self.waiting.ends().map(|[first, _]| first);
+            let own = firsts.filter(|first| first.memo.stream == own && first.memo.position <= sealed);
+            let branches = Vec::from_iter(own.map(|first| first.branch));
             self.stretch = (!branches.is_empty()).then_some((now, sealed, branches));
         }
     }
 
-    /// The branches on which a request waits in that stream, up to that position.
-    fn branches_waiting(&self, stream: u8, through: Position) -> impl Iterator<Item = u16> {
-        let first_from = |branch| {
-            let start = *RequestId::all_through(branch, 0, Position(0)).start();
-            self.waiting.range(start..).next().map(|(id, _)| id.branch)
-        };
-        std::iter::successors(first_from(0), move |branch| first_from(branch.checked_add(1)?)).filter(
-            move |&branch| {
-                self.waiting.range(RequestId::all_through(branch, stream, through)).next().is_some()
-            },
-        )
+    /// The same for other intakes' requests, and less often, since it matters only if those intakes die.
+    fn note_others_time(&mut self, now: Time, own: u8, horizon: Horizon) {
+        if let Some((_, lasts)) = self.watch.take_if(|it| it.0 < horizon(REPEAT_STEP)) {
+            for last in lasts {
+                self.unsealed_apart.push(&Memo::Watched { last, seconds: REPEAT_STEP.as_secs() as u16 });
+            }
+        }
+        if self.watch.is_none() {
+            let lasts = self.waiting.ends().map(|[_, last]| last);
+            let lasts = Vec::from_iter(lasts.filter(|last| last.memo.stream != own));
+            self.watch = (!lasts.is_empty()).then_some((now, lasts));
+        }
     }
 
     /// Forgets the requests whose repeats are `done`.
     pub(super) fn review(&mut self, now: Time, synced: &Positions, done: &Positions) {
+        self.is_all_copied &= !self.waiting.move_to_copies(synced, at_risk(&self.expiring, &self.coverage));
         if now < self.next_review {
             return;
         }
         self.next_review = now + REPEAT_REVIEW_INTERVAL;
         // `synced` passes over what the logs have dropped, so it counts only once the copies of that are in.
-        let read = if self.abreast_since.is_some() { synced } else { &self.finished };
-        self.repeated.retain(|request, repeat| {
-            self.countdown.forget(request);
-            let is_over = repeat.is_within(done)
-                && (self.waiting.remove(request).is_some() || request.memo.is_within(read));
-            if is_over && !self.coverage.includes(*request) && self.witnessed.len() < MAX_WITNESSED {
-                self.witnessed.insert(*request);
+        let read = if self.abreast.is_some() { synced } else { &self.finished };
+        // A receipt waits for `forgotten` to be done, so forgetting early can only delay one.
+        let is_swamped = self.abreast.is_none() && self.repeated.len() > MAX_REPEATED_UNTIL_ABREAST;
+        self.repeated.retain(|&request, &mut (repeat, is_read)| {
+            if !(repeat.is_within(done) || is_swamped && is_read) {
+                return true;
             }
-            if is_over && !repeat.is_within(&self.forgotten) {
+            let (witnessed, order) = &mut self.witnessed;
+            if !self.coverage.includes(request) {
+                order.extend(witnessed.insert(request).then_some(request));
+                order
+                    .drain(..order.len().saturating_sub(MAX_WITNESSED))
+                    .for_each(|it| _ = witnessed.remove(&it));
+            } else if !is_read && !request.memo.is_within(read) {
+                return true;
+            }
+            if !repeat.is_within(&self.forgotten) {
                 if self.past.back().is_none_or(|&(at, ..)| now - at >= REPEAT_STEP) {
                     self.past.push_back((now, self.finished.clone(), self.forgotten.clone()));
                     self.past.drain(..self.past.len().saturating_sub(MAX_PAST));
                 }
                 self.forgotten[usize::from(repeat.stream)] = repeat.position;
             }
-            !is_over
+            false
         });
         if !self.later.back().unwrap_or(&self.finished).covers(read) {
             self.later.push_back(read.clone());
         }
-        while let Some(next) = self.later.front()
-            && !(0..)
-                .zip(next.iter())
-                .any(|(stream, &through)| self.branches_waiting(stream, through).next().is_some())
+        let mut limit = self.waiting.unneeded();
+        for [RequestId { memo, .. }, _] in self.waiting.ends().chain(ends(&self.repeated)) {
+            let limit = &mut limit[usize::from(memo.stream)];
+            *limit = memo.position.previous().min(*limit);
+        }
+        // The next process takes what is synced for `forgotten`.
+        while let Some(next) =
+            self.later.pop_front_if(|next| limit.covers(next) && synced.covers(&self.forgotten))
         {
-            self.finished.raise_to(next);
-            self.later.pop_front();
+            self.finished.raise_to(&next);
         }
     }
 
-    /// Once the repeat that this ID asked for is done by leases, positions within which it lies.
+    /// Once the repeat that this ID asked for is saved, positions within which it lies.
     pub fn bound(&self, id: PurgeId, synced: &Positions) -> Option<&Positions> {
-        if !id.has_repeat() || RequestId::all_of(id).any(|it| self.waiting.contains_key(&it)) {
+        let is_open = |it| self.waiting.get(it).is_some() || self.repeated.contains_key(&it);
+        if !id.has_repeat() || RequestId::all_of(id).any(is_open) {
             return None;
         }
-        if !RequestId::all_of(id).all(|it| self.coverage.includes(it)) {
-            return RequestId::all_of(id).all(|it| self.witnessed.contains(&it)).then_some(&self.forgotten);
+        let read = if self.abreast.is_some() { synced } else { &self.finished };
+        let has_read = |it: RequestId| self.coverage.includes(it) && it.memo.is_within(read);
+        if !RequestId::all_of(id).all(has_read) {
+            let is_over = |it| has_read(it) || self.witnessed.0.contains(&it);
+            return RequestId::all_of(id).all(is_over).then_some(&self.forgotten);
         }
-        id.is_within(if self.abreast_since.is_some() { synced } else { &self.finished }).then(|| {
-            let first = self.past.partition_point(|(_, finished, _)| !id.is_within(finished));
-            self.past.get(first).map_or(&self.forgotten, |(.., forgotten)| forgotten)
-        })
+        let first = self.past.partition_point(|(_, finished, _)| !id.is_within(finished));
+        Some(self.past.get(first).map_or(&self.forgotten, |(.., forgotten)| forgotten))
     }
+}
+
+/// Whether an intake on a new disk might not get a memo in that place.
+fn at_risk(expiring: &Positions, coverage: &Coverage) -> impl Fn(MemoId) -> bool {
+    |place| place.is_within(expiring) || place.is_among(&coverage.unread)
 }

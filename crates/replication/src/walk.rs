@@ -1,23 +1,35 @@
+use std::collections::VecDeque;
+
 use larkspur_frame::Frame;
-use larkspur_types::position::Position;
 use larkspur_types::span::Span;
-use larkspur_wire::CHUNK_FRAMES;
+use larkspur_wire::ChunkName;
 
 use crate::disk::Read;
 
-/// Reads spans of the intake's own log, a chunk at a time.
+/// Reads spans of the intake's own log, a chunk at a time and oldest first.
 #[derive(Default)]
 pub(super) struct Walk {
-    /// Each is read from its end, since only a frame shows where the one before it lies.
-    pub unread: Vec<(u8, Span)>,
+    unread: VecDeque<(u8, Span)>,
     reading: Option<Read>,
 }
 
 impl Walk {
+    /// The spans must lie within [`crate::Stored::chunks`], since an epoch has far more positions than frames.
+    pub fn add(&mut self, stream: u8, spans: impl Iterator<Item = Span>) {
+        self.unread.extend(spans.map(|span| (stream, span)));
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.unread.is_empty() && self.reading.is_none()
+    }
+
     pub fn take_read(&mut self) -> Option<Read> {
-        let &(stream, span) = self.unread.last().filter(|_| self.reading.is_none())?;
-        let chunk_begins = Position(span.through.previous().0 / CHUNK_FRAMES * CHUNK_FRAMES);
-        self.reading = Some(Read { stream, span: Span { after: span.after.max(chunk_begins), ..span } });
+        let (stream, span) = self.unread.pop_front_if(|_| self.reading.is_none())?;
+        let through = span.through.min(ChunkName { stream, position: span.after.next() }.whole().through);
+        if through < span.through {
+            self.unread.push_front((stream, Span { after: through, ..span }));
+        }
+        self.reading = Some(Read { stream, span: Span { through, ..span } });
         self.reading
     }
 
@@ -28,14 +40,6 @@ impl Walk {
         frames: &'a [Frame],
     ) -> Option<impl Iterator<Item = &'a Frame> + use<'a>> {
         self.reading.take_if(|reading| *reading == read)?;
-        let frames = frames.iter().filter(move |frame| frame.position <= read.span.through);
-        let reached = frames.clone().map(|frame| frame.span().after).min();
-        self.unread.retain_mut(|(stream, span)| {
-            if (*stream, span.through) == (read.stream, read.span.through) {
-                span.through = reached.map_or(span.after, |reached| reached.min(read.span.after));
-            }
-            span.after < span.through
-        });
-        Some(frames)
+        Some(frames.iter().filter(move |frame| frame.position <= read.span.through))
     }
 }

@@ -4,6 +4,7 @@
 //! `done` means. Time counts in whole steps, each of which stands for one that peers' clocks can witness.
 
 pub mod logs;
+pub mod sweeps;
 
 use stateright::{Model, Property};
 
@@ -21,7 +22,7 @@ const TAKER: usize = 0;
 pub enum Rule {
     /// A step ends only once a peer's clock has shown it too.
     TwoClocks,
-    /// A start adds up only the time that the request's own stream has written down.
+    /// A start adds up only the time that one stream has written down.
     OneStreamsTime,
     /// The memo of a repeat is written only once a majority has saved the purges.
     MemoAfterSaving,
@@ -60,8 +61,8 @@ struct Process {
 pub struct World {
     now: u8,
     restarts: u8,
-    /// The steps in memos.
-    written: u8,
+    /// The steps in the memos of the taker's stream, and of one other.
+    written: [u8; 2],
     processes: [Process; INTAKES],
     fates: [Fate; INTAKES],
     has_memo: [bool; INTAKES],
@@ -138,7 +139,7 @@ impl Model for Bounds {
             Action::EndStep(own) => {
                 next.processes[own].waited += 1;
                 next.processes[own].step_began = world.now;
-                next.written += u8::from(own == TAKER || self.without == Some(Rule::OneStreamsTime));
+                next.written.get_mut(own).into_iter().for_each(|steps| *steps += 1);
             }
             Action::Send(own) => next.fates[own] = Fate::Sealed,
             Action::Save(own) => next.fates[own] = Fate::Saved,
@@ -148,8 +149,13 @@ impl Model for Bounds {
             Action::Forget(own) => next.processes[own].has_forgotten = true,
             Action::Restart(own) => {
                 next.restarts += 1;
-                next.processes[own] =
-                    Process { waited: world.written, step_began: world.now, ..Process::default() };
+                let [takers, others] = world.written;
+                let waited = if self.without == Some(Rule::OneStreamsTime) {
+                    takers + others
+                } else {
+                    takers.max(others)
+                };
+                next.processes[own] = Process { waited, step_began: world.now, ..Process::default() };
                 if world.fates[own] == Fate::Sealed {
                     next.fates[own] = Fate::Covered;
                 }

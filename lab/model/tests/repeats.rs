@@ -1,6 +1,7 @@
 //! Repeats: searches, and each rule removed in turn.
 
 use larkspur_model::repeats::logs::{COVERS_ONLY_WHAT_CAME, IS_KNOWN, LogRule, Logs};
+use larkspur_model::repeats::sweeps::{FIRST_IS_OWED, SECOND_IS_OWED, SweepRule, Sweeps};
 use larkspur_model::repeats::{Bounds, NEVER_EARLY, NEVER_LOST, RECEIPT_IS_TRUE, Rule};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -43,27 +44,49 @@ fn each_rule_is_needed() {
 
 #[test]
 fn logs_that_drop_a_request_or_fork() {
-    let checker = Logs { untimely_restarts: 2, without: None }.checker().spawn_dfs().join();
+    let checker = Logs { without: None }.checker().spawn_dfs().join();
     checker.assert_properties();
     println!("{} states", checker.unique_state_count());
 }
 
 #[test]
-fn if_every_intake_restarts_before_its_copy_is_saved_the_repeat_is_lost_and_no_receipt_covers_it() {
-    let checker = Logs { untimely_restarts: 3, without: None }.checker().spawn_dfs().join();
+fn no_receipt_covers_a_repeat_that_the_logs_of_an_earlier_release_have_lost() {
+    let checker = Logs { without: Some(LogRule::KeptUntilCopied) }.checker().spawn_dfs().join();
     checker.assert_any_discovery(IS_KNOWN);
     checker.assert_no_discovery(COVERS_ONLY_WHAT_CAME);
 }
 
 #[test]
 fn each_rule_for_logs_is_needed() {
-    for (rule, untimely_restarts, broken) in [
-        (LogRule::CopiedForward, 0, IS_KNOWN),
-        (LogRule::DroppedIsUnread, 1, COVERS_ONLY_WHAT_CAME),
-        (LogRule::OnlyItsOwnBranch, 0, COVERS_ONLY_WHAT_CAME),
-        (LogRule::NamedByBranch, 0, COVERS_ONLY_WHAT_CAME),
+    for (rule, broken) in [
+        (LogRule::CopiedForward, IS_KNOWN),
+        (LogRule::KeptUntilCopied, IS_KNOWN),
+        (LogRule::DamagedIsUnread, COVERS_ONLY_WHAT_CAME),
+        (LogRule::DroppedIsUnread, COVERS_ONLY_WHAT_CAME),
+        (LogRule::OnlyItsOwnBranch, COVERS_ONLY_WHAT_CAME),
+        (LogRule::NamedByBranch, COVERS_ONLY_WHAT_CAME),
     ] {
-        let checker = Logs { untimely_restarts, without: Some(rule) }.checker().spawn_bfs().join();
+        let checker = Logs { without: Some(rule) }.checker().spawn_bfs().join();
+        println!("without {rule:?}: {:?}", checker.assert_any_discovery(broken).into_actions());
+    }
+}
+
+#[test]
+fn a_sweep_over_a_request_with_empty_and_old_disks() {
+    let checker = Sweeps { without: None }.checker().spawn_dfs().join();
+    checker.assert_properties();
+    println!("{} states", checker.unique_state_count());
+}
+
+#[test]
+fn each_rule_for_sweeps_is_needed() {
+    for (rule, broken) in [
+        (SweepRule::OrphansListedFirst, FIRST_IS_OWED),
+        (SweepRule::ListedUntilSaved, FIRST_IS_OWED),
+        (SweepRule::EveryVotersWord, SECOND_IS_OWED),
+        (SweepRule::LossIsStored, SECOND_IS_OWED),
+    ] {
+        let checker = Sweeps { without: Some(rule) }.checker().spawn_bfs().join();
         println!("without {rule:?}: {:?}", checker.assert_any_discovery(broken).into_actions());
     }
 }

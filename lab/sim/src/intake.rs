@@ -151,6 +151,7 @@ impl IntakeProcess {
                     }
                     host.notify(Notice::Synced(batch.frames));
                     core.handle_synced(now, &discarded);
+                    core.handle_expiring(&daemon.log.expiring());
                 }
                 Some((batch, Err(Error::Full))) => {
                     daemon.appended = Some(batch);

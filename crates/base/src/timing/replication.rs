@@ -58,6 +58,7 @@ fits!(SAVE_TIMEOUT => INTAKE_DOWN_AFTER);
 
 // ---- Repeats ----
 
+pub const LONGEST_REPEAT_WAIT_S: u16 = 3600;
 /// A wait is timed in such steps, each of which a peer's clock must show too. Each loses a round trip to that peer.
 pub const REPEAT_STEP: Duration = secs(8);
 /// How long an intake leaves a repeat to each that comes before it.

@@ -254,9 +254,17 @@ impl Intake {
         self.publish_sealed(now);
     }
 
-    /// The same, for purges that are to be sent again after so many seconds.
-    pub fn submit_twice(&mut self, ticket: u64, purges: &[Purge], after_s: u16, host: &mut impl IntakeHost) {
-        if let Err(refusal) = self.replication.submit_twice(ticket, purges, after_s) {
+    /// The same, for purges that are to be sent again after so many seconds. When many fall due at once, their
+    /// accounts take turns.
+    pub fn submit_twice(
+        &mut self,
+        ticket: u64,
+        account: u64,
+        purges: &[Purge],
+        after_s: u16,
+        host: &mut impl IntakeHost,
+    ) {
+        if let Err(refusal) = self.replication.submit_twice(ticket, account, purges, after_s) {
             host.settle(ticket, Err(refusal));
         }
     }
@@ -302,6 +310,11 @@ impl Intake {
         self.replication.handle_synced(now, discarded);
         self.node.catch_up.notice_discarded(self.replication.discarded());
         self.node.streams.skip_to(self.replication.discarded());
+    }
+
+    /// The log would drop everything through `expiring`, now or next, if nothing were owed for it.
+    pub fn handle_expiring(&mut self, expiring: &Positions) {
+        self.replication.repeats.notice_expiring(expiring);
     }
 
     /// The last [`IntakeHost::write_table`] is on disk.
@@ -501,6 +514,7 @@ impl Intake {
         if let Some(discarded) = catch_up.discarded() {
             catch_up.notice_gone(replication.dropped_everywhere(now, discarded));
         }
+        replication.take_damaged(now).into_iter().for_each(|name| catch_up.mend(name, streams));
         let replacement = |name| Some(catch_up.replacement(name)?.frames().map(|it| it.owned()).collect());
         replication.backfill(now, catch_up.backlog().unreached_for(now), replacement);
     }

@@ -11,6 +11,8 @@ pub struct Disk {
     pub frames: Vec<Frame>,
     /// Raise `marks.discarded` to have retention drop frames at the next sync.
     pub marks: Marks,
+    /// Raise it to have retention drop those frames as soon as the intake allows.
+    pub expiring: Positions,
     /// In true time.
     pub(super) marks_written: Option<Duration>,
     /// How far the machine's wall clock has been stepped forward since then.
@@ -38,6 +40,7 @@ impl Disk {
         Self {
             frames: Vec::new(),
             marks,
+            expiring: Positions::default(),
             marks_written: None,
             wall_clock_step: Duration::ZERO,
             once_held: Positions::zero(intakes),
@@ -64,7 +67,18 @@ impl Disk {
         let is_end =
             |frame: &&Frame| held[usize::from(frame.stream)].spans().any(|it| it.through == frame.position);
         let ends = self.frames.iter().filter(is_end).cloned().collect();
-        Stored { marks: self.marks.clone(), held, ends, once_held: self.once_held.clone(), marks_age }
+        let mut chunks = vec![SpanSet::default(); held.len()];
+        self.frames
+            .iter()
+            .for_each(|frame| chunks[usize::from(frame.stream)].insert(Span::at(frame.position)));
+        Stored {
+            marks: Marks { unneeded: None, ..self.marks.clone() },
+            held,
+            chunks,
+            ends,
+            once_held: self.once_held.clone(),
+            marks_age,
+        }
     }
 
     pub fn open_table(&self) -> StoredTable {
@@ -92,6 +106,9 @@ impl Disk {
             marks.discarded.raise_to(&self.marks.discarded);
             (self.marks, self.marks_written, self.wall_clock_step) = (marks, Some(now), Duration::ZERO);
         }
+        let mut expired = self.expiring.clone();
+        self.marks.droppable().iter().for_each(|droppable| expired.lower_to(droppable));
+        self.marks.discarded.raise_to(&expired);
         for (synced, &through) in self.ever_synced.iter_mut().zip(self.marks.discarded.iter()) {
             synced.insert(Span { after: Position(0), through });
         }

@@ -230,6 +230,7 @@ impl Machine {
             } else {
                 disk.commit(self.host.now, batch);
                 intake.handle_synced(now, &disk.marks.discarded);
+                intake.handle_expiring(&disk.expiring);
             }
         }
         if let Some(batch) = disk.unsynced_table.take_if(|_| !disk.is_held) {

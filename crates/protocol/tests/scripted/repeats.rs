@@ -1,5 +1,7 @@
 //! A purge that is to be sent again: never early, never lost, and with a true receipt.
 
+mod owed;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,13 +18,16 @@ struct Repeat {
 }
 
 impl Repeat {
+    /// Requests with different waits are from different publishers.
     fn try_ask(net: &mut Net, intake: NodeId, requests: &[(u64, u16)]) -> Option<Vec<Self>> {
         let asked = net.now();
         let mut next = (1 << 50) + asked.as_nanos() as u64;
         let tickets = Vec::from_iter(requests.iter().map(|&(count, after_s)| {
             let (ticket, numbers) = (next, next..next + count);
             let purges = Vec::from_iter(numbers.clone().map(|it| Purge::from_bytes(it.to_le_bytes())));
-            net.with_intake(intake, |intake, _, host| intake.submit_twice(ticket, &purges, after_s, host));
+            net.with_intake(intake, |intake, _, host| {
+                intake.submit_twice(ticket, after_s.into(), &purges, after_s, host)
+            });
             next += count;
             (ticket, numbers, asked + secs(after_s.into()))
         }));
@@ -226,6 +231,12 @@ fn fork(waits: [u16; 2], lasts: Duration) -> (Net, NodeId, [Repeat; 2]) {
     let set_clock = |net: &mut Net, wall_time| {
         net[0].intake_config = Some(IntakeConfig { wall_time, ..IntakeConfig::new(0) });
     };
+    // An epoch that opens with a sweep goes on with memos.
+    let ask_in_place = |net: &mut Net, after_s| {
+        let purge = |net: &mut Net| Some(net.acknowledged_purge(0)).and_then(|it| net.outcome(it)?.ok());
+        while purge(net).unwrap().position.sequence() < 5 {}
+        Repeat::ask(net, 0, after_s)
+    };
     let (mut net, edge) = network(3);
     set_clock(&mut net, secs(1000));
     net.restart(0);
@@ -234,12 +245,12 @@ fn fork(waits: [u16; 2], lasts: Duration) -> (Net, NodeId, [Repeat; 2]) {
         let taken = net.now();
         net.restart(0);
         net.run_until(secs(7), |net| all_accept(net, 0..2));
-        let repeat = Repeat::ask(net, 0, waits[0]);
+        let repeat = ask_in_place(net, waits[0]);
         net.run(lasts);
         set_clock(net, secs(1000) - (net.now() - taken));
         repeat
     });
-    let later = Repeat::ask(&mut net, 0, waits[1]);
+    let later = ask_in_place(&mut net, waits[1]);
     assert_eq!(
         PurgeId { branch: later.id.branch, ..forgotten.id },
         later.id,

@@ -15,8 +15,12 @@ const BRANCHES: usize = 2;
 /// The rules that a test can remove, one at a time.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LogRule {
-    /// A waiting request is copied into a new memo when its log drops it, or its stream forks.
+    /// A waiting request is copied into a new memo before its log drops it, or when its stream forks.
     CopiedForward,
+    /// The log drops a request only once it has a copy, or the memo of its repeat.
+    KeptUntilCopied,
+    /// A start concludes nothing about a frame that it cannot read.
+    DamagedIsUnread,
     /// A start concludes nothing about what its log has dropped.
     DroppedIsUnread,
     /// An intake concludes nothing about a branch that it has not followed.
@@ -27,8 +31,6 @@ pub enum LogRule {
 
 #[derive(Clone, Debug)]
 pub struct Logs {
-    /// How many restarts come between an intake's dropping a request and saving its copy. Others are unlimited.
-    pub untimely_restarts: u8,
     pub without: Option<LogRule>,
 }
 
@@ -38,6 +40,7 @@ struct Reader {
     branch: usize,
     has_dropped: bool,
     started_after_dropping: bool,
+    started_with_damage: bool,
     waiting: [bool; BRANCHES],
     witnessed: [bool; BRANCHES],
 }
@@ -47,7 +50,8 @@ pub struct Memos {
     readers: [Reader; INTAKES],
     copied: [bool; BRANCHES],
     repeated: [bool; BRANCHES],
-    untimely_restarts: u8,
+    /// The one log in which the request's frame has rotted.
+    damaged: Option<usize>,
 }
 
 impl Memos {
@@ -64,6 +68,7 @@ impl Memos {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LogAction {
     Drop(usize),
+    Damage(usize),
     Restart(usize),
     Copy(usize, usize),
     ReadCopy(usize, usize),
@@ -76,30 +81,27 @@ impl Logs {
         self.without != Some(rule)
     }
 
-    fn owes_copy(&self, memos: &Memos, own: usize, request: usize) -> bool {
-        let reader = memos.readers[own];
-        let is_at_risk = reader.has_dropped || memos.has_forked();
-        self.has(LogRule::CopiedForward) && is_at_risk && reader.waiting[request] && !memos.copied[request]
-    }
-
-    fn is_untimely(&self, memos: &Memos, own: usize) -> bool {
-        memos.requests().any(|request| self.owes_copy(memos, own, request))
-    }
-
     fn covers(&self, reader: &Reader, request: usize) -> bool {
         let is_unread = reader.started_after_dropping && self.has(LogRule::DroppedIsUnread)
+            || reader.started_with_damage && self.has(LogRule::DamagedIsUnread)
             || reader.branch != request && self.has(LogRule::OnlyItsOwnBranch);
         !reader.waiting[request] && (!is_unread || reader.witnessed[request])
     }
 
     fn allows(&self, memos: &Memos, action: LogAction) -> bool {
         match action {
-            // A request of a forgotten branch may be in one log only, so that one fault more loses it.
-            LogAction::Drop(_) => !memos.has_forked(),
-            LogAction::Restart(own) => {
-                memos.untimely_restarts < self.untimely_restarts || !self.is_untimely(memos, own)
+            LogAction::Drop(own) => {
+                // Only a log that an earlier release has kept can show the last of these rules at work.
+                let rules = [LogRule::KeptUntilCopied, LogRule::CopiedForward, LogRule::DroppedIsUnread];
+                let request = memos.readers[own].branch;
+                memos.copied[request] || memos.repeated[request] || !rules.into_iter().all(|it| self.has(it))
             }
-            LogAction::Copy(own, request) => self.owes_copy(memos, own, request),
+            // A request of a forgotten branch may be in one log only, so that one fault more loses it.
+            LogAction::Damage(_) => memos.damaged.is_none() && !memos.has_forked(),
+            LogAction::Restart(_) => true,
+            LogAction::Copy(own, request) => {
+                self.has(LogRule::CopiedForward) && memos.readers[own].waiting[request]
+            }
             LogAction::ReadCopy(_, request) => memos.copied[request],
             LogAction::Repeat(own, request) => memos.readers[own].waiting[request],
             LogAction::Forget(own, request) => {
@@ -124,7 +126,7 @@ impl Model for Logs {
     fn actions(&self, memos: &Memos, actions: &mut Vec<LogAction>) {
         use LogAction::*;
         for own in 0..INTAKES {
-            actions.extend([Drop(own), Restart(own)]);
+            actions.extend([Drop(own), Damage(own), Restart(own)]);
             for request in memos.requests() {
                 actions.extend([Copy, ReadCopy, Repeat, Forget].map(|action| action(own, request)));
             }
@@ -136,11 +138,12 @@ impl Model for Logs {
         let mut next = memos.clone();
         match action {
             LogAction::Drop(own) => next.readers[own].has_dropped = true,
+            LogAction::Damage(own) => next.damaged = Some(own),
             LogAction::Restart(own) => {
-                next.untimely_restarts += u8::from(self.is_untimely(memos, own));
                 let reader = &mut next.readers[own];
                 (reader.waiting, reader.witnessed) = (memos.copied, [false; BRANCHES]);
-                reader.waiting[reader.branch] |= !reader.has_dropped;
+                reader.started_with_damage = memos.damaged == Some(own);
+                reader.waiting[reader.branch] |= !reader.has_dropped && !reader.started_with_damage;
                 reader.started_after_dropping = reader.has_dropped;
             }
             LogAction::Copy(_, request) => next.copied[request] = true,
@@ -162,8 +165,13 @@ impl Model for Logs {
             }),
             Property::<Self>::always(IS_KNOWN, |_, memos| {
                 memos.requests().all(|request| {
-                    let has_it = |it: &Reader| it.waiting[request] || it.branch == request && !it.has_dropped;
-                    memos.repeated[request] || memos.copied[request] || memos.readers.iter().any(has_it)
+                    let has_it = |(own, it): (usize, &Reader)| {
+                        it.waiting[request]
+                            || it.branch == request && !it.has_dropped && memos.damaged != Some(own)
+                    };
+                    memos.repeated[request]
+                        || memos.copied[request]
+                        || memos.readers.iter().enumerate().any(has_it)
                 })
             }),
             Property::<Self>::sometimes(FINISHES, |logs, memos| {

@@ -1,0 +1,85 @@
+//! What an intake still owes for the frames in its log: repeats, and the purges that a sweep has passed over.
+//!
+//! Invariant: the log keeps each frame for which something is owed, whatever its limits, until a majority has saved
+//! that, or the log has a later copy.
+
+use larkspur_frame::Frame;
+use larkspur_types::position::Positions;
+use larkspur_types::span::SpanSet;
+use larkspur_types::{Purge, Time};
+use larkspur_wire::ChunkName;
+
+use crate::countdown::Horizon;
+use crate::request::SaveResult;
+use crate::{MAX_REQUEST_PURGES, Marks, Read, Refusal, Replication};
+
+impl Replication {
+    /// The memos follow the purges in one epoch, so their being saved and done speaks for the purges too.
+    pub fn submit_twice(
+        &mut self,
+        ticket: u64,
+        account: u64,
+        purges: &[Purge],
+        after_s: u16,
+    ) -> Result<(), Refusal> {
+        if !(1..=MAX_REQUEST_PURGES).contains(&purges.len()) {
+            return Err(Refusal::BadSize);
+        }
+        let first = self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering))?.append(purges);
+        self.repeats.submit((ticket, account), first.branch, purges, after_s);
+        Ok(())
+    }
+
+    pub fn tick_repeats(
+        &mut self,
+        now: Time,
+        horizon: Horizon,
+        done: &Positions,
+        settle: &mut impl FnMut(u64, SaveResult),
+    ) {
+        self.repeats.notice_expiring(self.writer.discarded());
+        self.repeats.review(now, self.quorum.synced(), done);
+        match self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering)) {
+            Ok(framer) => self.repeats.tick(now, framer, &self.quorum, horizon),
+            Err(refusal) => self.repeats.refuse(refusal, settle),
+        }
+    }
+
+    /// Queues a frame of any stream for the disk.
+    pub fn save(&mut self, frame: Frame) {
+        self.repeats.notice(&frame);
+        match self.orphans.notice(&frame, self.quorum.synced()) {
+            true => self.writer.add_after_marks(frame),
+            false => self.writer.add(frame),
+        }
+    }
+
+    /// Seals the orphans that have been read, and says which to read next.
+    pub fn adopt_orphans(&mut self) -> Option<Read> {
+        self.check_open().ok()?;
+        self.orphans.adopt(self.framer.as_mut()?)
+    }
+
+    /// Returns whether the read was for orphans or repeats.
+    pub fn handle_read(&mut self, read: Read, frames: &[Frame]) -> bool {
+        self.orphans.handle_read(read, frames) || self.repeats.handle_read(read, frames)
+    }
+
+    /// The chunks that may hold a request and could not be read, when it is time to ask peers for them.
+    pub fn take_damaged(&mut self, now: Time) -> Vec<ChunkName> {
+        self.repeats.recall.take_damaged(now, self.writer.discarded(), self.quorum.synced())
+    }
+
+    /// See [`Marks::unneeded`].
+    pub(crate) fn unneeded(&self) -> Positions {
+        Marks::before(&self.orphans.owed, self.repeats.unneeded())
+    }
+
+    /// The host may go by this for a while, so it spares nothing that has yet to come.
+    pub fn spare_frames(&self, now: Time) -> Positions {
+        let mut spare = self.copies.spare(now, self.index, self.quorum.voters());
+        spare.lower_to(&self.unneeded());
+        spare.lower_to(&self.orphans.chunks.iter().map(SpanSet::highest).collect());
+        spare
+    }
+}
