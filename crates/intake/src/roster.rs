@@ -130,6 +130,15 @@ pub async fn stop_when_removed(protocol: Protocol<IntakeMachine>, shutdown: Canc
         was_out = is_out;
         sleep(NOTICE).await;
     }
+    let owes = async || protocol.call(|machine, _| machine.core().owes_bequest()).await == Some(true);
+    if owes().await {
+        tracing::warn!(
+            "this intake has been removed, and runs on until a present intake has the purges that it holds"
+        );
+        while owes().await {
+            sleep(NOTICE).await;
+        }
+    }
     tracing::info!("this intake has been removed from the network, and stops");
     shutdown.cancel();
 }

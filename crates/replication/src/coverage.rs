@@ -3,6 +3,8 @@
 //! It keeps no list of finished requests, and takes one for finished if it does not wait. That holds only for these.
 //! Invariant: when a list overflows, fewer requests are covered, never more.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use larkspur_types::position::{PerIntake, Position, Positions};
 use larkspur_types::span::Span;
 use larkspur_wire::Fence;
@@ -13,6 +15,27 @@ use crate::memo::RequestId;
 /// Together they fit a record of the log.
 const MAX_UNREAD: usize = 64;
 const MAX_LEFT_BRANCHES: usize = 48;
+const MAX_WITNESSED: usize = 100_000;
+
+/// The latest requests outside the [`Coverage`] whose repeats this process has seen done, or been told of.
+#[derive(Default)]
+pub(super) struct Witnessed {
+    requests: BTreeSet<RequestId>,
+    oldest_first: VecDeque<RequestId>,
+}
+
+impl Witnessed {
+    pub fn contains(&self, request: RequestId) -> bool {
+        self.requests.contains(&request)
+    }
+
+    pub fn insert(&mut self, request: RequestId) {
+        self.oldest_first.extend(self.requests.insert(request).then_some(request));
+        if let Some(oldest) = self.oldest_first.pop_front_if(|_| self.requests.len() > MAX_WITNESSED) {
+            self.requests.remove(&oldest);
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Coverage {

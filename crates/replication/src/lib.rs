@@ -16,6 +16,7 @@
 //! 4. Every request is settled exactly once, with an ID or a [`Refusal`].
 
 mod backfill;
+mod bequest;
 mod birth;
 mod claimer;
 mod copies;
@@ -23,6 +24,7 @@ mod countdown;
 mod coverage;
 mod disk;
 mod framer;
+mod inquiry;
 mod lost_changes;
 mod memo;
 mod mileage;
@@ -61,6 +63,7 @@ use larkspur_types::{Purge, Time, VERSIONS_IN_A_LEAP};
 use larkspur_wire::{ChunkName, Context};
 
 use backfill::Backfill;
+use bequest::Bequests;
 use birth::Birth;
 use claimer::Claimer;
 use copies::Copies;
@@ -113,6 +116,7 @@ pub struct Replication {
     /// The epoch that it last claimed by a skip, and the one before.
     skip: (u32, u32),
     orphans: Orphans,
+    pub bequests: Bequests,
     pub repeats: Repeats,
     backfill: Backfill,
     copies: Copies,
@@ -176,6 +180,7 @@ impl Replication {
             vote_record: None,
             skip: (0, 0),
             orphans: Orphans::new(&stored),
+            bequests: Bequests::new(&stored),
             repeats: Repeats::new(&stored),
             writer: GroupCommit::new(stored, now),
             reporter: Reporter::new(own.index, intakes),

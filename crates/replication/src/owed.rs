@@ -1,13 +1,14 @@
-//! What an intake still owes for the frames in its log: repeats, and the purges that a sweep has passed over.
+//! What an intake still owes for the frames in its log: repeats, and the purges that a sweep or its removal has passed over.
 //!
 //! Invariant: the log keeps each frame for which something is owed, whatever its limits, until a majority has saved
 //! that, or the log has a later copy.
 
+use larkspur_base::Network;
 use larkspur_frame::Frame;
 use larkspur_types::position::Positions;
 use larkspur_types::span::SpanSet;
 use larkspur_types::{Purge, Time};
-use larkspur_wire::ChunkName;
+use larkspur_wire::{ChunkName, Context};
 
 use crate::countdown::Horizon;
 use crate::request::SaveResult;
@@ -60,9 +61,33 @@ impl Replication {
         self.orphans.adopt(self.framer.as_mut()?)
     }
 
-    /// Returns whether the read was for orphans or repeats.
+    /// Whether this intake has been removed, and may hold a purge that the present intakes lack.
+    pub fn owes_bequest(&self) -> bool {
+        self.is_unlisted && !self.has_failed() && !self.bequests.is_over()
+    }
+
+    /// Returns what to read from the log.
+    pub fn tick_bequests(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) -> Vec<Read> {
+        let framer = self.check_open().ok().and(self.framer.as_mut());
+        let mut reads = self.bequests.inherit(now, framer, cx, network);
+        match self.is_unlisted {
+            true => reads.extend(self.bequests.bequeath(
+                now,
+                &self.orphans.chunks,
+                self.quorum.synced(),
+                cx,
+                network,
+            )),
+            false => self.bequests.withdraw(),
+        }
+        reads
+    }
+
+    /// Returns whether the read was for orphans, repeats or a bequest.
     pub fn handle_read(&mut self, read: Read, frames: &[Frame]) -> bool {
-        self.orphans.handle_read(read, frames) || self.repeats.handle_read(read, frames)
+        self.orphans.handle_read(read, frames)
+            || self.repeats.handle_read(read, frames)
+            || self.bequests.handle_read(read, frames, [self.quorum.synced(), self.writer.discarded()])
     }
 
     /// The chunks that may hold a request and could not be read, when it is time to ask peers for them.

@@ -14,14 +14,14 @@ use crate::walk::Walk;
 const MOST_HOLES_SOUGHT: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Recall {
+pub(super) struct LogRecall {
     pub walk: Walk,
     /// What counted as held at the start, and no frame has shown since.
     unseen: Vec<SpanSet>,
     next_search: Time,
 }
 
-impl Recall {
+impl LogRecall {
     pub fn new(stored: &Stored, finished: &Positions) -> Self {
         let mut recall = Self { unseen: stored.held.clone(), ..Self::default() };
         for ((stream, unseen), chunks) in (0..).zip(&mut recall.unseen).zip(&stored.chunks) {

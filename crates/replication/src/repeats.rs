@@ -6,6 +6,7 @@
 //! Invariant: a request stays in `waiting`, and in the log, until a memo says that a repeat of it is saved. The intake
 //! writes a copy if the log is soon to drop its frame, a later frame covers it, or a stream forks.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use larkspur_base::timing::{
@@ -17,22 +18,23 @@ use larkspur_types::span::{Span, SpanSet};
 use larkspur_types::{Purge, Time};
 
 use crate::countdown::{Countdown, Horizon};
-use crate::coverage::Coverage;
+use crate::coverage::{Coverage, Witnessed};
 use crate::disk::{Read, Stored};
 use crate::framer::Framer;
 use crate::memo::{MAX_MEMO_PURGES, Memo, MemoId, Memos, RequestId};
 use crate::quorum::Quorum;
-use crate::recall::Recall;
+use crate::recall::LogRecall;
 use crate::request::{PurgeId, Refusal, SaveResult};
 use crate::second_sweeps::{self, Words};
-use crate::turns::Turns;
-use crate::waiting::{RepeatRequest, Waiting, ends};
+use crate::turns::RepeatTurns;
+use crate::waiting::{RepeatRequest, WaitingRepeats, ends};
 
 /// 100,000 a second, so that what fell due in an outage does not crowd out fresh purges.
 const PURGES_PER_TICK: usize = 2000;
 /// At one for each step, they outlast the longest time for which a publisher may serve stale.
 const MAX_PAST: usize = 12_000;
-const MAX_WITNESSED: usize = 100_000;
+/// In one tick.
+const MAX_DOUBTS: usize = 64;
 /// An intake that is still copying a long log keeps only so many saved repeats until they are done.
 const MAX_REPEATED_UNTIL_ABREAST: usize = 20_000;
 
@@ -47,22 +49,23 @@ struct Ticket {
 
 #[derive(Default)]
 pub struct Repeats {
-    pub(super) recall: Recall,
+    pub(super) recall: LogRecall,
     /// See [`crate::Marks::repeated`].
     finished: Positions,
     /// What was synced at later times. One of these becomes `finished`, so that a start which reads a request also
     /// reads the memo of its repeat, in whichever stream that is.
     later: VecDeque<Positions>,
     next_review: Time,
-    waiting: Waiting,
+    waiting: WaitingRepeats,
     /// The log has dropped these, or is soon to.
     expiring: Positions,
     /// Whether each request that is at risk has a later copy.
     is_all_copied: bool,
     /// A request outside it may be known only to intakes that are away.
     pub(super) coverage: Coverage,
-    /// The latest requests outside it whose repeats this process has seen done, and the same in order.
-    witnessed: (BTreeSet<RequestId>, VecDeque<RequestId>),
+    witnessed: Witnessed,
+    /// The IDs outside both whose receipts have just been wanted.
+    pub(super) doubts: RefCell<BTreeSet<PurgeId>>,
     /// See [`crate::Marks::has_lost_log`].
     pub(super) has_lost_log: bool,
     words: Words,
@@ -70,7 +73,7 @@ pub struct Repeats {
     /// For each stream, the requests whose waits have ended, and when.
     due: [VecDeque<(Time, RequestId)>; MAX_INTAKES],
     /// Those that it falls to this intake to send.
-    turns: Turns,
+    turns: RepeatTurns,
     /// Sent by this intake, and not yet saved.
     sent: Vec<(Position, Vec<RequestId>)>,
     /// Where each request's repeat was saved, and whether the request has been read.
@@ -101,7 +104,7 @@ impl Repeats {
         let mut forgotten = stored.once_held.clone();
         forgotten.raise_to(&held);
         let mut repeats = Self {
-            recall: Recall::new(stored, finished),
+            recall: LogRecall::new(stored, finished),
             finished: finished.clone(),
             coverage: Coverage::new(&stored.marks),
             has_lost_log: stored.marks.has_lost_log || !held.covers(&stored.once_held),
@@ -213,7 +216,7 @@ impl Repeats {
     fn add(&mut self, id: RequestId, request: RepeatRequest) {
         let after_s = request.after_s;
         let is_finished =
-            id.memo.is_within(&self.finished) && self.coverage.includes(id) || self.witnessed.0.contains(&id);
+            id.memo.is_within(&self.finished) && self.coverage.includes(id) || self.witnessed.contains(id);
         if let Some((_, is_read)) = self.repeated.get_mut(&id) {
             *is_read = true;
         } else if !is_finished && self.waiting.add(id, request) {
@@ -390,12 +393,8 @@ impl Repeats {
             if !(repeat.is_within(done) || is_swamped && is_read) {
                 return true;
             }
-            let (witnessed, order) = &mut self.witnessed;
             if !self.coverage.includes(request) {
-                order.extend(witnessed.insert(request).then_some(request));
-                order
-                    .drain(..order.len().saturating_sub(MAX_WITNESSED))
-                    .for_each(|it| _ = witnessed.remove(&it));
+                self.witnessed.insert(request);
             } else if !is_read && !request.memo.is_within(read) {
                 return true;
             }
@@ -424,8 +423,28 @@ impl Repeats {
         }
     }
 
-    /// Once the repeat that this ID asked for is saved, positions within which it lies.
+    /// Takes another intake's word that the repeat is saved, within `bound`.
+    pub(super) fn take_word(&mut self, id: PurgeId, bound: &Positions) {
+        RequestId::all_of(id).for_each(|request| self.witnessed.insert(request));
+        self.forgotten.raise_to(bound);
+    }
+
+    /// Once the repeat that this ID asked for is saved, positions within which it lies. If only other intakes can know,
+    /// they are asked at the next tick.
     pub fn bound(&self, id: PurgeId, synced: &Positions) -> Option<&Positions> {
+        let (bound, mut doubts) = (self.known_bound(id, synced), self.doubts.borrow_mut());
+        let is_unknown = |it| !self.coverage.includes(it) && self.waiting.get(it).is_none();
+        if bound.is_none()
+            && id.has_repeat()
+            && doubts.len() < MAX_DOUBTS
+            && RequestId::all_of(id).any(is_unknown)
+        {
+            doubts.insert(id);
+        }
+        bound
+    }
+
+    pub(super) fn known_bound(&self, id: PurgeId, synced: &Positions) -> Option<&Positions> {
         let is_open = |it| self.waiting.get(it).is_some() || self.repeated.contains_key(&it);
         if !id.has_repeat() || RequestId::all_of(id).any(is_open) {
             return None;
@@ -433,7 +452,7 @@ impl Repeats {
         let read = if self.abreast.is_some() { synced } else { &self.finished };
         let has_read = |it: RequestId| self.coverage.includes(it) && it.memo.is_within(read);
         if !RequestId::all_of(id).all(has_read) {
-            let is_over = |it| has_read(it) || self.witnessed.0.contains(&it);
+            let is_over = |it| has_read(it) || self.witnessed.contains(it);
             return RequestId::all_of(id).all(is_over).then_some(&self.forgotten);
         }
         let first = self.past.partition_point(|(_, finished, _)| !id.is_within(finished));
@@ -444,4 +463,34 @@ impl Repeats {
 /// Whether an intake on a new disk might not get a memo in that place.
 fn at_risk(expiring: &Positions, coverage: &Coverage) -> impl Fn(MemoId) -> bool {
     |place| place.is_within(expiring) || place.is_among(&coverage.unread)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_intake_that_copies_a_long_log_keeps_few_of_its_finished_requests() {
+        let (mut repeats, mut memos) = (Repeats::new(&Stored::empty(1)), Memos::default());
+        for number in 1..=3 * MAX_REPEATED_UNTIL_ABREAST as u64 {
+            let position = Position::new(1, number);
+            let request = RequestId { branch: 0, memo: MemoId { stream: 0, position, index: 0 } };
+            memos.push(&Memo::Again { branch: 0, after_s: 1, purges: vec![[2; Purge::BYTES]] });
+            memos.push(&Memo::Repeated { request, at: position });
+            for payload in memos.take() {
+                repeats.notice(&Frame {
+                    stream: 0,
+                    position,
+                    skipped: 0,
+                    stamp_us: 0,
+                    payload: payload.into(),
+                });
+            }
+            // Nothing is done for it until it has recovered.
+            let now = Time::ZERO + REPEAT_REVIEW_INTERVAL * (number / 1000) as u32;
+            repeats.review(now, &Positions::from_iter([position]), &Positions::default());
+            assert!(repeats.repeated.len() <= MAX_REPEATED_UNTIL_ABREAST + 1000);
+        }
+        assert_eq!(repeats.waiting.ends().count(), 0);
+    }
 }

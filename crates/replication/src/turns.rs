@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use crate::memo::RequestId;
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct RepeatTurns {
     queues: BTreeMap<u64, VecDeque<RequestId>>,
     /// The accounts that have a queue, with the next first.
     order: VecDeque<u64>,
 }
 
-impl Turns {
+impl RepeatTurns {
     pub fn push(&mut self, account: u64, request: RequestId) {
         let queue = self.queues.entry(account).or_default();
         self.order.extend(queue.is_empty().then_some(account));

@@ -20,7 +20,7 @@ pub(super) struct RepeatRequest {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum CopyState {
+enum CopyNeed {
     /// One is made once its place is at risk.
     Unneeded,
     Needed,
@@ -28,8 +28,8 @@ enum CopyState {
 }
 
 #[derive(Default)]
-pub(super) struct Waiting {
-    requests: BTreeMap<RequestId, (RepeatRequest, CopyState)>,
+pub(super) struct WaitingRepeats {
+    requests: BTreeMap<RequestId, (RepeatRequest, CopyNeed)>,
     /// How many requests have their place in each frame.
     places: BTreeMap<(u8, Position), u32>,
     unsynced_copies: Vec<(RequestId, MemoId)>,
@@ -37,7 +37,7 @@ pub(super) struct Waiting {
     pub sweeps: BTreeSet<RequestId>,
 }
 
-impl Waiting {
+impl WaitingRepeats {
     pub fn get(&self, id: RequestId) -> Option<&RepeatRequest> {
         self.requests.get(&id).map(|(request, _)| request)
     }
@@ -47,12 +47,12 @@ impl Waiting {
         let place = request.place;
         if let Some((known, copy)) = self.requests.get_mut(&id) {
             if known.place != place {
-                *copy = CopyState::Unsynced;
+                *copy = CopyNeed::Unsynced;
                 self.unsynced_copies.push((id, place));
             }
             return false;
         }
-        self.requests.insert(id, (request, CopyState::Unneeded));
+        self.requests.insert(id, (request, CopyNeed::Unneeded));
         self.sweeps.extend(id.is_of_sweep().then_some(id));
         self.enter(place);
         true
@@ -94,7 +94,7 @@ impl Waiting {
             let Some((request, copy)) = self.requests.get_mut(&id) else { continue };
             let old = request.place;
             let best = if is_at_risk(new) && !is_at_risk(old) { old } else { new };
-            (request.place, *copy) = (best, CopyState::Unneeded);
+            (request.place, *copy) = (best, CopyNeed::Unneeded);
             needs_copies |= is_at_risk(best);
             self.enter(best);
             self.leave(old);
@@ -105,7 +105,7 @@ impl Waiting {
     /// Other logs may have other frames in these requests' places, so each needs a new copy.
     pub fn notice_fork(&mut self) {
         self.unsynced_copies.clear();
-        self.requests.values_mut().for_each(|(_, copy)| *copy = CopyState::Needed);
+        self.requests.values_mut().for_each(|(_, copy)| *copy = CopyNeed::Needed);
     }
 
     /// Writes copies of at most `room` purges. Returns whether no more are needed.
@@ -116,10 +116,10 @@ impl Waiting {
         mut write: impl FnMut(Memo),
     ) -> bool {
         for (&request, (RepeatRequest { purges, after_s, place, .. }, copy)) in &mut self.requests {
-            if *copy == CopyState::Needed || *copy == CopyState::Unneeded && is_at_risk(*place) {
+            if *copy == CopyNeed::Needed || *copy == CopyNeed::Unneeded && is_at_risk(*place) {
                 let Some(left) = room.checked_sub(purges.len()) else { return false };
                 write(Memo::Copied { request, after_s: *after_s, purges: purges.to_vec() });
-                (room, *copy) = (left, CopyState::Unsynced);
+                (room, *copy) = (left, CopyNeed::Unsynced);
             }
         }
         true

@@ -323,6 +323,20 @@ fn encoded(value: impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(&value).unwrap()
 }
 
+fn debt_messages() -> [(&'static str, Body); 4] {
+    use crate::{BequeathedFrame, BequestMessage, RepeatInquiry};
+    let (stream, position) = (1, SPAN.through);
+    let frame = BequeathedFrame { stream, position, stamp_us: 4_000_000 };
+    let answer = Some((6, [SPAN.after, SPAN.through].into_iter().collect()));
+    let inquiry = RepeatInquiry { stream, position, frames: 0x82, index: 3, branch: 700, answer };
+    [
+        ("bequest_offer", Body::Bequest(BequestMessage::Offer { frame, is_recent: true })),
+        ("bequest_known", Body::Bequest(BequestMessage::Known(frame))),
+        ("bequest_saved", Body::Bequest(BequestMessage::Saved(frame))),
+        ("repeat_inquiry", Body::RepeatInquiry(Box::new(inquiry))),
+    ]
+}
+
 /// Every kind with its tail, and every variant of the types inside them.
 fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let mut batches = Batches::new(usize::MAX);
@@ -436,6 +450,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         .map(|(name, body)| (name, body, Vec::new()))
         .chain(with_tails)
         .chain(bundles)
+        .chain(debt_messages().map(|(name, body)| (name, body, Vec::new())))
         .collect()
 }
 

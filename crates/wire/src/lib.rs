@@ -14,6 +14,7 @@
 //! streams that it names. Decoding does not show who sent a message.
 
 mod ask_batch;
+mod bequest;
 mod city;
 #[cfg(test)]
 mod compatibility;
@@ -40,6 +41,7 @@ mod symptom;
 mod vouch;
 
 pub use ask_batch::{AskBatch, AskTally, PackedAsks};
+pub use bequest::{BequeathedFrame, BequestMessage};
 pub use city::{CityId, CityView, Join, LINE, MemberReport, NEIGHBOURS, NearestSites, Placement};
 pub use context::Context;
 pub use digest::{Digest, StreamDigest};
@@ -53,7 +55,7 @@ pub use lease::{
     About, CarriedAsk, CarriedGrant, Confirmation, Consignment, CourierProbe, Grant, GrantBatch, Handout,
     LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
 };
-pub use message::{Body, DiskStanding, Message, Pull, Report, message_kind};
+pub use message::{Body, DiskStanding, Message, Pull, RepeatInquiry, Report, message_kind};
 pub use network::{Blank, FormerTable, Introduction};
 pub use origins::{
     ANY_TABLE, GraceReport, HOLDERS_IN_A_MESSAGE, HolderId, Knowledge, OriginGrant, OriginHolder,

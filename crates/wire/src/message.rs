@@ -10,6 +10,7 @@ use larkspur_types::span::Span;
 use serde::{Deserialize, Serialize};
 
 use crate::ask_batch::AskBatch;
+use crate::bequest::BequestMessage;
 use crate::city::Join;
 use crate::envelope::{Envelope, Undecodable};
 use crate::exchange::{GossipAnswer, GossipAsk, Nonce};
@@ -79,6 +80,8 @@ pub enum Body {
     Blank(Blank),
     FormerTable(FormerTable),
     Origins(Box<OriginMessage>),
+    Bequest(BequestMessage),
+    RepeatInquiry(Box<RepeatInquiry>),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -87,6 +90,18 @@ pub enum Body {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Pull {
     pub wanted: Vec<(u8, Span)>,
+}
+
+/// Asks whether the repeat of the request with this ID has been saved. An intake that does not know so is silent.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RepeatInquiry {
+    pub stream: u8,
+    pub position: Position,
+    pub frames: u8,
+    pub index: u8,
+    pub branch: u16,
+    /// On the branches with this name, the repeat lies within these positions.
+    pub answer: Option<(u32, Positions)>,
 }
 
 /// All that one intake tells another. `synced` is its vote. `nonce` asks a question, which the next report in the
@@ -203,7 +218,7 @@ impl Body {
     pub fn is_between_intakes(&self) -> bool {
         match self {
             Self::Report(_) | Self::Sightings(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
-            Self::Blank(_) | Self::Origins(_) => true,
+            Self::Blank(_) | Self::Origins(_) | Self::Bequest(_) | Self::RepeatInquiry(_) => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
             Self::TableFetch(fetch) => fetch.name.has_secrets,
@@ -222,6 +237,8 @@ impl Body {
             Self::Pull(pull) => pull.wanted.iter().all(|&(stream, _)| exists(stream)),
             // It may come from an intake that was added, of which the receiver has yet to learn.
             Self::Blank(blank) => usize::from(blank.index) < larkspur_types::position::MAX_INTAKES,
+            Self::Bequest(BequestMessage::Offer { frame, .. }) => exists(frame.stream),
+            Self::RepeatInquiry(inquiry) => exists(inquiry.stream),
             Self::Seat(seat) => exists(seat.index),
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),

@@ -140,11 +140,3 @@ fn gaps(streams: &Streams, goal: &Positions) -> impl Iterator<Item = (u8, Span)>
         stream.held.gaps(Span { after: Position(0), through }).map(move |gap| (index, gap))
     })
 }
-
-impl super::CatchUp {
-    /// Reads a chunk from the log, so that the worker fetches it from a peer if it is damaged.
-    pub fn mend(&mut self, name: larkspur_catch_up::ChunkName, streams: &Streams) {
-        self.is_worker_busy = true;
-        self.read(name, streams);
-    }
-}

@@ -198,6 +198,8 @@ impl Intake {
                 let seat = IntakeSeat::new(self.node.cx.address(), index, epoch, self.keys());
                 self.node.cx.outbox.send(from, &Body::Seat(Box::new(seat)), host);
             }
+            Body::Bequest(message) => self.replication.bequests.hear(now, from, message, tail),
+            Body::RepeatInquiry(inquiry) => self.replication.hear_inquiry(from, *inquiry, &mut node.cx, host),
             Body::Blank(blank) => self.replication.hear_blank(now, from, blank),
             Body::FormerTable(former) => self.table.hear_claim(now, former, &node.table),
             Body::TableOffer => self.table.hear_offer(now, tail),
@@ -464,6 +466,11 @@ impl Intake {
         self.replication.announce(now, &mut self.node.cx.events);
         self.replication.pace_commits(now, &OverlayRoutes(&self.overlay));
         self.replication.adopt_orphans().into_iter().for_each(|read| host.read(read));
+        self.replication
+            .tick_bequests(now, &mut self.node.cx, host)
+            .into_iter()
+            .for_each(|read| host.read(read));
+        self.replication.inquire(now, &OverlayRoutes(&self.overlay), &mut self.node.cx, host);
         self.renew_leases(now, host);
         self.fleet.tick(now, self.replication.is_recovered() && self.replication.has_majority());
         self.table.steward.tick(
@@ -514,7 +521,11 @@ impl Intake {
         if let Some(discarded) = catch_up.discarded() {
             catch_up.notice_gone(replication.dropped_everywhere(now, discarded));
         }
-        replication.take_damaged(now).into_iter().for_each(|name| catch_up.mend(name, streams));
+        for name in replication.take_damaged(now) {
+            // An idle worker has no view, and so would fetch no replacement.
+            catch_up.restart_worker();
+            catch_up.read(name, streams);
+        }
         let replacement = |name| Some(catch_up.replacement(name)?.frames().map(|it| it.owned()).collect());
         replication.backfill(now, catch_up.backlog().unreached_for(now), replacement);
     }

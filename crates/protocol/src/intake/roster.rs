@@ -17,6 +17,11 @@ impl Intake {
         self.roster().standing_of(self.replication.index(), &self.node.cx.config().city.name)
     }
 
+    /// Whether it has been removed, and must run on until the present intakes have every purge that it holds.
+    pub fn owes_bequest(&self) -> bool {
+        self.replication.owes_bequest()
+    }
+
     /// The latest that this process has claimed, and which its purges' IDs carry. Zero before its first.
     pub fn epoch(&self) -> u32 {
         self.replication.quorum().epoch()

@@ -501,6 +501,40 @@ fn snapshots_of_former_voters_serve_only_a_new_edge_and_only_until_the_heal() {
     assert_eq!([north, edge].map(|edge| net[edge].host.last_resorts().len()), [0, 1]);
 }
 
+/// The heal comes long after the push, which would otherwise carry the frames across by chance.
+#[test]
+fn purges_that_former_voters_have_acknowledged_reach_the_present_network_at_the_heal() {
+    let faults: [fn(&mut Net); 3] =
+        [|_| (), |net| net.crash(1), |net| (1..3).for_each(|old| net.restart(old))];
+    for fault in faults {
+        let mut net = network(3);
+        let [north] = net.add_city("north");
+        let shared = net.acknowledged_purge(1);
+        revive_former_voters(&mut net);
+        let (theirs, twice) = (net.run_with_purges(secs(2), 1, ms(3)), 1 << 50);
+        let purge = larkspur_types::Purge::from_bytes(u64::to_le_bytes(twice));
+        net.with_intake(1, |intake, _, host| intake.submit_twice(twice, 0, &[purge], 20, host));
+        net.run(secs(11));
+        assert!(theirs.iter().chain([&twice]).all(|&it| net.outcome(it).unwrap().is_ok()));
+        fault(&mut net);
+        net.heal();
+        let times = |net: &Net, number: u64| {
+            let purges = net[north].host.applied().flat_map(|frame| frame.purges());
+            purges.filter(|purge| purge.to_bytes() == number.to_le_bytes()).count()
+        };
+        let is_over = |net: &Net, old: NodeId| {
+            net[old].intake().is_none_or(|it| it.standing() == Standing::Removed && !it.owes_bequest())
+        };
+        net.run_until(secs(8), |net| (1..3).all(|old| is_over(net, old)));
+        (1..3).for_each(|old| net.crash(old));
+        net.run(secs(1));
+        assert!(theirs.iter().all(|&purge| net.has_applied(north, purge)));
+        let first = times(&net, twice);
+        net.run_until(secs(30), |net| times(net, twice) > first);
+        assert_eq!(times(&net, shared), 1);
+    }
+}
+
 #[test]
 #[should_panic(expected = "the cache is emptied")]
 fn known_issue_an_edge_that_snapshots_of_former_voters_have_served_empties_its_cache() {

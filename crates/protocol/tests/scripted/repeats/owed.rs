@@ -166,3 +166,13 @@ fn it_does_not_wait_behind_another_publishers() {
     net.run(ms(3600));
     assert_eq!(repeat.arrivals(&net, edge).len(), 1000);
 }
+
+#[test]
+fn an_intake_that_restarts_after_a_fork_learns_from_the_others_that_a_repeat_came() {
+    let (mut net, edge, [forgotten, _]) = super::fork([20, 1], ms(100));
+    net.restart(1);
+    forgotten.finish(&mut net, edge);
+    net.run(secs(2));
+    net.restart_process(2);
+    forgotten.finish(&mut net, edge);
+}
