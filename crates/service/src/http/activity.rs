@@ -1,6 +1,7 @@
 //! What a connection is doing, what that costs, and when its client has taken too long.
 
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,9 +12,11 @@ use std::time::Duration;
 use hyper::Version;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio_util::sync::CancellationToken;
 
 use super::capacity::{ConnectionBudget, Priority};
 use super::limits::HttpLimits;
+use super::stalls::Stall;
 
 /// One coarse timer for a connection is much cheaper than an exact one for each request.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,6 +26,9 @@ const CHECK_GRID_MS: u128 = 100;
 const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
 /// and one that takes none of its reply after this long.
 const CROWDED_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A client that takes less than this of its replies between two checks is hardly reading them.
+const TRICKLE_BYTES: usize = 2 << 10;
 
 // Buffers and tasks, as measured, with room for one stalled record.
 const CONNECTION_BYTES: usize = 24 << 10;
@@ -45,6 +51,9 @@ pub(super) struct ConnectionActivity {
     pub limits: HttpLimits,
     pub capacity: Arc<ConnectionBudget>,
     pub state: Mutex<ActivityState>,
+    /// Fires when the connection is to give way to another.
+    eviction: CancellationToken,
+    peer: SocketAddr,
     is_woken: AtomicBool,
     task: OnceLock<Waker>,
 }
@@ -73,14 +82,71 @@ pub(super) struct ActivityState {
     /// The part of `charged_bytes` that is for the longest head of a reply.
     reply_head_bytes: usize,
     charged_bytes: usize,
+    /// What the requests that are not `working` have been charged.
+    pub unread_reply_bytes: usize,
+    /// Of replies' bodies, since the last check.
+    pub sent_bytes: usize,
+    had_unread_replies: bool,
+    is_trickling: bool,
+    stall: Option<Stall>,
+    /// The bytes and pace that `stall` stands for.
+    reported: (usize, bool),
 }
 
 impl ConnectionActivity {
-    pub fn new(limits: HttpLimits, capacity: Arc<ConnectionBudget>, is_tls: bool) -> Arc<Self> {
+    pub fn new(
+        limits: HttpLimits,
+        capacity: Arc<ConnectionBudget>,
+        peer: SocketAddr,
+        is_tls: bool,
+    ) -> Arc<Self> {
         let charged_bytes = connection_bytes(Version::HTTP_11, is_tls);
         capacity.open(charged_bytes);
         let state = Mutex::new(ActivityState { charged_bytes, ..ActivityState::default() });
-        Arc::new(Self { limits, capacity, state, is_woken: false.into(), task: OnceLock::new() })
+        let eviction = CancellationToken::new();
+        Arc::new(Self {
+            limits,
+            capacity,
+            state,
+            eviction,
+            peer,
+            is_woken: false.into(),
+            task: OnceLock::new(),
+        })
+    }
+
+    pub fn charge(&self, bytes: usize, need: Priority) -> bool {
+        // An evicted connection no longer counts as heavy, and must not evict others before it has closed.
+        let is_evicted = self.capacity.is_short_of_memory() && self.eviction.is_cancelled();
+        !is_evicted && self.capacity.charge(self.peer, bytes, need)
+    }
+
+    pub fn release_stream(&self, state: &mut ActivityState, bytes: usize) {
+        if let Some(stall) = state.stall.as_mut().filter(|_| self.eviction.is_cancelled()) {
+            stall.give_back(bytes);
+        }
+        self.capacity.release(bytes);
+    }
+
+    /// Records how much the connection holds for replies that its client has yet to take.
+    pub fn report_stall(&self, state: &mut ActivityState) {
+        let bytes =
+            if state.requests > state.working { state.charged_bytes + state.unread_reply_bytes } else { 0 };
+        let report = (bytes, state.is_trickling);
+        if report != std::mem::replace(&mut state.reported, report) && !self.eviction.is_cancelled() {
+            let enter =
+                || self.capacity.stalls.enter_paced(self.peer, bytes, report.1, self.eviction.clone());
+            state.stall = None;
+            state.stall = (bytes > 0).then(enter);
+        }
+    }
+
+    fn check_pace(&self, state: &mut ActivityState) {
+        // The pace of a blocked socket cannot be seen from here.
+        let is_slow = std::mem::take(&mut state.sent_bytes) < TRICKLE_BYTES && !state.is_blocked;
+        state.is_trickling = is_slow && state.had_unread_replies;
+        state.had_unread_replies = state.requests > state.working;
+        self.report_stall(state);
     }
 
     pub fn begin_http2(&self) {
@@ -124,7 +190,7 @@ impl ConnectionActivity {
     /// The buffer never shrinks again.
     fn widen(&self, state: &mut ActivityState, need: Priority) -> bool {
         let bytes = self.wide_bytes();
-        state.is_wide = self.capacity.charge(bytes, need);
+        state.is_wide = self.charge(bytes, need);
         state.charged_bytes += if state.is_wide { bytes } else { 0 };
         state.is_wide
     }
@@ -137,7 +203,7 @@ impl ConnectionActivity {
         let mut state = self.state.lock();
         // The buffer grows by doubling.
         let more = (2 * bytes).saturating_sub(state.reply_head_bytes);
-        let fits = more == 0 || self.capacity.charge(more, need);
+        let fits = more == 0 || self.charge(more, need);
         if fits {
             state.reply_head_bytes += more;
             state.charged_bytes += more;
@@ -161,7 +227,7 @@ impl ConnectionActivity {
         })
     }
 
-    /// Returns once the client has kept the connection waiting for too long.
+    /// Returns once the client has kept the connection waiting for too long, or it is evicted.
     pub async fn overstayed(&self) {
         let [mut quiet, mut in_head, mut unpaid] = [Duration::ZERO; 3];
         let first = (Instant::now() + CHECK_INTERVAL - self.capacity.created)
@@ -171,8 +237,11 @@ impl ConnectionActivity {
             interval_at(self.capacity.created + Duration::from_millis(first as u64), CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
-            checks.tick().await;
+            if self.eviction.run_until_cancelled(checks.tick()).await.is_none() {
+                return;
+            }
             let mut state = self.state.lock();
+            self.check_pace(&mut state);
             // Requests from before it widened, or whose fellow payers have left, would keep that memory outside any share.
             let is_unpaid = state.is_http2 && state.is_wide && state.paid_bytes < self.wide_bytes();
             let is_in_the_way = is_unpaid && state.stalled > 0 && self.capacity.is_short_of_memory();

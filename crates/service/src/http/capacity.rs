@@ -1,14 +1,18 @@
 //! The connections and the memory that all of a server's listeners share.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use tokio::time::Instant;
 
+use super::stalls::Stalls;
+
 /// When it runs short, idle and slow connections give way. New ones wait in the kernel's backlog meanwhile.
 pub struct ConnectionBudget {
     pub(super) created: Instant,
+    pub(super) stalls: Stalls,
     max_connections: usize,
     max_bytes: AtomicUsize,
     connections: AtomicUsize,
@@ -28,6 +32,7 @@ impl ConnectionBudget {
     pub fn new(max_connections: usize, max_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             created: Instant::now(),
+            stalls: Stalls::default(),
             max_connections,
             max_bytes: max_bytes.into(),
             connections: 0.into(),
@@ -65,6 +70,11 @@ impl ConnectionBudget {
         self.connections() >= self.max_connections || self.bytes.load(Relaxed) >= self.eighths(8)
     }
 
+    /// Call it while the budget is full. Those who wait in the backlog cannot ask for room themselves.
+    pub(super) fn make_room_to_accept(&self) {
+        self.stalls.make_room(None, self.bytes.load(Relaxed).saturating_sub(self.eighths(8)) + 1);
+    }
+
     pub(super) fn open(&self, bytes: usize) {
         self.connections.fetch_add(1, Relaxed);
         self.overdraw(bytes);
@@ -75,11 +85,17 @@ impl ConnectionBudget {
         self.release(bytes);
     }
 
-    pub(super) fn charge(&self, bytes: usize, need: Priority) -> bool {
+    /// If what is required is not free, connections that hold far more than `peer` in unread replies give way.
+    pub(super) fn charge(&self, peer: SocketAddr, bytes: usize, need: Priority) -> bool {
         let most = self.eighths(need as usize);
-        self.bytes
-            .fetch_update(Relaxed, Relaxed, |used| Some(used + bytes).filter(|&sum| sum <= most))
-            .is_ok()
+        let add = |used| Some(used + bytes).filter(|&sum| sum <= most);
+        let Err(used) = self.bytes.fetch_update(Relaxed, Relaxed, add) else { return true };
+        let has_room =
+            matches!(need, Priority::Required) && self.stalls.make_room(Some(peer), used + bytes - most);
+        if has_room {
+            self.overdraw(bytes);
+        }
+        has_room
     }
 
     pub(super) fn overdraw(&self, bytes: usize) {

@@ -72,7 +72,7 @@ impl HttpExchange {
         let charged_bytes = stream_bytes(request.version(), request.uri(), request.headers());
         let unread_bytes = unread_bytes(request.version(), request.body());
         let upload_bytes = if activity.limits.uploads_may_stall { unread_bytes } else { 0 };
-        if charged_bytes > 0 && !activity.capacity.charge(charged_bytes + upload_bytes, Priority::Required) {
+        if charged_bytes > 0 && !activity.charge(charged_bytes + upload_bytes, Priority::Required) {
             return None;
         }
         let mut state = activity.state.lock();
@@ -100,7 +100,12 @@ impl HttpExchange {
         if self.charged_bytes > 0 {
             self.activity.capacity.release(self.upload_bytes.swap(0, AcqRel));
         }
-        self.activity.state.lock().head_bytes = 0;
+        let mut state = self.activity.state.lock();
+        state.head_bytes = 0;
+        // New connections could fill the budget before their first check. While there is room, hits take no shared lock.
+        if self.charged_bytes > 0 && self.activity.capacity.is_short_of_memory() {
+            self.activity.report_stall(&mut state);
+        }
     }
 
     /// False if there is no memory to send these. When it is short, their connection ends with the reply.
@@ -123,10 +128,12 @@ impl HttpExchange {
             if is_working {
                 state.working += 1;
                 state.paid_bytes += self.width;
+                state.unread_reply_bytes -= self.charged_bytes;
             } else {
                 state.working -= 1;
                 state.paid_bytes -= self.width;
                 state.stalled -= usize::from(is_stalled);
+                state.unread_reply_bytes += self.charged_bytes;
             }
         }
     }
@@ -134,12 +141,13 @@ impl HttpExchange {
 
 impl Drop for HttpExchange {
     fn drop(&mut self) {
-        if self.charged_bytes > 0 {
-            self.activity.capacity.release(self.charged_bytes + *self.upload_bytes.get_mut());
-        }
         self.set_working(false);
         let mut state = self.activity.state.lock();
         (state.requests, state.has_advanced) = (state.requests - 1, true);
+        state.unread_reply_bytes -= self.charged_bytes;
+        if self.charged_bytes > 0 {
+            self.activity.release_stream(&mut state, self.charged_bytes + *self.upload_bytes.get_mut());
+        }
     }
 }
 
@@ -198,7 +206,8 @@ impl Buf for ChargedChunk {
 
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
-        self.exchange.activity.state.lock().has_advanced = true;
+        let mut state = self.exchange.activity.state.lock();
+        (state.has_advanced, state.sent_bytes) = (true, state.sent_bytes + count);
     }
 }
 

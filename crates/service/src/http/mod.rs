@@ -6,6 +6,7 @@ mod capacity;
 mod exchange;
 mod limits;
 mod session;
+mod stalls;
 mod stream;
 
 use std::error::Error;
@@ -29,6 +30,7 @@ pub use self::capacity::ConnectionBudget;
 pub use self::exchange::{held_bytes, unread_bytes};
 pub use self::limits::HttpLimits;
 pub use self::session::{Session, http1_builder};
+pub use self::stalls::{Stall, Stalls};
 pub use self::stream::{MeteredStream, StreamEnd};
 
 /// How often a full server looks for room.
@@ -110,6 +112,9 @@ pub async fn accept<R, F>(
     let (mut tasks, mut next_warning) = (JoinSet::new(), Instant::now());
     loop {
         let is_full = capacity.is_full();
+        if is_full {
+            capacity.make_room_to_accept();
+        }
         let accepted = tokio::select! {
             () = shutdown.cancelled() => break,
             Some(_) = tasks.join_next() => continue,
@@ -131,7 +136,7 @@ pub async fn accept<R, F>(
         peer.set_ip(peer.ip().to_canonical());
         // A child has its own lock, so connections do not contend when they poll it.
         let (run, tls, closing) = (Arc::clone(&run), tls.clone(), shutdown.child_token());
-        let activity = ConnectionActivity::new(limits, Arc::clone(&capacity), tls.is_some());
+        let activity = ConnectionActivity::new(limits, Arc::clone(&capacity), peer, tls.is_some());
         tasks.spawn(async move {
             if let Some((stream, session)) = Box::pin(open(socket, tls, activity, closing)).await {
                 run(AcceptedConnection { stream, peer, session }).await;

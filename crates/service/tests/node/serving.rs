@@ -164,6 +164,55 @@ async fn a_request_that_waits_for_the_server_outlasts_the_timeouts_but_one_that_
     assert!(timeout(PATIENCE, connection).await.unwrap().unwrap().is_err());
 }
 
+type Http2Sender = h2::client::SendRequest<bytes::Bytes>;
+
+/// The client takes no more of each reply than `window`.
+async fn connect_http2(server: &Server, window: u32) -> (Http2Sender, JoinHandle<Result<(), h2::Error>>) {
+    let socket = TcpStream::connect(server.address).await.unwrap();
+    let handshake = h2::client::Builder::new().initial_window_size(window).handshake(socket);
+    let (sender, connection) = handshake.await.unwrap();
+    (sender, tokio::spawn(connection))
+}
+
+fn get(sender: &mut Http2Sender, path: &str) -> h2::client::ResponseFuture {
+    let request = hyper::Request::get(format!("http://a.example{path}")).body(()).unwrap();
+    sender.send_request(request, true).unwrap().0
+}
+
+#[tokio::test]
+async fn a_light_connection_gives_way_too_if_it_hardly_reads() {
+    let mut server = serve_within(None, HttpLimits::default(), ConnectionBudget::new(1000, 400 << 10));
+    let (mut other, _) = connect_http2(&server, 1 << 16).await;
+    let ((mut greedy, _), mut unread) = (connect_http2(&server, 0).await, Vec::new());
+    // No timeout ends a connection that waits for the server.
+    let _waiting = [&mut other, &mut greedy].map(|sender| get(sender, "/held"));
+    let _held = (server.held.recv().await, server.held.recv().await);
+    while unread.last().is_none_or(|reply: &Response<_>| reply.status() == 200) {
+        unread.push(get(&mut greedy, "/").await.unwrap());
+    }
+    let served = async {
+        while get(&mut other, "/").await.unwrap().status() != 200 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, served).await.expect("the other connection is served");
+}
+
+#[tokio::test]
+async fn a_connection_whose_unread_replies_fill_the_memory_gives_way_to_another_from_its_address() {
+    let mut server = serve_within(None, HttpLimits::default(), ConnectionBudget::new(1000, 3 << 19));
+    let (mut other, _) = connect_http2(&server, 1 << 16).await;
+    let (waiting, release) = (get(&mut other, "/held"), server.held.recv().await.unwrap());
+    let ((mut greedy, connection), mut unread) = (connect_http2(&server, 0).await, Vec::new());
+    while unread.last().is_none_or(|reply: &Response<_>| reply.status() == 200) {
+        unread.push(get(&mut greedy, "/").await.unwrap());
+    }
+    assert_eq!(get(&mut other, "/").await.unwrap().status(), 200);
+    assert!(timeout(PATIENCE, connection).await.unwrap().unwrap().is_err());
+    release.cancel();
+    assert_eq!(waiting.await.unwrap().status(), 200);
+}
+
 #[tokio::test]
 async fn tls_serves_a_client_that_trusts_the_certificate_and_follows_a_renewal() {
     let folder = tempfile::tempdir().unwrap();
