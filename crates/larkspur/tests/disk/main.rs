@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod read_only;
 mod rig;
 
 use std::fs::{self, File};
@@ -22,17 +23,21 @@ const COPIES: &str = "disk/larkspur-copies";
 
 /// Its disk hangs while the file `hang` exists.
 fn rig_that_can_hang() -> Rig {
+    rig_with_preloaded("hang.c")
+}
+
+fn rig_with_preloaded(source: &str) -> Rig {
     let mut rig = Rig::new(200);
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disk/hang.c");
+    let source = format!("{}/tests/disk/{source}", env!("CARGO_MANIFEST_DIR"));
     assert!(
         Command::new("cc")
-            .args(["-shared", "-fPIC", source, "-o"])
-            .arg(rig.file("hang.so"))
+            .args(["-shared", "-fPIC", &source, "-o"])
+            .arg(rig.file("fault.so"))
             .status()
             .unwrap()
             .success()
     );
-    rig.launcher = r#"HANG_WHILE=hang LD_PRELOAD=./hang.so exec "$@""#.into();
+    rig.launcher = r#"HANG_WHILE=hang LD_PRELOAD=./fault.so exec "$@""#.into();
     rig.crash_and_start();
     rig
 }

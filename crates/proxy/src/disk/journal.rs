@@ -2,7 +2,7 @@
 //! seconds old, so they are synced to a file of their own.
 //!
 //! The file is a row with the ring's head, and then a circle of rows: a purge's number, its key, and its time in the gate.
-//! The invariant is that the file has every purge that the checkpoint lacks, or else shows that it may not.
+//! The invariant is that the file has every purge that the checkpoint lacks, or else it or the ring shows that it may not.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -17,6 +17,7 @@ use std::time::Duration;
 use larkspur_gate::Gate;
 use larkspur_runtime::boot_time;
 use larkspur_types::{Fingerprint, Purge, Time};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -30,6 +31,7 @@ const ROWS: usize = 1 << 18;
 pub struct PurgeJournal {
     gate: Gate,
     backlog: watch::Sender<Unsynced>,
+    file: Arc<Mutex<JournalFile>>,
     writer: Thread,
 }
 
@@ -68,6 +70,40 @@ fn append(file: &File, ring: &DiskRing, next: &mut u64, batch: &Unsynced) -> io:
     file.sync_data()
 }
 
+/// Keeps the next process from trusting the ring. The two files may be on different disks, and either will do.
+fn void(file: &File, ring: &DiskRing) -> io::Result<()> {
+    file.set_len(0).and_then(|()| file.sync_data()).or_else(|_| ring.disown())
+}
+
+struct JournalFile {
+    file: File,
+    next: u64,
+    health: JournalHealth,
+}
+
+#[derive(PartialEq)]
+enum JournalHealth {
+    Whole,
+    /// It lacks a purge, and neither file shows that yet.
+    Incomplete,
+    Void,
+}
+
+impl JournalFile {
+    fn save(&mut self, ring: &DiskRing, batch: &Unsynced) {
+        if self.health == JournalHealth::Whole
+            && let Err(error) = append(&self.file, ring, &mut self.next, batch)
+        {
+            tracing::warn!(%error, "cannot write the disk's journal, so a restart will lose the copies");
+            self.health = JournalHealth::Incomplete;
+        }
+        // If this fails, the next call tries again.
+        if self.health == JournalHealth::Incomplete && void(&self.file, ring).is_ok() {
+            self.health = JournalHealth::Void;
+        }
+    }
+}
+
 impl PurgeJournal {
     /// Applies what the gate lacks. It empties the ring if it cannot tell what that is.
     pub fn open(path: &Path, mut ring: DiskRing, gate: Gate, now: Time) -> io::Result<(Self, Arc<DiskRing>)> {
@@ -87,24 +123,32 @@ impl PurgeJournal {
             file.write_all_at(&seal([0; 3], ring.id).repeat(1 + ROWS), 0)?;
         }
         let (ring, backlog) = (Arc::new(ring), watch::Sender::<Unsynced>::default());
-        let (held, unsynced) = (Arc::downgrade(&ring), backlog.clone());
+        let file = Arc::new(Mutex::new(JournalFile { file, next, health: JournalHealth::Whole }));
+        let (held, unsynced, written) = (Arc::downgrade(&ring), backlog.clone(), Arc::clone(&file));
         let writer = thread::Builder::new().name("disk-journal".into()).spawn(move || {
             while let Some(ring) = held.upgrade() {
                 let batch = unsynced.borrow().clone();
-                if let Err(error) = append(&file, &ring, &mut next, &batch) {
-                    tracing::warn!(%error, "cannot write the disk's journal, so a restart will lose the copies");
-                    _ = file.set_len(0).and_then(|()| file.sync_data());
-                }
+                written.lock().save(&ring, &batch);
                 unsynced.send_modify(|left| {
                     left.purges.retain(|key, time| batch.purges.get(key) != Some(time));
-left.dropped -= batch.dropped;
+                    left.dropped -= batch.dropped;
                     left.is_stalled = false;
                 });
                 drop(ring);
                 thread::park_timeout(SYNC_INTERVAL);
             }
         })?;
-        Ok((Self { gate, backlog, writer: writer.thread().clone() }, ring))
+        Ok((Self { gate, backlog, file, writer: writer.thread().clone() }, ring))
+    }
+
+    /// Makes a last try, since the disk may have been repaired a moment ago. It blocks.
+    pub fn close(&self, ring: &DiskRing) {
+        let mut file = self.file.lock();
+        let batch = self.backlog.borrow().clone();
+        file.save(ring, &batch);
+        if file.health == JournalHealth::Incomplete {
+            tracing::error!("no disk can be written, so delete disk-journal before this edge starts again");
+        }
     }
 
     /// Call it once the gate has a hard purge of the key.

@@ -175,6 +175,7 @@ impl DiskCache {
     /// Finishes the writes that are queued.
     pub fn close(self: Arc<Self>) {
         _ = unless_hung(move || {
+            self.journal.close(&self.ring);
             drop(self.read_threads.block_on(self.write_room.acquire_many(self.room)));
             self.ring.sync()
         });
