@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{AGE, CONTENT_LENGTH, RANGE, RETRY_AFTER};
+use http::header::{AGE, CONTENT_LENGTH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Trust;
 use larkspur_tier::{Holdings, marks};
@@ -32,6 +32,8 @@ const UNSHARED_FOR: Duration = Duration::from_secs(30);
 
 /// A copy keeps its keys through each 304, and the origin may name new tags every time.
 const MAX_KEYS: usize = 2 * larkspur_keys::MAX_TAGS;
+
+static CONDITIONS: [HeaderName; 2] = [IF_MODIFIED_SINCE, IF_NONE_MATCH];
 
 pub struct FetchJob {
     pub proxy: Arc<Proxy>,
@@ -223,7 +225,8 @@ impl FetchJob {
         }
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
         let body = renewed_body.or_else(|| new_fill.clone()?.open_for_leader());
-        let own = body.map(|body| self.for_leader(reply.status, reply.headers, body));
+        let own = body
+            .map(|body| self.for_leader(reply::assemble(reply.status, reply.headers, body), &read.headers));
         let arriving =
             new_fill.map(|fill| Arriving { object: Arc::clone(&object), fill, source: reply.body, stored });
         (FlightOutcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
@@ -245,7 +248,9 @@ impl FetchJob {
         // A 304 to a child's own validators tells nothing of what others will get.
         let is_page =
             !is_failure && (answer.reply.status != StatusCode::NOT_MODIFIED || read.child.is_none());
-        let is_marked = is_page && (wants_part || flight.is_joined());
+        // The mark has the next reader's conditions go to the origin, which alone may answer them.
+        let has_conditions = !is_as_sent && CONDITIONS.iter().any(|name| read.headers.contains_key(name));
+        let is_marked = is_page && (wants_part || has_conditions || flight.is_joined());
         if is_page {
             self.drop_superseded();
         }
@@ -276,7 +281,8 @@ impl FetchJob {
         } else {
             FlightOutcome::Unshared { origin_status, had_credentials }
         };
-        (outcome, Some(self.for_leader(reply.status, reply.headers, body)))
+        let response = reply::assemble(reply.status, reply.headers, body);
+        (outcome, Some(self.for_leader(response, &unconditional_range(&read.headers))))
     }
 
     /// The origin has answered, so the copy from before this fetch is out of date even if none replaces it.
@@ -289,14 +295,16 @@ impl FetchJob {
         }
     }
 
-    fn for_leader(&self, status: StatusCode, headers: HeaderMap, body: ProxyBody) -> Response {
-        let response = reply::assemble(status, headers, body);
-        if self.read.child.is_some() {
-            response
-        } else {
-            reply::tailor(response, &self.read.method, &self.read.headers)
-        }
+    fn for_leader(&self, response: Response, request: &HeaderMap) -> Response {
+        if self.read.child.is_some() { response } else { reply::tailor(response, &self.read.method, request) }
     }
+}
+
+/// What the edge may act on in a request whose reply it does not store. A cache judges conditions only against a stored
+/// reply (RFC 9111, section 4.3.2).
+fn unconditional_range(request: &HeaderMap) -> HeaderMap {
+    let range = request.get(RANGE).filter(|_| !request.contains_key(IF_RANGE));
+    HeaderMap::from_iter(range.map(|range| (RANGE, range.clone())))
 }
 
 async fn receive(proxy: &Proxy, read: &ReaderRequest, arriving: Arriving) {
