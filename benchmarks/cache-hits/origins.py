@@ -118,9 +118,9 @@ async def outage() -> None:
         await asyncio.sleep(0.2)
     for status in [0, 503, 429]:
         FAILURE.value = status
-        await read_zipf(f"The origin answers {status or 304}")
+        await read_zipf(f"The origin answers {status or 200}")
     FAILURE.value = 0
-    kept = sum("fwd-status=304" in got.head for got in await get_all(iter(PAGES)))
+    kept = sum("fwd=stale" in got.head for got in await get_all(iter(PAGES)))
     print(f"Copies kept: {kept:,} of {len(PAGES):,}")
     connections = CONNECTIONS.value
     for _ in range(10):

@@ -384,6 +384,8 @@ class Contract(unittest.TestCase):
         for fault in "kill", "pause", "partition":
             with self.subTest(fault):
                 changed, unchanged, failing = (f"/{fault}/{name}" for name in ("changed", "same", "failing"))
+                # A 304 would keep the old body.
+                PAGES[changed].headers["ETag"] = '"1"'
                 for path in changed, unchanged, failing:
                     self.warm(path, "p2.example")
                 self.cluster.fault(fault, 5)
@@ -395,7 +397,7 @@ class Contract(unittest.TestCase):
                 replies = [self.get(path, "p2.example") for path in (unchanged, failing)]
                 if time.monotonic() < ends - 0.5:
                     self.assertIn("detail=unconfirmed", replies[0].cache_status)
-                    self.assertEqual(PAGES[unchanged].requests[-1]["If-None-Match"], '"1"')
+                    self.assertIsNone(PAGES[unchanged].requests[-1]["If-None-Match"])
                     self.assertEqual([reply.status for reply in replies], [200, 503])
                 self.warm(unchanged, "p2.example")
                 self.assertEqual(self.get(changed, "p2.example").body, b"2")

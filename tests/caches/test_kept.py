@@ -22,9 +22,12 @@ class Unconfirmed(Site):
         eventually("the cache is unconfirmed", lambda: not self.hits(probe))
 
     def assert_kept(self) -> None:
-        self.assertEqual(self.stale(self.paths), [])
-        whole = [sum(not each["If-None-Match"] for each in PAGES[path].requests) for path in self.paths]
-        self.assertEqual(whole, [1] * len(self.paths), "a body was fetched again")
+        """The origin changes each page under its ETag, so a body that is fetched again shows."""
+        for path in self.paths:
+            PAGES[path].version, PAGES[path].status, PAGES[path].headers["ETag"] = 2, 200, '"1"'
+        eventually("it recovers", lambda: {reply.status for reply in self.read(self.paths)} == {200})
+        bodies = [reply.body for reply in self.read(self.paths)]
+        self.assertEqual(bodies, [b"1"] * len(self.paths), "a body was fetched again")
 
 
 class OriginErrors(Unconfirmed):
@@ -47,11 +50,8 @@ class OriginErrors(Unconfirmed):
             time.sleep(1)
             release.set()
             self.assertEqual({reply.status for reply in replies}, {503})
-        for path in self.paths:
-            PAGES[path].status = 200
         self.start_agent()
         self.await_agent()
-        eventually("it recovers", lambda: {reply.status for reply in self.read(self.paths)} == {200})
 
     def test_an_origin_that_fails_one_reader_costs_no_body(self) -> None:
         self.ride_out_errors(readers=1)
@@ -63,7 +63,7 @@ class OriginErrors(Unconfirmed):
 
 
 class SweptVarnish(unittest.TestCase):
-    def test_an_origin_that_fails_the_check_after_a_sweep_costs_no_body(self) -> None:
+    def test_a_swept_copy_is_saved_neither_by_a_failing_origin_nor_by_its_etag(self) -> None:
         cluster = Cluster(self.enterContext(contextlib.ExitStack()), "varnish")
 
         def read(path: str) -> Reply:
@@ -78,9 +78,8 @@ class SweptVarnish(unittest.TestCase):
         eventually("a sweep comes", lambda: "soft-purged" in read("/swept-probe").cache_status)
         page.status = 503
         self.assertEqual(read("/swept").status, 503)
-        page.status = 200
-        self.assertEqual(read("/swept").status, 200)
-        self.assertTrue(all(each["If-None-Match"] for each in page.requests), "the body was fetched again")
+        page.version, page.status, page.headers["ETag"] = 2, 200, '"1"'
+        self.assertEqual(read("/swept").body, b"2")
 
 
 class UnconfirmedReboots(Unconfirmed):

@@ -208,7 +208,7 @@ class Http2(Proxy):
 
 
 class Fetches(ConfigTest):
-    def test_an_unconfirmed_copy_is_revalidated_unless_its_etag_could_miss_a_change(self) -> None:
+    def test_an_unconfirmed_copy_is_fetched_whole_whatever_its_etag(self) -> None:
         site, strong, weak = self.nginx(), "/unconfirmed/strong", "/unconfirmed/weak"
         PAGES[weak].headers = etag_of_a_new_file()
         for path in strong, weak:
@@ -218,7 +218,7 @@ class Fetches(ConfigTest):
         site.get(strong, "p2.example")
         site.warm(strong, "p2.example")
         self.assertEqual({request["If-None-Match"] for request in PAGES[weak].requests}, {None})
-        self.assertEqual([request["If-None-Match"] for request in PAGES[strong].requests].count(None), 1)
+        self.assertEqual({request["If-None-Match"] for request in PAGES[strong].requests}, {None})
 
     def test_a_request_that_the_origin_sheds_leaves_a_doubted_copy_in_place(self) -> None:
         site, page = self.nginx(), PAGES["/shed"]

@@ -12,7 +12,8 @@ use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, STALENESS_BOUND,
 pub enum Verdict {
     /// The copy may be sent unchecked, fresh or as a stale fallback.
     Serve,
-    /// Ask the origin, with the copy's validators. If the origin fails, refuse, unless there is a [`crate::Grace`].
+    /// Ask the origin, with those of the copy's validators that are [usable](crate::validators::Trust::usable). If the
+    /// origin fails, refuse, unless there is a [`crate::Grace`].
     Revalidate(Doubt),
     /// The copy is dead, and so are its validators.
     Refetch,

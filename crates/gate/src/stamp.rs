@@ -9,6 +9,7 @@ use larkspur_types::{Fingerprint, Time};
 
 use crate::rule::{self, Fetched, Verdict};
 use crate::slot::{SlotWords, Tenancy, read_slot};
+use crate::validators::{Trust, Usable};
 use crate::{Gate, Grace};
 
 /// Kept beside a copy: when its origin request began, and its keys. Dropping it unindexes them.
@@ -62,6 +63,13 @@ impl Stamp {
         // The lease is read first, since it vouches only for the purges recorded before it.
         let confirmed = self.is_confirmed_by(self.gate.confirmed_for(now));
         self.purges().given(confirmed)
+    }
+
+    /// Which of the copy's validators may go to the origin.
+    pub fn usable(&self, trust: Trust, now: Time) -> Usable {
+        let is_confirmed = self.is_confirmed_by(self.gate.confirmed_for(now));
+        let verdict = self.purges().given(is_confirmed);
+        trust.usable(verdict, is_confirmed && self.gate.tables().checked_before() <= self.fetched.validated)
     }
 
     /// False once any purge, soft ones too, has overtaken the reply.

@@ -71,10 +71,12 @@ fn is_made_from(etag: &[u8], modified: Duration) -> bool {
 }
 
 impl Trust {
-    pub fn usable(self, verdict: Verdict) -> Usable {
+    /// `has_every_purge` is false if the cache is unconfirmed, or a sweep has come since the copy's fetch. The purge that
+    /// it lacks may be a hard one, which must work even if the page has kept its `ETag`.
+    pub fn usable(self, verdict: Verdict, has_every_purge: bool) -> Usable {
         match (verdict, self) {
             (Verdict::Serve, Self::Weak | Self::Strong) => Usable::Any,
-            (Verdict::Revalidate(_), Self::Strong) => Usable::EtagOnly,
+            (Verdict::Revalidate(_), Self::Strong) if has_every_purge => Usable::EtagOnly,
             _ => Usable::None,
         }
     }

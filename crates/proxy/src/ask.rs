@@ -92,7 +92,7 @@ impl OriginRequester<'_> {
     }
 
     fn usable(self, held: &Object) -> Usable {
-        held.trust.usable(held.stamp.check(self.proxy.clock.now()))
+        held.stamp.usable(held.trust, self.proxy.clock.now())
     }
 
     fn question(self, held: &Object) -> Option<(HeaderName, HeaderValue)> {

@@ -191,7 +191,9 @@ impl SharedGate {
         GateFinding {
             verdict,
             is_confirmed,
-            validators: stamp.trust.usable(verdict),
+            validators: stamp
+                .trust
+                .usable(verdict, is_confirmed && region.tables.checked_before() <= stamp.validated),
             lacks_publisher: stamp.lacks_publisher,
             is_inherited: !stamp.is_current,
             is_second_hand: stamp.is_second_hand,

@@ -87,7 +87,7 @@ async fn a_reader_who_came_unconfirmed_gets_a_later_fetch_even_if_a_confirmation
 /// A busy machine only makes the time longer, so this cannot fail by chance. The first few 503s are not spaced out.
 #[tokio::test]
 async fn a_quick_origin_gets_twenty_requests_a_second_for_a_page_at_most() {
-    for (is_confirmed, status) in [(false, 304), (false, 500), (true, 500)] {
+    for (is_confirmed, status) in [(false, 200), (false, 500), (true, 500)] {
         let rig = Rig::unconfirmed(EdgeSettings::default()).await;
         rig.miss("/", FRESH, "page").await;
         if is_confirmed {
@@ -96,7 +96,7 @@ async fn a_quick_origin_gets_twenty_requests_a_second_for_a_page_at_most() {
         }
         let began = Instant::now();
         for _ in 0..6 {
-            assert!(rig.read("", "/", status, "").await.1.is_some());
+            assert!(rig.read("", "/", status, if status == 200 { FRESH } else { "" }).await.1.is_some());
         }
         assert!(began.elapsed().as_millis() >= 200, "{status}");
     }

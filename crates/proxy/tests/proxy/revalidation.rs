@@ -31,11 +31,11 @@ async fn expect_refetch(rig: &Rig, not_modified: &str, whole: &str) {
 
 #[tokio::test]
 async fn a_hard_purge_that_arrives_after_a_wrong_304_still_removes_the_body() {
-    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
+    let rig = Rig::new().await;
     rig.miss("/", FRESH, "old").await;
     let issued_by = boot_time();
+    rig.purge(tag("t"), true);
     assert_eq!(renew(&rig, "").await.body, "old");
-    rig.confirm();
     for is_repeat in [false, true] {
         rig.gate.apply([Purge::new(tag("t"), false)], issued_by);
         let got = if is_repeat { rig.hit("/").await } else { rig.miss("/", FRESH, "new").await };
@@ -171,11 +171,12 @@ async fn a_copy_that_is_evicted_during_its_revalidation_is_freed() {
 
 #[tokio::test]
 async fn a_copy_whose_body_is_still_arriving_is_revalidated() {
-    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
+    let rig = Rig::new().await;
     let first = rig.stream("/");
     let mut download = rig.asked().await;
     download.start(200, &format!("{FRESH}\nContent-Length: 4")).await;
     let _first = first.await.unwrap();
+    rig.purge(tag("t"), true);
     let (second, asked) = (rig.get("/"), rig.asked().await);
     assert!(asked.head.contains("if-none-match"), "it is downloaded again");
     asked.reply(304, "", "").await;

@@ -32,14 +32,14 @@ async fn once_it_has_given_up_its_origin_lease_a_reader_waits_for_a_confirmation
 }
 
 #[tokio::test]
-async fn it_revalidates_or_refuses_and_serves_its_copies_again_when_confirmed() {
+async fn it_fetches_or_refuses_and_serves_its_copies_again_when_confirmed() {
     let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     rig.miss("/", FRESH, "page").await;
     let reader = rig.get("/");
-    rig.asked().await.reply(304, "", "").await;
+    rig.asked().await.reply(200, FRESH, "page").await;
     let got = reader.await.unwrap();
     assert_eq!(got.body, "page");
-    assert_eq!(got.header("cache-status"), "larkspur; fwd=stale; detail=unconfirmed; fwd-status=304; stored");
+    assert_eq!(got.header("cache-status"), "larkspur; fwd=stale; detail=unconfirmed; fwd-status=200; stored");
 
     let reader = rig.get("/");
     drop(rig.asked().await);
@@ -47,6 +47,26 @@ async fn it_revalidates_or_refuses_and_serves_its_copies_again_when_confirmed() 
     assert_eq!(rig.send("GET", "/", "Cache-Control: only-if-cached").await.unwrap().status, 504);
     rig.confirm();
     assert_eq!(rig.hit("/").await.body, "page");
+}
+
+#[tokio::test]
+async fn no_etag_saves_a_copy_that_may_have_missed_a_hard_purge() {
+    for doubt in ["unconfirmed", "unconfirmed and soft purged", "swept"] {
+        let rig = Rig::unconfirmed(EdgeSettings::default()).await;
+        rig.miss("/", FRESH, "old").await;
+        if doubt == "swept" {
+            rig.gate.apply([larkspur_types::Purge::CHECK_ALL], larkspur_runtime::boot_time());
+            rig.confirm();
+        } else if doubt != "unconfirmed" {
+            rig.purge(tag("t"), true);
+        }
+        let (reader, asked) = (rig.get("/"), rig.asked().await);
+        assert!(!asked.head.contains("\nif-"), "{doubt}");
+        asked.reply(200, FRESH, "new").await;
+        assert_eq!(reader.await.unwrap().body, "new");
+        rig.confirm();
+        assert_eq!(rig.hit("/").await.body, "new");
+    }
 }
 
 #[tokio::test]

@@ -35,7 +35,7 @@ async fn in_doubt_only_a_validator_that_shows_every_change_is_sent() {
                 rig.confirm();
                 rig.purge(tag("t"), true);
             }
-            if rig.read("", "/", 200, "").await.1.unwrap().contains("\nif-") != is_sent {
+            if rig.read("", "/", 200, "").await.1.unwrap().contains("\nif-") != (is_sent && is_purged) {
                 wrong.push((status, validators.clone(), is_purged));
             }
         }
@@ -81,5 +81,23 @@ async fn a_304_that_adds_a_purged_tag_brings_a_whole_page() {
         assert!(!again.head.contains("\nif-"), "{}", again.head);
         again.reply(200, FRESH, "restored").await;
         assert_eq!(reader.await.unwrap().body, "restored");
+    }
+}
+
+#[tokio::test]
+async fn only_the_origin_judges_a_readers_conditions_on_a_page_that_is_not_stored() {
+    let (rig, date) = (Rig::new().await, "Mon, 04 Jan 2021 10:00:00 GMT");
+    let private = format!("Cache-Control: private\nETag: \"1\"\nLast-Modified: {date}");
+    let conditions = [
+        format!("If-Modified-Since: {date}"),
+        "If-None-Match: \"1\"".into(),
+        "If-Range: \"1\"\nRange: bytes=1-".into(),
+    ];
+    for (page, condition) in conditions.iter().enumerate() {
+        for is_known in [false, true] {
+            let (got, head) = rig.read(condition, &format!("/{page}"), 200, &private).await;
+            assert_eq!((got.status, &got.body[..]), (200, &b"read"[..]), "{condition}");
+            assert!(!is_known || head.unwrap().contains("\nif-"), "{condition}");
+        }
     }
 }
