@@ -94,7 +94,7 @@ static ngx_command_t commands[] = {
      ngx_conf_set_str_slot, NGX_HTTP_SRV_CONF_OFFSET, offsetof(server_conf_t, purge_location), NULL},
     {ngx_string("larkspur_url"), NGX_HTTP_MAIN_CONF | NGX_HTTP_SRV_CONF | NGX_HTTP_LOC_CONF | NGX_CONF_TAKE1,
      ngx_http_set_complex_value_slot, NGX_HTTP_LOC_CONF_OFFSET, offsetof(location_conf_t, url), NULL},
-    {ngx_string("larkspur_shield"), NGX_HTTP_UPS_CONF | NGX_CONF_TAKE123, ngx_larkspur_set_shield, NGX_HTTP_SRV_CONF_OFFSET, 0, NULL},
+    {ngx_string("larkspur_shield"), NGX_HTTP_UPS_CONF | NGX_CONF_1MORE, ngx_larkspur_set_shield, NGX_HTTP_SRV_CONF_OFFSET, 0, NULL},
     ngx_null_command,
 };
 

@@ -162,6 +162,7 @@ ngx_int_t ngx_larkspur_init_peer(ngx_http_request_t *r, ngx_http_upstream_srv_co
     }
     if (u->conf->next_upstream_tries)
         u->peer.tries = ngx_min(u->peer.tries, u->conf->next_upstream_tries);
+    larkspur_name_backends(reader->fetch->refill, shield->backends.elts, shield->backends.nelts);
     detour_t *detour = ngx_palloc(r->pool, sizeof *detour);
     ngx_chain_t *request = detour ? request_with_demand(r, reader->fetch) : NULL;
     if (!request)

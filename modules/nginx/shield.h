@@ -6,6 +6,8 @@
 
 typedef struct shield {
     ngx_http_upstream_srv_conf_t *servers;
+    /* Of larkspur_text: the names and addresses of the servers that the shield stands in for. */
+    ngx_array_t backends;
     /* For the reply's first byte. */
     ngx_msec_t timeout;
     /* An ngx_ssl_t, or NULL without TLS. */

@@ -1,4 +1,4 @@
-/* larkspur_shield URL [timeout=TIME] [trusted=FILE]; in the upstream block of the origin. */
+/* larkspur_shield URL [same_as=URL] [timeout=TIME] [trusted=FILE]; in the upstream block of the origin. */
 
 #include "shield.h"
 
@@ -30,15 +30,35 @@ static void *make_tls(ngx_conf_t *cf, ngx_str_t *trusted) {
 #endif
 }
 
+static bool add_backend(shield_t *shield, ngx_str_t name) {
+    larkspur_text *added = ngx_array_push(&shield->backends);
+    if (added)
+        *added = text(name);
+    return added;
+}
+
+/* A site's former server is often kept as one that is down or a backup, so those do not count. */
+static bool add_own_servers(shield_t *shield, const ngx_array_t *servers) {
+    bool has_room = true;
+    for (const ngx_http_upstream_server_t *each = servers->elts, *end = each + servers->nelts; each < end; each++) {
+        if (each->down || each->backup)
+            continue;
+        has_room &= add_backend(shield, each->name);
+        for (ngx_uint_t place = 0; place < each->naddrs; place++)
+            has_room &= add_backend(shield, each->addrs[place].name);
+    }
+    return has_room;
+}
+
 char *ngx_larkspur_set_shield(ngx_conf_t *cf, ngx_command_t *command, void *conf) {
     server_conf_t *upstream = conf;
     if (upstream->shield)
         return "is duplicate";
     shield_t *shield = upstream->shield = ngx_pcalloc(cf->pool, sizeof *shield);
-    if (!shield)
+    if (!shield || ngx_array_init(&shield->backends, cf->pool, 2, sizeof(larkspur_text)) != NGX_OK)
         return NGX_CONF_ERROR;
     shield->timeout = DEFAULT_TIMEOUT_MS;
-    ngx_str_t *words = cf->args->elts, trusted = ngx_string(DEFAULT_TRUSTED);
+    ngx_str_t *words = cf->args->elts, trusted = ngx_string(DEFAULT_TRUSTED), same_as = ngx_null_string;
     ngx_url_t url = {.url = words[1], .no_resolve = 1};
     bool has_tls = take_prefix(&url.url, "https://");
     if (!has_tls && !take_prefix(&url.url, "http://"))
@@ -47,9 +67,13 @@ char *ngx_larkspur_set_shield(ngx_conf_t *cf, ngx_command_t *command, void *conf
         ngx_str_t word = words[place];
         if (has_tls && take_prefix(&word, "trusted="))
             trusted = word;
+        else if (begins(word, "same_as=http") && take_prefix(&word, "same_as="))
+            same_as = word;
         else if (!take_prefix(&word, "timeout=") || (ngx_int_t)(shield->timeout = ngx_parse_time(&word, 0)) <= 0)
-            return "takes only timeout=TIME after its URL, and trusted=FILE for https";
+            return "takes only same_as=URL and timeout=TIME after its URL, and trusted=FILE for https";
     }
+    if (same_as.len && !add_backend(shield, same_as))
+        return NGX_CONF_ERROR;
     url.default_port = has_tls ? 443 : 80;
     if (!(shield->servers = ngx_http_upstream_add(cf, &url, 0)))
         return NGX_CONF_ERROR;
@@ -71,6 +95,8 @@ ngx_int_t ngx_larkspur_install_shields(ngx_conf_t *cf) {
             ngx_log_error(NGX_LOG_EMERG, cf->log, 0, "larkspur: the shield \"%V\" may have no larkspur_shield itself", &shield->servers->host);
             return NGX_ERROR;
         }
+        if (!shield->backends.nelts && !add_own_servers(shield, (*each)->servers))
+            return NGX_ERROR;
         shield->init_origin = (*each)->peer.init;
         (*each)->peer.init = ngx_larkspur_init_peer;
     }

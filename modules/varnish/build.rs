@@ -8,13 +8,22 @@ fn main() {
         if Vec::from_iter(varnish.version.split('.').flat_map(str::parse::<u32>)) >= vec![7, 5] {
             println!("cargo::rustc-cfg=names_successor");
         }
-        let headers =
-            ["cache/cache_varnishd.h", "cache/cache_filter.h", "vcl.h", "vrt_obj.h", "vsha256.h", "vtim.h"];
+        let headers = [
+            "cache/cache_varnishd.h",
+            "cache/cache_backend.h",
+            "cache/cache_director.h",
+            "cache/cache_filter.h",
+            "vcl.h",
+            "vrt_obj.h",
+            "vsa.h",
+            "vsha256.h",
+            "vtim.h",
+        ];
         bindgen::builder()
             .header_contents("all.h", &headers.map(|name| format!("#include <{name}>\n")).concat())
             .clang_args(varnish.include_paths.iter().map(|path| format!("-I{}", path.display())))
             .allowlist_item("(BAN|EXP|H|HTTP|http|OC|OEV|THR|VCF|VCL|VFP|VMOD|VRT|VSHA256|VTIM|WS|vcl)_.*")
-            .allowlist_item("Obj.*|Lck__.*|VSLb.*|cache_param|oc_flags")
+            .allowlist_item("Obj.*|Lck__.*|VSLb.*|VSA_Port|backend|cache_param|oc_flags")
             .prepend_enum_name(false)
             .derive_default(true)
             .parse_callbacks(Box::new(bindgen::CargoCallbacks::new()))

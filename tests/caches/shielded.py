@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Generic, TypeVar
 
-from rig import Cluster, OriginServer, port_of
+from rig import Cluster, Origin, OriginServer, port_of
 
 AnyOrigin = TypeVar("AnyOrigin", bound=OriginServer)
 
@@ -19,6 +19,13 @@ class Shielded(Cluster):
         self.gates = [self.gate_of(edge) for edge in self.edges if edge.get("cache")]
         self.gate = self.gates[0]
         self.shield = next(port_of(edge) for edge in self.edges if not edge.get("cache"))
+
+
+class OtherSite(Origin):
+    def do_GET(self) -> None:
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"another site")
 
 
 def varnish_lines(shield: int | None) -> str:

@@ -8,14 +8,15 @@ import threading
 import time
 import unittest
 from collections.abc import Iterator
+from dataclasses import replace
 from http.client import IncompleteRead
 from http.server import BaseHTTPRequestHandler
 from typing import ClassVar
 
 import sites
-from known_issue import known_issue
 from nginx_case import needs_slice, without_module
 from rig import PAGES, Cluster, OriginServer, Page, eventually, free_port, port_of, send
+from shielded import OtherSite, serving
 from sites import Site
 
 
@@ -63,12 +64,23 @@ class Children(unittest.TestCase):
     def start(self, shield: int, lines: str) -> contextlib.AbstractContextManager[Site]:
         raise NotImplementedError
 
+    def start_in_front_of(self, backend: int, same_as: str) -> contextlib.AbstractContextManager[Site]:
+        raise NotImplementedError
+
     def setUp(self) -> None:
         self.path = f"/{self.id()}"
         self.page = PAGES[self.path]
 
     def child(self, rule: str = "", shield: int = 0) -> Site:
         return self.enterContext(self.start(shield or self.shield, self.lines[rule] if rule else ""))
+
+    def test_a_shield_stands_in_for_another_backend_only_if_the_config_says_that_it_is_the_origin(
+        self,
+    ) -> None:
+        backend = self.enterContext(serving(OriginServer(("127.0.0.1", 0), OtherSite))).server_port
+        for same_as, body in ("", b"another site"), (f"http://127.0.0.1:{self.cluster.origin_port}", b"1"):
+            with self.start_in_front_of(backend, same_as) as child:
+                self.assertEqual(child.get(self.path).body, body)
 
     def test_children_share_one_fetch_and_no_header_of_the_tiers_gets_out(self) -> None:
         self.page.headers = {"Cache-Tag": "shared"}
@@ -317,9 +329,8 @@ class Varnish(Children):
         self.assertEqual(got, [("1", "false"), ("1", "true"), ("2", "false")])
         self.assertEqual(len(self.page.requests), 3)
 
-    @known_issue("the same body came again")
-    def test_an_unconfirmed_child_keeps_a_body_that_was_not_from_the_shields_copy(self) -> None:
-        """VCL has yet to judge that copy's headers, and no hook could then refuse a 304."""
+    def test_an_unconfirmed_child_takes_the_shields_copy_whole(self) -> None:
+        """Its own body may have missed a hard purge."""
         first, second = self.child("shows_304"), self.child()
         first.warm(self.path)
         second.warm(self.path)
@@ -331,8 +342,7 @@ class Varnish(Children):
         finally:
             os.kill(cut["pid"], signal.SIGCONT)
             second.warm(self.path)
-        self.assertEqual(renewals[1], "true")
-        self.assertEqual(renewals[0], "true", "the same body came again")
+        self.assertEqual((renewals, len(self.page.requests)), (["false", "false"], 1))
 
     def test_a_copy_with_a_tag_that_vcl_adds_is_a_hit_again_after_a_soft_purge(self) -> None:
         first, second = self.child("adds_tag"), self.child("adds_tag")
@@ -342,6 +352,11 @@ class Varnish(Children):
             self.assertTrue(second.get(self.path).is_hit)
             self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
         self.assertEqual(len(self.page.requests), 2)
+
+    def start_in_front_of(self, backend: int, same_as: str) -> contextlib.AbstractContextManager[Site]:
+        vcl = f"""backend shield {{ .host = "127.0.0.1:{self.shield}"; }}
+            sub vcl_backend_fetch {{ larkspur.try_shield(shield, same_as = "{same_as}"); }}"""
+        return sites.varnish(replace(sites.beside(self.cluster), origin_port=backend), vcl)
 
     def test_the_shield_can_stand_in_for_a_director(self) -> None:
         vcl = f"""import directors; backend shield {{ .host = "127.0.0.1:{self.shield}"; }}
@@ -389,6 +404,19 @@ class Nginx(Children):
 
     def start(self, shield: int, lines: str) -> contextlib.AbstractContextManager[Site]:
         return self.site(f"http://127.0.0.1:{shield} timeout=1s", lines)
+
+    def start_in_front_of(self, backend: int, same_as: str) -> contextlib.AbstractContextManager[Site]:
+        upstream = f"""upstream moved {{
+            server 127.0.0.1:{backend}; server 127.0.0.1:{self.cluster.origin_port} backup;
+            larkspur_shield http://127.0.0.1:{self.shield} {same_as and "same_as=" + same_as}; }}"""
+        server = "location / { proxy_pass http://moved; proxy_set_header Host $host; }"
+        return sites.nginx(sites.beside(self.cluster), server, upstream)
+
+    def test_the_origin_gets_a_header_that_a_readers_connection_names(self) -> None:
+        lines = "proxy_set_header Connection $http_connection; proxy_set_header X-Forwarded-Proto https;"
+        child = self.enterContext(self.start(self.shield, lines))
+        self.assertEqual(child.get(self.path, Connection="close, X-Forwarded-Proto").body, b"1")
+        self.assertEqual([request["X-Forwarded-Proto"] for request in self.page.requests], ["https"])
 
     def test_the_origin_is_asked_in_the_childs_version_of_http(self) -> None:
         for lines in ["proxy_http_version 1.0;", "proxy_http_version 1.1;"] * 2:

@@ -12,7 +12,7 @@ from dataclasses import replace
 import traffic_server
 from contract import LONG_AGO
 from rig import PAGES, WITHHELD, Origin, OriginServer, eventually, free_port, port_of, send
-from shielded import serving
+from shielded import OtherSite, serving
 from sites import Site
 from traffic_server import FOLLOWING, Config
 from traffic_server_case import COMPRESSING, SHIELDED, Case, rewriting, scripted
@@ -33,6 +33,17 @@ class Shields(Case):
 
         eventually("they use the shield", share_a_fetch)
         return first, second
+
+    def test_a_shield_stands_in_for_another_backend_only_if_the_config_says_that_it_is_the_origin(
+        self,
+    ) -> None:
+        backend = self.enterContext(serving(OriginServer(("127.0.0.1", 0), OtherSite))).server_port
+        rule = SHIELDED.replace("ORIGIN", f"http://127.0.0.1:{backend}")
+        shielded, _ = self.children(Config(f"{rule} @pparam=same_as=ORIGIN"))
+        path, _ = self.page()
+        self.assertEqual(
+            [site.get(path).body for site in (shielded, self.start(Config(rule)))], [b"1", b"another site"]
+        )
 
     def test_a_page_is_stored_whichever_way_the_shield_fails(self) -> None:
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
@@ -90,7 +101,9 @@ class Shields(Case):
         context.load_cert_chain(traffic_server.write_certificate(self.cluster.folder))
         origin.socket = context.wrap_socket(origin.socket, server_side=True)
         self.enterContext(serving(origin))
-        rule = SHIELDED.replace("ORIGIN", f"https://127.0.0.1:{origin.server_port}")
+        rule = (
+            SHIELDED.replace("ORIGIN", f"https://127.0.0.1:{origin.server_port}") + " @pparam=same_as=ORIGIN"
+        )
         site, _ = self.children(Config(rule, {"ssl.client.verify.server.policy": "DISABLED"}))
         self.assertEqual(site.get(self.page()[0], "a-host-that-the-shield-refuses").body, b"1")
 

@@ -292,6 +292,9 @@ bool larkspur_refill_stamp(larkspur_refill *refill, larkspur_lines reply, larksp
 
 void larkspur_refill_free(larkspur_refill *refill);
 
+// Names the servers that the shield is to stand in for. Call it before the demand is made.
+void larkspur_name_backends(larkspur_refill *refill, const larkspur_text *names, size_t count);
+
 // The value of Larkspur-Demand, which only a shield may get. It lasts as long as the refill. The shield shares its
 // copy only among requests whose cache keys have the same parts.
 larkspur_text larkspur_ask_shield(larkspur_refill *refill, const larkspur_text *key, size_t parts, larkspur_wishes wishes);

@@ -41,6 +41,12 @@ pub extern "C" fn larkspur_refill_free(refill: Option<Box<Refill>>) {
     drop(refill);
 }
 
+/// Names the servers that the shield is to stand in for. Call it before the demand is made.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_name_backends(refill: &mut Refill, names: *const Text, count: usize) {
+    refill.name_backends(unsafe { slice(names, count).iter().map(|name| name.bytes()) });
+}
+
 /// The value of Larkspur-Demand, which only a shield may get. It lasts as long as the refill. The shield shares its
 /// copy only among requests whose cache keys have the same parts.
 #[unsafe(no_mangle)]

@@ -116,6 +116,12 @@ impl Refill {
         self.fetch.wish(wishes);
     }
 
+    /// Names the servers that this cache would ask without a shield, each as `HOST:PORT` or a URL. The shield refuses
+    /// unless the publisher's origin is one of them. Call it before [`Self::demand`].
+    pub fn name_backends<'a>(&mut self, names: impl IntoIterator<Item = &'a [u8]>) {
+        self.fetch.name_backends(names);
+    }
+
     /// The value of `Larkspur-Demand`, which only a shield may get.
     pub fn demand(&mut self) -> &str {
         self.fetch.demand()

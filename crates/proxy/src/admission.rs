@@ -34,5 +34,5 @@ pub async fn admit(
             }
         }
     }
-    Ok(AdmittedChild::new(demand, proxy.holdings.written_off(), request, &proxy.fingerprinter))
+    AdmittedChild::new(demand, proxy.holdings.written_off(), request, &proxy.fingerprinter)
 }

@@ -10,7 +10,7 @@ use http::{HeaderMap, HeaderValue, StatusCode, Version};
 use larkspur_gate::validators::Trust;
 use larkspur_keys::{Fingerprinter, PublisherKeys};
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
-use larkspur_tier::{CopyProvenance, Demand, LABEL_HEADER, ShieldLabel};
+use larkspur_tier::{CopyProvenance, Demand, LABEL_HEADER, ShieldLabel, backend_key};
 use larkspur_types::Time;
 
 use crate::body::ProxyBody;
@@ -18,6 +18,9 @@ use crate::cache::Object;
 use crate::reply::{self, ErrorReply, Response};
 use crate::rules::fields;
 use crate::rules::partition::Partition;
+
+/// The headers that are only about the connection between the tiers.
+const OF_THE_CONNECTION: [&str; 4] = ["connection", "keep-alive", "proxy-connection", "te"];
 
 /// A child's request whose demand is met.
 pub struct AdmittedChild {
@@ -45,19 +48,27 @@ pub fn sparing_origin(mut refusal: Response) -> Response {
 
 impl AdmittedChild {
     /// Also strips the request's hop-by-hop headers, leaving what the origin is to get.
+    ///
+    /// It refuses a request that would lose any header but [`OF_THE_CONNECTION`]. The child would have sent that header to
+    /// the origin, and would store the reply as if it had.
     pub fn new(
         demand: Demand,
         written_off: Time,
         request: &mut Parts,
         fingerprinter: &Fingerprinter,
-    ) -> Self {
+    ) -> Result<Self, ErrorReply> {
         let is_http_10 = demand.terms().is_http_10 || request.version == Version::HTTP_10;
         let (version, request) =
             (if is_http_10 { Version::HTTP_10 } else { Version::HTTP_11 }, &mut request.headers);
         let reads_trailers = fields::has_member(request, &TE, "trailers");
+        let meant_for_origin =
+            request.keys().filter(|name| !OF_THE_CONNECTION.contains(&name.as_str())).count();
         fields::remove_hop_by_hop(request, |_| false);
+        if request.keys_len() != meant_for_origin {
+            return Err(ErrorReply(StatusCode::BAD_REQUEST, "a shield cannot pass on a hop-by-hop header"));
+        }
         let partition = Partition::of(demand.terms().cache_key, version, request, fingerprinter);
-        Self { demand, partition, version, written_off, reads_trailers }
+        Ok(Self { demand, partition, version, written_off, reads_trailers })
     }
 
     /// Refuses a request whose host is not the demanded publisher's. The child could not use the reply, and would fetch
@@ -66,6 +77,14 @@ impl AdmittedChild {
         let is_same = self.demand.terms().owners.iter().all(|&owner| owner == publisher.everything());
         let message = "the Host is not that of the publisher whose page the edge has asked for";
         is_same.then_some(()).ok_or(ErrorReply(StatusCode::MISDIRECTED_REQUEST, message))
+    }
+
+    /// Refuses a child that would itself ask another server, since that may have another site.
+    pub fn check_origin(&self, origin: &url::Url) -> Result<(), ErrorReply> {
+        let backends = &self.demand.terms().backends;
+        let is_same = backends.is_empty() || backends.contains(&backend_key(origin.as_str().as_bytes()));
+        let message = "the edge's backend is not the origin in the table of publishers";
+        is_same.then_some(()).ok_or(ErrorReply(StatusCode::CONFLICT, message))
     }
 
     /// Whether the body can serve this child, if need be after a 304.
@@ -103,12 +122,12 @@ impl AdmittedChild {
     pub fn finish(&self, mut response: Response) -> Response {
         let Some(Own(has_late_headers)) = response.extensions_mut().remove() else { return response };
         self.label(&mut response, &ShieldLabel::Own);
-        if !self.reads_trailers {
-            return response;
-        }
-        // A built-in child must not keep such a reply, just as if it had come from the origin.
+        // No child may keep such a reply, just as if it had come from the origin.
         if has_late_headers.load(Ordering::Relaxed) {
             response.headers_mut().insert(TRAILER, HeaderValue::from_static("cache-control"));
+            return response;
+        }
+        if !self.reads_trailers {
             return response;
         }
         response.headers_mut().insert(TRAILER, HeaderValue::from_static(HIDDEN_TAGS_HEADER));

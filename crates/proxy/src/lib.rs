@@ -35,6 +35,7 @@ mod shares;
 mod shields;
 mod state;
 mod throttles;
+mod uploads;
 mod waiting;
 
 pub use daemon::run;

@@ -1,15 +1,17 @@
 //! Requests that the cache has no part in, such as a POST.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use http::header::{CONTENT_LENGTH, CONTENT_LOCATION, LOCATION, TRANSFER_ENCODING};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use larkspur_keys::{Tag, Url};
 use larkspur_policy::{Forward, Reason};
+use larkspur_service::CancellationToken;
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_types::Purge;
 
@@ -19,8 +21,23 @@ use crate::origin::OriginFailure;
 use crate::read::ReaderRequest;
 use crate::reply::{self, ErrorReply, Response};
 use crate::rules::fields;
+use crate::uploads::Upload;
 
-pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming) -> Response {
+pub async fn answer(
+    proxy: Arc<Proxy>,
+    read: Arc<ReaderRequest>,
+    body: Incoming,
+    peer: SocketAddr,
+) -> Response {
+    if read.method.is_safe() {
+        return forward(proxy, read, body, peer).await;
+    }
+    // The origin may change the page after this reader has hung up, so the request has a task of its own.
+    let outcome = tokio::spawn(forward(proxy, read, body, peer)).await;
+    outcome.unwrap_or_else(|_| fail(OriginFailure::BadReply))
+}
+
+async fn forward(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming, peer: SocketAddr) -> Response {
     proxy.metrics.forwarded(Reason::Bypass).inc();
     let Some(place) = proxy.waiting.admit(&read).map(Arc::new) else {
         return fail(OriginFailure::Overloaded);
@@ -35,12 +52,15 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming)
             headers.insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
         }
     }
+    let eviction = CancellationToken::new();
     let body = if body.is_end_stream() {
         ProxyBody::EMPTY
     } else {
         // An origin may answer first, and leave the upload unread.
         let place = Arc::clone(&place);
-        ProxyBody::stream(body.into_data_stream().map_err(io::Error::other).inspect_ok(move |_| _ = &place))
+        let chunks = body.into_data_stream().map_err(io::Error::other).inspect_ok(move |_| _ = &place);
+        let upload = Upload { peer, held_bytes: read.held_bytes, eviction: eviction.clone() };
+        ProxyBody::Stream(proxy.uploads.watch(upload, chunks.boxed()))
     };
     proxy.metrics.fetches.inc();
     match proxy.origins.send(&read, read.method.clone(), headers, body, || proxy.is_current(&read)).await {
@@ -55,6 +75,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming)
             let response = reply::assemble(reply.status, reply.headers, ProxyBody::Stream(reply.body));
             reply::label(response, Forward::new(Reason::Bypass, Some(reply.status.into())))
         }
+        Err(_) if eviction.is_cancelled() => fail(OriginFailure::Overloaded),
         Err(failure) => {
             proxy.metrics.fetch_failures.inc();
             fail(failure)

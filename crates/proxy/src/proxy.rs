@@ -1,6 +1,6 @@
 //! The way in for every request, and the whole path of a hit.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,7 +50,7 @@ impl Proxy {
         let (is_tls, readers) = (tls.is_some(), Arc::clone(&self.readers));
         let name = self.name;
         let handler = move |request, address: SocketAddr| {
-            Arc::clone(&self).answer(request, address.ip(), is_tls).map(move |mut response| {
+            Arc::clone(&self).answer(request, address, is_tls).map(move |mut response| {
                 // A child gets the origin's headers and no others.
                 if !response.headers().contains_key(&LABEL) {
                     response.headers_mut().insert(&EDGE, name.clone());
@@ -62,7 +62,12 @@ impl Proxy {
         larkspur_service::http::serve(listener, tls, limits, readers, shutdown, handler).await;
     }
 
-    async fn answer(self: Arc<Self>, request: Request<Incoming>, address: IpAddr, is_tls: bool) -> Response {
+    async fn answer(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        address: SocketAddr,
+        is_tls: bool,
+    ) -> Response {
         // Reads that queued during a freeze may be handled before the protocol has run.
         self.freezes.check(|| {
             self.gate.withdraw_confirmation();
@@ -80,13 +85,13 @@ impl Proxy {
                 Err(refusal) => return self.refuse(refusal),
             },
         };
-        let peer = Downstream::new(address, is_tls, &self.trusted_proxies, &request.headers);
+        let peer = Downstream::new(address.ip(), is_tls, &self.trusted_proxies, &request.headers);
         let response = loop {
             let read = match self.route(&request, &body, peer, child.as_ref()) {
                 Ok(Dispatch::Answered(response)) => break response,
                 Ok(Dispatch::Miss(read)) => read,
                 Ok(Dispatch::Pass(read)) => {
-                    break Box::pin(pass::answer(Arc::clone(&self), read, body)).await;
+                    break Box::pin(pass::answer(Arc::clone(&self), read, body, address)).await;
                 }
                 Ok(Dispatch::Relay(read)) => {
                     break Box::pin(relay::answer(Arc::clone(&self), *read, body)).await;
@@ -168,6 +173,7 @@ impl Proxy {
 
         if let Some(child) = child {
             child.check_publisher(self.fingerprinter.publisher(&site.publisher.id))?;
+            child.check_origin(&site.publisher.origin)?;
         }
 
         // A child's conditions are part of its key.

@@ -23,6 +23,7 @@ pub(crate) struct ChildRequest {
     /// The gate keeps under this key when the page was last fetched past the shield, even once that copy is evicted.
     page: Option<Fingerprint>,
     pub cache_key: u64,
+    pub backends: Vec<Fingerprint>,
     pub wishes: Wishes,
     /// With its text.
     pub demand: Option<(Demand, String)>,

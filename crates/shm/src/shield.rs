@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Verdict};
-use larkspur_tier::{CopyProvenance, CopyTerms, ShieldLabel, TierKeys};
+use larkspur_tier::{CopyProvenance, CopyTerms, ShieldLabel, TierKeys, backend_key};
 use larkspur_types::{Fingerprint, Time};
 
 use crate::child::Wishes;
@@ -21,6 +21,13 @@ impl SharedFetch {
         digest.add(&self.child.cache_key.to_le_bytes());
         digest.add(text);
         self.child.cache_key = digest.finish();
+    }
+
+    /// Names the servers that the shield is to stand in for, as [`backend_key`] takes them. It voids any demand made before.
+    pub fn name_backends<'a>(&mut self, names: impl IntoIterator<Item = &'a [u8]>) {
+        // The empty name matches no origin. Without it, a cache that could name no server would be served unchecked.
+        self.child.backends = distinct(names.into_iter().chain([&b""[..]]).map(backend_key));
+        self.child.forget_demand();
     }
 
     /// Call it before the demand.
@@ -62,6 +69,7 @@ impl SharedFetch {
         CopyTerms {
             cache_key: self.child.cache_key,
             owners: self.asked.owners().map(|owner| owner.everything()).collect(),
+            backends: self.child.backends.clone(),
             keys,
             clean_for: if is_confirmed { began - clean_from } else { Duration::ZERO },
             max_age: last_had.max().map(|time| began - time),

@@ -15,11 +15,13 @@ const PATIENCE: Duration = Duration::from_millis(100);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Every signature covers this. So a cache of a release that spoke otherwise refuses the demand, and is passed over.
-const FORMAT: u64 = 4;
+const FORMAT: u64 = 5;
+/// A label's signature covers this in place of `FORMAT`, so no demand's signature can pass for a label's.
+const LABEL_FORMAT: u64 = !FORMAT;
 /// Stands for `accepted_headers: None` in the header. Real digests are odd, so none has this value.
 const ANY_HEADERS: u64 = 2;
 
-/// The keys that sign demands, so that no reader can make one. They follow the packet key, which a revoked edge lacks.
+/// The keys that sign demands and labels, so that only a server can make one. They follow the packet key, which a revoked edge lacks.
 ///
 /// The first key signs. The others are accepted too, while the key is being replaced.
 #[derive(Clone, Copy)]
@@ -27,7 +29,9 @@ pub struct TierKeys(pub [u128; 3]);
 
 /// Asks for a reply that is clean of every purge that the child has begun to apply.
 pub struct Demand {
-    pub(crate) signature: u64,
+    signature: u64,
+    /// The key that signed it, which signs its label too.
+    key: u128,
     /// When the child's fetch began, on its own clock. It makes each signature new.
     began: Time,
     /// For each source of purges. It is empty if the child cannot name what it has applied, and then no shield meets it.
@@ -45,6 +49,9 @@ pub struct CopyTerms {
     /// The key for everything of each publisher that can purge the child's copy. A shield that takes the request for
     /// another publisher's would read the wrong tags, and ask the wrong origin.
     pub owners: Vec<Fingerprint>,
+    /// The servers that the child would itself ask, by [`crate::backend_key`]. The shield's origin must be one of them. It
+    /// is empty if the child goes by the table of publishers too.
+    pub backends: Vec<Fingerprint>,
     /// The keys of the URLs that the child's reader asked for. The child may send the shield another URL, so the
     /// shield's copy may never have heard of them.
     pub keys: Vec<Fingerprint>,
@@ -86,8 +93,8 @@ impl TierKeys {
         if !has_applied_all {
             terms.clean_for = Duration::ZERO;
         }
-        let mut demand = Demand { signature: 0, began, wanted, terms, arrived: Time::ZERO };
-        demand.signature = signature(self.0[0], &demand.signed_words());
+        let mut demand = Demand { signature: 0, key: self.0[0], began, wanted, terms, arrived: Time::ZERO };
+        demand.signature = signature(demand.key, FORMAT, &demand.signed_words());
         demand
     }
 
@@ -96,7 +103,7 @@ impl TierKeys {
         let words = words::parse(text)?;
         let (&shown, signed) = words.split_first()?;
         // As numbers, signatures are compared in constant time.
-        self.0.into_iter().find(|&key| signature(key, signed) == shown)?;
+        let key = self.0.into_iter().find(|&key| signature(key, FORMAT, signed) == shown)?;
         let &[
             began,
             cache_key,
@@ -120,30 +127,35 @@ impl TierKeys {
         let terms = CopyTerms {
             cache_key,
             owners: words::fingerprints(list()?),
+            backends: words::fingerprints(list()?),
             keys: words::fingerprints(list()?),
             clean_for: Duration::from_nanos(clean_for_ns),
             max_age: (max_age_ns != u64::MAX).then(|| Duration::from_nanos(max_age_ns)),
             is_http_10: is_http_10 != 0,
             accepted_headers: (accepted_headers != ANY_HEADERS).then_some(accepted_headers),
         };
-        Some(Demand { signature: shown, began: Time::from_nanos(began), wanted, terms, arrived })
+        Some(Demand { signature: shown, key, began: Time::from_nanos(began), wanted, terms, arrived })
     }
 }
 
-fn signature(key: u128, signed: &[u64]) -> u64 {
-    let words = [FORMAT].into_iter().chain(signed.iter().copied());
+fn signature(key: u128, format: u64, signed: &[u64]) -> u64 {
+    let words = [format].into_iter().chain(signed.iter().copied());
     SipHasher24::new_with_key(&key.to_le_bytes()).hash(&words::to_bytes(words))
 }
 
 impl Demand {
+    pub(crate) fn sign_label(&self, words: &[u64]) -> u64 {
+        signature(self.key, LABEL_FORMAT, &[&[self.signature], words].concat())
+    }
+
     fn signed_words(&self) -> Vec<u64> {
-        let CopyTerms { cache_key, owners, keys, clean_for, max_age, is_http_10, accepted_headers } =
+        let CopyTerms { cache_key, owners, backends, keys, clean_for, max_age, is_http_10, accepted_headers } =
             &self.terms;
         let (clean_for, max_age) = (words::nanos(*clean_for), max_age.map_or(u64::MAX, words::nanos));
         let mut words = vec![self.began.as_nanos(), *cache_key, clean_for, max_age, u64::from(*is_http_10)];
         words.extend([accepted_headers.unwrap_or(ANY_HEADERS), self.wanted.len() as u64]);
         let runs = self.wanted.iter().map(|runs| Vec::from_iter(runs.iter().flat_map(|run| run.to_words())));
-        let keys = [owners, keys].map(|keys| Vec::from_iter(keys.iter().map(|key| key.to_bits())));
+        let keys = [owners, backends, keys].map(|keys| Vec::from_iter(keys.iter().map(|key| key.to_bits())));
         for list in runs.chain(keys) {
             words.push(list.len() as u64);
             words.extend(list);

@@ -48,20 +48,21 @@ impl ShieldLabel {
         }
     }
 
-    /// It repeats the demand's signature, so a label that some cache in between has stored answers no other demand.
+    /// It is signed with the demand's key, which a revoked shield lacks. The signature covers the demand's, so a label
+    /// that some cache in between has stored answers no other demand.
     pub fn to_text(&self, demand: &Demand) -> String {
-        let mut words = vec![demand.signature];
+        let mut words = Vec::new();
         if let Self::Shared(CopyProvenance { keys, body_age, held, trust, headers }) = self {
             words.extend([words::nanos(*body_age), words::nanos(*held), *trust as u64, *headers]);
             words.extend(keys.iter().map(|key| key.to_bits()));
         }
-        words::to_text(words)
+        words::to_text([demand.sign_label(&words)].into_iter().chain(words))
     }
 
     /// `None` unless a shield has met this demand. The reply must then not be used at all.
     pub fn parse(text: &[u8], demand: &Demand) -> Option<Self> {
         match words::parse(text)?[..] {
-            [signature, ..] if signature != demand.signature => None,
+            [signature, ref signed @ ..] if signature != demand.sign_label(signed) => None,
             [_] => Some(Self::Own),
             [_, body_age_ns, held_ns, trust, headers, ref keys @ ..] => Some(Self::Shared(CopyProvenance {
                 keys: words::fingerprints(keys),

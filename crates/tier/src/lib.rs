@@ -18,6 +18,7 @@
 //! assert_eq!(ShieldLabel::parse(ShieldLabel::Own.to_text(&received).as_bytes(), &sent), Some(ShieldLabel::Own));
 //! ```
 
+mod backend;
 mod demand;
 mod holdings;
 mod label;
@@ -25,6 +26,7 @@ pub mod marks;
 pub mod vcl;
 mod words;
 
+pub use backend::backend_key;
 pub use demand::{CopyTerms, DEMAND_HEADER, Demand, DemandStatus, POLL_INTERVAL, TierKeys};
 pub use holdings::{FrameChain, HeldStream, Holdings, MAX_RUNS, MAX_STREAMS};
 pub use label::{CopyProvenance, LABEL_HEADER, ShieldLabel};

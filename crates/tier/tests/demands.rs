@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use larkspur_gate::validators::Trust;
 use larkspur_tier::{
     CopyProvenance, CopyTerms, Demand, DemandStatus, FrameChain, HeldStream, Holdings, ShieldLabel, TierKeys,
@@ -112,6 +114,7 @@ fn only_a_whole_demand_from_the_same_network_is_admitted() {
     let terms = || CopyTerms {
         cache_key: 3,
         owners: vec![Fingerprint::from_hash(8)],
+        backends: vec![Fingerprint::from_hash(6)],
         keys: vec![Fingerprint::from_hash(2), Fingerprint::from_hash(4)],
         clean_for: Duration::from_secs(5),
         max_age: Some(Duration::ZERO),
@@ -148,6 +151,26 @@ fn a_label_answers_only_its_own_demand() {
         assert_eq!(ShieldLabel::parse(text.as_bytes(), &later), None);
     }
     assert_eq!(ShieldLabel::parse(b"", &later), None);
+}
+
+#[test]
+fn no_part_of_a_demand_is_a_label_and_no_label_can_be_altered() {
+    let sent = KEYS.demand(&holding(5, &[]), Time::ZERO, CopyTerms::default);
+    let text = BASE64.decode(sent.to_text()).unwrap();
+    let parse = |bytes: &[u8]| ShieldLabel::parse(BASE64.encode(bytes).as_bytes(), &sent);
+    assert!((0..=text.len()).all(|length| parse(&text[..length]).is_none()));
+
+    // This shield has gone on to another key, and still accepts the child's.
+    let received = TierKeys::new([8, KEYS.0[0]]).admit(sent.to_text().as_bytes(), Time::ZERO).unwrap();
+    let (body_age, held) = (Duration::ZERO, Duration::ZERO);
+    let copy = CopyProvenance { keys: vec![], body_age, held, trust: Trust::Weak, headers: 7 };
+    let label = BASE64.decode(ShieldLabel::Shared(copy).to_text(&received)).unwrap();
+    assert!(parse(&label).is_some());
+    for place in 0..label.len() {
+        let mut changed = label.clone();
+        changed[place] ^= 1;
+        assert_eq!((parse(&changed), parse(&label[..place])), (None, None));
+    }
 }
 
 #[test]

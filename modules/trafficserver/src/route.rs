@@ -54,17 +54,23 @@ impl Upstream {
 pub struct RuleShields {
     /// Each with the time from which it may be asked.
     all: Vec<(Upstream, Mutex<Instant>)>,
+    /// The publisher's origin, if the rule reaches that by another name.
+    same_as: Option<Upstream>,
     /// Whether another plugin has ever redirected one of the rule's fetches.
     pub has_redirected: AtomicBool,
 }
 
 impl RuleShields {
-    pub fn read(urls: &[String]) -> Result<Self, String> {
+    pub fn read(words: &[String]) -> Result<Self, String> {
+        const SAME_AS: &str = "same_as=";
+        let same_as =
+            words.iter().find_map(|word| word.strip_prefix(SAME_AS)).map(Upstream::parse).transpose()?;
+        let urls = Vec::from_iter(words.iter().filter(|word| !word.starts_with(SAME_AS)));
         if urls.is_empty() {
             return Err("give each shield's URL as a @pparam".into());
         }
         let shields = urls.iter().map(|url| Ok((Upstream::parse(url)?, Mutex::new(Instant::now()))));
-        shields.collect::<Result<_, _>>().map(|all| Self { all, has_redirected: false.into() })
+        shields.collect::<Result<_, _>>().map(|all| Self { all, same_as, has_redirected: false.into() })
     }
 
     /// By rendezvous hashing, so that children agree, and a shield's absence moves only its own pages.
@@ -112,6 +118,13 @@ impl ShieldRoute {
         transaction.override_setting("http.uncacheable_requests_bypass_parent", 0);
         let servers = intakes.iter().map(|it| (it.clone(), [CONNECT_TIMEOUT_S, INTAKE_TIMEOUT_S])).collect();
         Some(Self { servers, retries_at_last: 0, current: None, offered: None })
+    }
+
+    /// The server that the shield stands in for.
+    pub fn backend(&self, shields: &RuleShields) -> Option<String> {
+        let Upstream { host, port, .. } = shields.same_as.as_ref().unwrap_or(&self.servers.last()?.0);
+        let host = host.to_string_lossy();
+        Some(if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") })
     }
 
     pub fn is_at_first(&self) -> bool {

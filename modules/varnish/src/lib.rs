@@ -5,6 +5,7 @@
 //! workspace until the task ends or is rolled back. Every `unsafe` block here rests on that.
 #![cfg(feature = "module")]
 
+mod backend;
 mod config;
 mod delivery;
 mod fetch;

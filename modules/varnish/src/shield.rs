@@ -1,12 +1,15 @@
 //! Varnish as a child. The shield takes a fetch's first try, and a retry goes to the origin.
 
+use std::ffi::c_char;
+
 use larkspur_policy::{StoragePlan, Wishes};
 
+use crate::backend::server_names;
 use crate::config::Vcl;
 use crate::fetch::{BackendTask, Leg};
 use crate::http::{DEMAND, HOST, VARY, split};
 use crate::sys::*;
-use crate::task::{Ctx, Ptr, max_retries};
+use crate::task::{Ctx, Ptr, max_retries, text};
 
 /// A retry must neither repeat a `POST` that VCL caches nor need a body.
 fn can_retry(bo: Ptr<busyobj>) -> bool {
@@ -15,7 +18,13 @@ fn can_retry(bo: Ptr<busyobj>) -> bool {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn vmod_try_shield(ctx: Ctx, vcl: Vcl, shield: VCL_BACKEND, origin: VCL_BACKEND) {
+extern "C" fn vmod_try_shield(
+    ctx: Ctx,
+    vcl: Vcl,
+    shield: VCL_BACKEND,
+    origin: VCL_BACKEND,
+    same_as: *const c_char,
+) {
     let Some(task) = BackendTask::of(ctx, VCL_MET_BACKEND_FETCH) else { return };
     let (bo, request, reading) = (task.bo, Ptr(ctx.http_bereq), &vcl.settings().reading);
     let origin = if origin.is_null() { *vcl.settings().default_backend } else { origin };
@@ -28,7 +37,14 @@ extern "C" fn vmod_try_shield(ctx: Ctx, vcl: Vcl, shield: VCL_BACKEND, origin: V
     let lines = request.whole_lines().filter(|line| reading.goes_by_header(split(line).name));
     let wishes = Wishes { cannot_refuse_304: true, ..Wishes::default() };
     task.refill.ask_shield([&bo.digest[..]].into_iter().chain(lines), wishes);
-    if task.asked.is_forced || !ctx.is_healthy(shield) || !task.write_demand() {
+    if task.asked.is_forced || !ctx.is_healthy(shield) {
+        return task.refill.pass_over_shield();
+    }
+    match text(same_as) {
+        b"" => task.refill.name_backends(server_names(ctx, origin).iter().map(String::as_bytes)),
+        url => task.refill.name_backends([url]),
+    }
+    if !task.write_demand() {
         return task.refill.pass_over_shield();
     }
     (task.leg, task.origin, task.shield) = (Leg::AtShield, origin, shield);

@@ -277,3 +277,17 @@ async fn a_shield_that_has_stopped_listening_may_finish_its_bodies() {
     asked.chunk("").await;
     assert_eq!(reader.await.unwrap().body, "xxx");
 }
+
+/// A label covers neither the reply nor the address that the child has called.
+#[tokio::test]
+#[should_panic(expected = "a borrowed label was believed")]
+async fn known_issue_a_machine_at_a_shields_address_can_borrow_another_edges_label() {
+    let ((child, thief), honest) = (shielded().await, Rig::new().await);
+    let (reader, asked) = (child.get("/"), asked_of(&thief).await);
+    let demand = format!("Larkspur-Demand: {}", demand_in(&asked).to_text());
+    let relayed = honest.miss_as(&demand, "/", FRESH, "true").await;
+    asked
+        .reply(200, &format!("{FRESH}\nLarkspur-Label: {}", relayed.header("larkspur-label")), "false")
+        .await;
+    assert_ne!(reader.await.unwrap().body, "false", "a borrowed label was believed");
+}

@@ -20,7 +20,7 @@ async fn http2(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> 
     sender
 }
 
-async fn plain_http2(rig: &Rig) -> SendRequest<Bytes> {
+pub async fn plain_http2(rig: &Rig) -> SendRequest<Bytes> {
     http2(TcpStream::connect(rig.edge).await.unwrap()).await
 }
 
@@ -28,7 +28,7 @@ fn get(url: &str) -> http::request::Builder {
     Request::get(url)
 }
 
-async fn send(
+pub async fn send(
     mut sender: SendRequest<Bytes>,
     request: http::request::Builder,
 ) -> Result<Response<Vec<u8>>, h2::Error> {

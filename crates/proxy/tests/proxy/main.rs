@@ -20,6 +20,7 @@ mod shield;
 mod stale;
 mod storing;
 mod unconfirmed;
+mod uploads;
 mod validators;
 mod variants;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_proxy::EdgeSettings;
 use larkspur_runtime::boot_time;
 use larkspur_service::inquiry::{PageState, RequestedPage};
-use larkspur_tier::{CopyTerms, Holdings, ShieldLabel};
+use larkspur_tier::{CopyTerms, Holdings, ShieldLabel, backend_key};
 
 use crate::rig::{CACHE_KEYS, FINGERPRINTER, FRESH, Got, Rig, keys, tag, url};
 
@@ -215,6 +215,8 @@ async fn a_request_that_a_child_could_not_use_is_refused_before_the_origin_is_as
     for (method, request, status) in [
         ("GET", "Larkspur-Demand: probe".into(), 403),
         ("GET", of(FINGERPRINTER.publisher("p1").everything()), 421),
+        ("GET", child("Connection: keep-alive, X-Forwarded-Proto\nX-Forwarded-Proto: https"), 400),
+        ("GET", child("Upgrade: websocket"), 400),
         ("POST", child(""), 400),
         ("PURGE", child("X-Forwarded-For: 192.0.2.7"), 400),
     ] {
@@ -235,4 +237,15 @@ async fn explain_shows_the_copies_that_a_shield_keeps_for_its_children() {
     let page = RequestedPage { publisher: "p0".into(), authority: "p0.example".into(), target: "/a".into() };
     let PageState::Copies(copies) = rig.proxy.look(&page) else { panic!("the host is unknown") };
     assert_eq!(Vec::from_iter(copies.iter().map(|copy| copy.variant.join(", "))), ["children"; 2]);
+}
+
+#[tokio::test]
+async fn a_child_whose_backends_lack_the_origin_gets_no_copy() {
+    let rig = Rig::new().await;
+    let [origin, other] = [rig.origin.local_addr().unwrap().to_string(), "app.example".into()]
+        .map(|name| backend_key(name.as_bytes()));
+    let with = |backends| demand_for(CopyTerms { backends, ..CopyTerms::default() });
+    rig.miss_as(&with(vec![other, origin]), "/", FRESH, "page").await;
+    let got = rig.send("GET", "/", &with(vec![other])).await.unwrap();
+    assert_eq!((got.status, got.header("larkspur-label")), (409, ""));
 }

@@ -97,6 +97,8 @@ impl Exchange {
         }
         request.remove(DEMAND);
         if is_at_shield {
+            let backend = self.route.as_ref().and_then(|route| route.backend(self.shields.as_ref()?));
+            fetch.refill.name_backends(backend.as_ref().map(String::as_bytes));
             request.add(DEMAND, fetch.refill.demand());
         } else if self.shields.is_some() {
             fetch.pass_over_shield(&self.names);

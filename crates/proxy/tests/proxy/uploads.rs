@@ -1,0 +1,55 @@
+//! Readers who leave a `POST` unfinished, or do not wait for its reply.
+
+use std::time::Duration;
+
+use http::Request;
+use larkspur_proxy::EdgeSettings;
+use tokio::io::AsyncBufReadExt;
+use tokio::time::timeout;
+
+use crate::connections::{plain_http2, send};
+use crate::rig::{FRESH, Rig};
+
+#[tokio::test]
+async fn a_post_invalidates_its_page_though_its_reader_has_left() {
+    let rig = Rig::new().await;
+    rig.miss("/", FRESH, "old").await;
+    let mut reader = plain_http2(&rig).await;
+    let (_reply, mut stream) =
+        reader.send_request(Request::post("http://p0.example/").body(()).unwrap(), true).unwrap();
+    let asked = rig.asked().await;
+    stream.send_reset(h2::Reason::CANCEL);
+    // This reply shows that the edge has read the reset.
+    send(reader, Request::get("http://p0.example/")).await.unwrap();
+    asked.reply(200, "", "saved").await;
+    let dropped =
+        async { while rig.send("GET", "/", "Cache-Control: only-if-cached").await.unwrap().status == 200 {} };
+    timeout(Duration::from_secs(30), dropped).await.expect("the page is invalidated");
+}
+
+#[tokio::test]
+async fn one_connections_unfinished_uploads_leave_room_for_misses_and_for_anothers_upload() {
+    for (memory_mib, max_fetches) in [(64, 10_000), (1024, 30)] {
+        let rig = Rig::with(EdgeSettings { memory_mib, max_fetches, ..EdgeSettings::default() }).await;
+        let post = || Request::post("http://p0.example/").body(()).unwrap();
+        let (reply, mut upload) = plain_http2(&rig).await.send_request(post(), false).unwrap();
+        let mut asked = rig.asked().await;
+        let (mut greedy, mut unfinished) = (plain_http2(&rig).await, Vec::new());
+        for _ in 0..99 {
+            let (mut reply, upload) = greedy.send_request(post(), false).unwrap();
+            tokio::select! {
+                asked = rig.asked() => unfinished.push((reply, upload, asked)),
+                _ = &mut reply => panic!("the publisher's requests are refused"),
+            }
+        }
+        rig.miss("/", FRESH, "page").await;
+        assert_eq!(unfinished.remove(0).0.await.unwrap().status(), 503);
+        upload.send_data("form".into(), true).unwrap();
+        let mut body = String::new();
+        while !body.ends_with("form\r\n0\r\n\r\n") {
+            assert_ne!(asked.stream.read_line(&mut body).await.unwrap(), 0);
+        }
+        asked.reply(200, "", "saved").await;
+        assert_eq!(reply.await.unwrap().status(), 200);
+    }
+}
