@@ -1,9 +1,15 @@
 //! Misses of the promises of time that are known. Each `known_issue_` fails once its case passes.
 
+use std::ops::Range;
+
 use larkspur_scenario::{Args, Plan, SAFETY_CHECKS};
 
 use crate::catch_up::late_after_heavy_loss;
 use crate::trial::{Run, Trial};
+
+/// For a miss that only some seeds show. A test ends at its first miss, so the rest cost nothing. They are there so that
+/// a change which shifts every run cannot hide a miss of one seed in ten.
+pub const UNTIL_ONE_MISSES: Range<u64> = 0..150;
 
 #[track_caller]
 fn assert_fast(run: Run) {
@@ -22,7 +28,7 @@ fn known_issue_a_city_with_an_intake_is_slow_on_two_megabits_however_few_the_pur
 #[test]
 #[should_panic(expected = "some servers miss the promise of speed")]
 fn known_issue_a_city_whose_link_shrinks_to_twice_the_purges_is_late_once() {
-    for seed in 0..30 {
+    for seed in UNTIL_ONE_MISSES {
         let trial = Trial::lasting(3)
             .args(|args| (args.seed, args.servers, args.settle) = (seed, Some(60), Some(0.0)));
         let trial = trial.and_load("purges_per_s = 40000, from = 'washington', batch = 10").lossy(0.0..3.0);
@@ -34,7 +40,7 @@ fn known_issue_a_city_whose_link_shrinks_to_twice_the_purges_is_late_once() {
 #[test]
 #[should_panic(expected = "some servers miss the promise of speed")]
 fn known_issue_a_burst_is_slow_over_city_links_that_could_carry_it_several_times() {
-    for seed in 0..10 {
+    for seed in UNTIL_ONE_MISSES {
         let trial = Trial::lasting(3)
             .args(|args| (args.seed, args.servers, args.settle) = (seed, Some(120), Some(0.0)));
         let trial = trial.and_load("purges_per_s = 40000, from = 'chicago', batch = 20").lossy(0.0..3.0);
@@ -46,7 +52,7 @@ fn known_issue_a_burst_is_slow_over_city_links_that_could_carry_it_several_times
 #[test]
 #[should_panic(expected = "some servers miss the promise of speed")]
 fn known_issue_sound_servers_are_slow_until_starved_ones_have_lost_their_roles() {
-    for seed in 0..10 {
+    for seed in UNTIL_ONE_MISSES {
         let trial = Trial::lasting(3)
             .args(|args| (args.seed, args.servers, args.settle) = (seed, Some(120), Some(0.0)));
         let starved = "where = 'all', role = 'edge', percent = 30, group = 2, one_in = 3, cores = 0.05";
@@ -59,7 +65,7 @@ fn known_issue_sound_servers_are_slow_until_starved_ones_have_lost_their_roles()
 #[test]
 #[should_panic(expected = "some purges are not acknowledged in time")]
 fn known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss() {
-    for seed in 0..20 {
+    for seed in UNTIL_ONE_MISSES {
         assert_eq!(late_after_heavy_loss(seed), 0, "some purges are not acknowledged in time");
     }
 }
@@ -68,7 +74,7 @@ fn known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss() {
 #[test]
 #[should_panic(expected = "a receipt outlasts its bound")]
 fn known_issue_a_slow_intake_clock_makes_receipts_outlast_the_lowest_bound() {
-    for seed in 0..8 {
+    for seed in UNTIL_ONE_MISSES {
         let trial = Trial::lasting(20).bounds_s(&[2]).lossy(0.0..20.0).cut_off(10.0..20.0, &["washington"]);
         let trial = trial.args(|args| {
             (args.seed, args.servers, args.intakes) = (seed, Some(6), vec!["washington".into()])
@@ -107,5 +113,5 @@ fn chaos(seed: u64) -> Run {
 #[test]
 #[should_panic(expected = "some servers miss the promise of speed")]
 fn known_issue_random_faults_make_some_server_slow_in_one_seed_of_ten() {
-    (0..40).map(chaos).for_each(assert_fast);
+    UNTIL_ONE_MISSES.map(chaos).for_each(assert_fast);
 }

@@ -2,6 +2,7 @@
 
 use larkspur_scenario::{Args, Plan};
 
+use crate::known_issues::UNTIL_ONE_MISSES;
 use crate::trial::Run;
 
 /// One city has nearly all the servers, and the table is large enough to be handed out.
@@ -29,7 +30,7 @@ fn a_city_in_several_shards_replays_exactly_and_fares_as_a_whole_one_does() {
 #[test]
 #[should_panic(expected = "servers of the large world miss")]
 fn known_issue_some_servers_of_the_large_world_miss_the_speed_promise() {
-    for seed in 1..=3 {
+    for seed in UNTIL_ONE_MISSES.skip(1) {
         let (servers, seconds, settle) = (Some(100), Some(8.0), Some(0.0));
         let report = Run::of(
             Plan::new(&Args { seed, servers, seconds, settle, ..Args::scenario("large") }).unwrap(),

@@ -1,5 +1,6 @@
 //! Hosts that move, tokens that are revoked and bounds that change, while nodes miss the news.
 
+use crate::known_issues::UNTIL_ONE_MISSES;
 use crate::trial::Trial;
 
 fn small(seconds: u32) -> Trial {
@@ -108,7 +109,7 @@ fn rival_changes_are_in_force_in_time(trial: Trial, at_s: impl Fn(u32) -> f64) {
 #[test]
 #[should_panic(expected = "changes took")]
 fn known_issue_proposers_behind_choked_links_can_hold_others_up() {
-    for seed in 0..20 {
+    for seed in UNTIL_ONE_MISSES {
         let trial = Trial::lasting(11).burst(40_000).args(|args| args.seed = seed);
         let trial = trial.fault("bandwidth", 1.0..11.0, "where = 'eu', mbit_s = 1.5");
         rival_changes_are_in_force_in_time(trial, |number| 2.0 + f64::from(number) / 4.0);
@@ -125,7 +126,7 @@ fn proposers_that_reach_each_other_only_through_a_third_do_not_duel() {
 #[should_panic(expected = "a change took over a second")]
 fn known_issue_rival_changes_at_far_intakes_are_in_force_within_a_second_under_loss_and_a_partial_split() {
     let cities = ["sydney", "johannesburg", "sao-paulo", "frankfurt", "washington"];
-    for seed in 0..60 {
+    for seed in UNTIL_ONE_MISSES {
         let trial = Trial::lasting(12)
             .args(|args| (args.servers, args.intakes) = (Some(20), cities.map(String::from).into()));
         let mut trial = trial.args(|args| args.seed = seed).bounds_s(&[10; 64]).lossy(1.0..12.0).fault(
