@@ -187,6 +187,12 @@ class Children(unittest.TestCase):
         self.page.headers = {"Retry-After": "20"}
         eventually("the origin is left alone", is_spared)
 
+    def test_a_page_whose_tags_are_to_come_in_a_trailer_is_not_kept(self) -> None:
+        child = self.child()
+        self.page.headers["Trailer"] = "Surrogate-Key"
+        self.assertEqual([child.get(self.path).body for _ in range(3)], [b"1"] * 3)
+        self.assertEqual(len(self.page.requests), 3)
+
     def test_a_body_that_breaks_off_is_not_kept(self) -> None:
         child, self.page.headers = self.child(), {"Transfer-Encoding": "chunked"}
         self.page.text, self.page.unfinished_until = "4\r\nhalf\r\n", (end := threading.Event())
