@@ -8,7 +8,8 @@
 
 **Fix.** A start strikes each frame that it reads off what it holds. The rest is listed as unread, and is fetched from peers like any other damage. The walk goes by the log's index, so a hole hides nothing behind it.
 
-**A failed attempt.** At first the intake only read the chunk again. Its chunk worker was idle and fetched nothing, so the same damage on each intake in turn lost the request. The read now wakes the worker.
+**Failed attempts.** At first the intake only read the chunk again. Its chunk worker was idle and fetched nothing, so the same damage on each intake in turn lost the request. The read now wakes the worker.
+The mark of finished requests could also pass a hole that was slow to be mended, and the replacement was then ignored. That showed once the test held the mending back. The mark now waits for it.
 
 **What is left.** A request whose frame rots in every log at once is lost. Its receipt stays at `first`.
 

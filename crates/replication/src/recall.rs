@@ -56,7 +56,8 @@ impl LogRecall {
         }
         self.next_search = now + INTAKE_UNHEARD_AFTER;
         let mut names = Vec::new();
-        for (stream, unseen) in self.unseen.iter().enumerate() {
+        for (stream, unseen) in self.unseen.iter_mut().enumerate() {
+            unseen.remove(Span { after: Default::default(), through: discarded[stream] });
             let holes = unseen.within(Span { after: discarded[stream], through: synced[stream] });
             let name = |hole: Span| ChunkName { stream: stream as u8, position: hole.after.next() };
             names.extend(holes.take(MOST_HOLES_SOUGHT).map(name));

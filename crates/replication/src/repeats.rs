@@ -19,7 +19,7 @@ use larkspur_types::{Purge, Time};
 
 use crate::countdown::{Countdown, Horizon};
 use crate::coverage::{Coverage, Witnessed};
-use crate::disk::{Read, Stored};
+use crate::disk::{Marks, Read, Stored};
 use crate::framer::Framer;
 use crate::memo::{MAX_MEMO_PURGES, Memo, MemoId, Memos, RequestId};
 use crate::quorum::Quorum;
@@ -410,7 +410,8 @@ impl Repeats {
         if !self.later.back().unwrap_or(&self.finished).covers(read) {
             self.later.push_back(read.clone());
         }
-        let mut limit = self.waiting.unneeded();
+        // A hole that may yet be mended can hold a request too.
+        let mut limit = Marks::before(&Vec::from_iter(self.recall.holes()), self.waiting.unneeded());
         for [RequestId { memo, .. }, _] in self.waiting.ends().chain(ends(&self.repeated)) {
             let limit = &mut limit[usize::from(memo.stream)];
             *limit = memo.position.previous().min(*limit);

@@ -1,6 +1,6 @@
 //! What is owed outlives the limits of logs, restarts, damage and lost disks, and no missing record passes for a repeat.
 
-use larkspur_protocol::Position;
+use larkspur_protocol::{Frame, Position};
 use larkspur_types::Purge;
 
 use super::{Repeat, network};
@@ -85,11 +85,15 @@ fn a_request_that_a_start_cannot_read_has_no_false_receipt_and_is_fetched_again(
     let (mut net, edge) = network(3);
     let repeat = Repeat::ask(&mut net, 0, 30);
     net.run_with_purges(secs(2), 0, ms(5));
+    let is_request = |frame: &Frame| (frame.stream, frame.position) == (0, repeat.id.position);
     for intake in 0..3 {
         net.restart_process(intake);
         // The start has counted it as held.
-        net[intake].host.disk.frames.retain(|it| (it.stream, it.position) != (0, repeat.id.position));
-        net.run_while(secs(5), |net| !repeat.is_done_at(net, intake));
+        net[intake].host.disk.frames.retain(|it| !is_request(it));
+        net.drop_if(|packet| packet.is_catch_up());
+        net.run_while(secs(3), |net| !repeat.is_done_at(net, intake));
+        net.heal();
+        net.run_until(secs(4), |net| net[intake].host.disk.frames.iter().any(is_request));
     }
     repeat.comes_once(&mut net, edge, secs(20));
 }
@@ -175,4 +179,24 @@ fn an_intake_that_restarts_after_a_fork_learns_from_the_others_that_a_repeat_cam
     net.run(secs(2));
     net.restart_process(2);
     forgotten.finish(&mut net, edge);
+}
+
+/// Every voter answers, so nobody sweeps. Edges that lack the first purge empty their caches instead.
+#[test]
+#[should_panic(expected = "nothing stands in for the second purge")]
+fn known_issue_a_repeat_is_lost_if_both_its_disks_are_replaced_at_once() {
+    let (mut net, edge) = network(3);
+    net.checks_promises = false;
+    net.isolate(&[2, edge]);
+    let repeat = Repeat::ask(&mut net, 0, 45);
+    (0..2).for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    net.heal();
+    for intake in 0..2 {
+        net[intake].host.disk = Disk::empty(3);
+        net.restart(intake);
+    }
+    net.run_while(secs(80), |net| !net.ids().any(|node| repeat.is_done_at(net, node)));
+    assert!(all_accept(&net, 0..3));
+    assert!(second_sweeps(&net, edge).last() > Some(&repeat.due), "nothing stands in for the second purge");
 }
