@@ -652,6 +652,10 @@ class Reboots(AgentRestarts):
             self.stop("intake", signal.SIGKILL)
             shutil.rmtree(self.folder / "data")
             self.start_intake()
+            # The machine ran an earlier network, so purges wait for an operator.
+            eventually("the intake listens", lambda: is_listening(7401))
+            eventually("it asks for approval", lambda: b"approve" in send(7401, "GET", "/readyz", {}).body)
+            self.publisher("approve")
             self.change(changed)
             for number in range(later_purges):
                 self.purge([str(number)])
