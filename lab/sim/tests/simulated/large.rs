@@ -1,5 +1,7 @@
 //! The large world at small sizes, and what lets the simulator hold it.
 
+use std::sync::LazyLock;
+
 use larkspur_scenario::{Args, Plan};
 
 use crate::known_issues::UNTIL_ONE_MISSES;
@@ -42,24 +44,33 @@ fn known_issue_some_servers_of_the_large_world_miss_the_speed_promise() {
     }
 }
 
-fn thin_sites() -> Run {
-    let (world, settle) = (Some("tests/simulated/thin-sites".into()), Some(0.0));
-    let args = Args { seed: 1, world, settle, ..Args::scenario("tests/simulated/thin-sites/burst.toml") };
+static THIN_SITES: LazyLock<Run> = LazyLock::new(|| thin_sites(1));
+
+fn thin_sites(seed: u64) -> Run {
+    let world = Some("tests/simulated/thin-sites".into());
+    let args = Args { seed, world, ..Args::scenario("tests/simulated/thin-sites/burst.toml") };
     Run::of(Plan::new(&args).unwrap(), 2)
 }
 
 /// Seattle and Jakarta cannot carry the burst, and Oslo can just carry it twice.
 #[test]
 fn thin_sites_stay_fast_and_confirmed_through_a_burst() {
-    let (run, sites) = (thin_sites(), ["seattle", "jakarta", "oslo"]);
-    assert!(run.report.is_safe(), "{}", run.report);
-    run.hits(0.0..12.0, &sites);
+    let (run, sites) = (&*THIN_SITES, ["seattle", "jakarta", "oslo"]);
+    run.is_safe().hits(0.0..12.0, &sites).hits(0.0..12.0, &["helsinki"]);
     assert!(sites.iter().all(|&site| !run.report.missing_by_city.contains_key(site)), "{}", run.report);
+}
+
+#[test]
+#[should_panic(expected = "Helsinki misses")]
+fn known_issue_a_site_with_room_for_one_way_is_slow_in_spells_of_loss() {
+    let is_fast = |run: &Run| !run.report.missing_by_city.contains_key("helsinki");
+    let mut others = UNTIL_ONE_MISSES.skip(2).map(thin_sites);
+    assert!(is_fast(&THIN_SITES) && others.all(|run| is_fast(&run)), "Helsinki misses the promise of speed");
 }
 
 /// Under about 30 Mbit/s the backlog outlasts a lease. Helsinki and Taipei have room for one way only, and lose it in spells.
 #[test]
 #[should_panic(expected = "did not pass")]
 fn known_issue_the_poorest_sites_lose_their_lease_or_are_slow_in_a_burst_of_half_a_million() {
-    thin_sites().passes(&["not-hiding", "fast"]);
+    THIN_SITES.passes(&["not-hiding", "fast"]);
 }
