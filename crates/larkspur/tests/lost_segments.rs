@@ -5,9 +5,8 @@ mod common;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use common::{LARKSPUR, client, eventually};
+use common::{LARKSPUR, client, eventually, send_signal};
 use larkspur_harness::{Manifest, NodeEntry, Signal, Testbed};
-use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
 
 const ONE: &str = "london";
@@ -42,7 +41,7 @@ impl Victim {
 }
 
 fn signal(node: &NodeEntry, signal: Signal) {
-    kill_process(Pid::from_raw(node.pid.unwrap() as i32).unwrap(), signal).unwrap();
+    send_signal(node.pid.unwrap(), signal);
 }
 
 fn get(url: String) -> Option<String> {

@@ -7,10 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use larkspur_harness::Signal;
-use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
 
-use crate::common::{client, eventually};
+use crate::common::{client, eventually, send_signal};
 use crate::site::{Daemon, NODES, Site};
 
 pub const EDGE: usize = 3;
@@ -85,7 +84,7 @@ impl Machines {
     }
 
     pub fn signal(&self, machine: usize, signal: Signal) {
-        kill_process(Pid::from_child(&self.daemons[machine].as_ref().unwrap().0), signal).unwrap();
+        send_signal(self.daemons[machine].as_ref().unwrap().0.id(), signal);
     }
 
     /// A `publisher` or `token` command, as typed on that machine.

@@ -176,12 +176,17 @@ fn the_example_alerts_and_the_guide_name_only_real_metrics() {
     let scrape = |machine| client().get(format!("http://{}/metrics", site.admin(machine))).send()?.text();
     let metrics = scrape(0).unwrap() + &scrape(3).unwrap();
     let exported: Vec<_> = metrics.lines().filter_map(|line| line.split([' ', '{']).next()).collect();
-    for file in ["deploy/alerts.yml", "deploy/dashboard.json", "docs/operators/monitoring.md"] {
+    for (file, least) in [
+        ("deploy/alerts.yml", 6),
+        ("deploy/dashboard.json", 6),
+        ("docs/operators/monitoring.md", 6),
+        ("docs/operators/runbooks.md", 1),
+    ] {
         let text =
             fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(file)).unwrap();
         let words = text.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
         let named: Vec<_> = words.filter(|word| word.starts_with("larkspur_")).collect();
-        assert!(named.len() > 5);
+        assert!(named.len() >= least, "{file}");
         named.iter().for_each(|name| assert!(exported.contains(name), "{file} names {name}"));
     }
 }

@@ -16,6 +16,7 @@ pub const NODES: [&str; 4] = ["intake-london", "intake-tokyo", "intake-chicago",
 /// A deployment whose machines are loopback addresses that no other test uses.
 pub struct Site {
     folder: TempDir,
+    logs: TempDir,
     subnet: usize,
 }
 
@@ -35,6 +36,23 @@ impl Drop for Daemon {
 impl Drop for Site {
     fn drop(&mut self) {
         forget_votes(self.path());
+        if std::thread::panicking() {
+            show_logs(self.logs.path());
+        }
+    }
+}
+
+/// A daemon that stops or starts again of its own accord says why, but not as an error.
+fn show_logs(folder: &Path) {
+    // A second panic would hide the first, so what cannot be read is left out.
+    for file in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let log = fs::read_to_string(file.path()).unwrap_or_default();
+        let lines = Vec::from_iter(log.lines());
+        eprintln!(
+            "{:?} last logged:\n{}",
+            file.file_name(),
+            lines[lines.len().saturating_sub(8)..].join("\n")
+        );
     }
 }
 
@@ -58,7 +76,8 @@ impl Site {
 
     pub fn empty() -> Self {
         static SITES: AtomicUsize = AtomicUsize::new(0);
-        Self { folder: tempfile::tempdir().unwrap(), subnet: SITES.fetch_add(1, Relaxed) }
+        let [folder, logs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        Self { folder, logs, subnet: SITES.fetch_add(1, Relaxed) }
     }
 
     pub fn init_command(&self) -> String {
@@ -105,7 +124,10 @@ impl Site {
 
     pub fn start(&self, name: &str) -> Daemon {
         let role = name.split('-').next().unwrap();
-        Daemon(self.command(&format!("{role} --config {name}.toml")).spawn().unwrap())
+        let log =
+            fs::File::options().create(true).append(true).open(self.logs.path().join(name.replace('/', " ")));
+        let mut command = self.command(&format!("{role} --config {name}.toml"));
+        Daemon(command.env("LARKSPUR_LOG", "info").stderr(log.unwrap()).spawn().unwrap())
     }
 
     pub fn start_all(&self) -> Vec<Daemon> {
