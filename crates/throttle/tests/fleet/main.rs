@@ -1,32 +1,41 @@
 //! The goals, on simulated fleets that run the product's controller.
 //!
-//! They are statistical, so a sound controller misses one in some seeds. The seeds are fixed, and `SEED` gives most runs another.
+//! Each is judged on a fixed list of seeds, so that no verdict is left to chance. `SEED` begins the list elsewhere.
 
 mod model;
 
 use std::ops::Range;
 
 use larkspur_throttle::Throttle;
-use model::{CAPACITY, Fleet, Origin, Run};
+use model::{CAPACITY, Fleet, Origin, Rates, Run};
 
-fn run(edges: usize, origin: Origin, trouble_s: usize) -> Run {
-    run_fleet(Fleet { edges, demand: 6.0 * CAPACITY, addresses: u64::MAX, is_zipf: false, origin, trouble_s })
+fn runs(edges: usize, origin: Origin, trouble_s: usize) -> impl Iterator<Item = Run> {
+    runs_of(
+        Fleet { edges, demand: 6.0 * CAPACITY, addresses: u64::MAX, is_zipf: false, origin, trouble_s },
+        5,
+    )
 }
 
 fn popular(origin: Origin, addresses: u64, trouble_s: usize) -> Fleet {
     Fleet { edges: 5, demand: 6.0 * CAPACITY, addresses, is_zipf: true, origin, trouble_s }
 }
 
-fn run_fleet(fleet: Fleet) -> Run {
-    let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
-    println!("{fleet:?}, seed {seed}");
-    fleet.run::<Throttle<()>>(seed)
+fn runs_of(fleet: Fleet, count: usize) -> impl Iterator<Item = Run> {
+    let first = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
+    (first..).take(count).map(move |seed| {
+        println!("{fleet:?}, seed {seed}");
+        fleet.run::<Throttle<()>>(seed)
+    })
+}
+
+fn is_spared_and_busy(rates: Rates) -> bool {
+    rates.offered <= 1.5 * rates.served && rates.served >= 0.9 * CAPACITY
 }
 
 #[track_caller]
 fn assert_spared_and_busy(run: &Run, seconds: Range<usize>) {
     let rates = run.mean(seconds);
-    assert!(rates.offered <= 1.5 * rates.served && rates.served >= 0.9 * CAPACITY, "{rates:?}");
+    assert!(is_spared_and_busy(rates), "{rates:?}");
 }
 
 #[track_caller]
@@ -39,7 +48,7 @@ fn assert_recovers(run: &Run, healed: usize, within_s: usize) {
 fn busy_edges_spare_an_origin_after_two_seconds() {
     for origin in [Origin::Refuses, Origin::Limits] {
         for edges in [1, 5, 100] {
-            assert_spared_and_busy(&run(edges, origin, 30), 2..30);
+            runs(edges, origin, 30).for_each(|run| assert_spared_and_busy(&run, 2..30));
         }
     }
 }
@@ -65,7 +74,7 @@ fn they_go_on_sparing_it_in_a_long_overload() {
 #[test]
 #[should_panic(expected = "offered")]
 fn known_issue_four_thousand_quiet_edges_do_not_spare_an_origin() {
-    assert_spared_and_busy(&run(4000, Origin::Refuses, 120), 40..120);
+    runs(4000, Origin::Refuses, 120).for_each(|run| assert_spared_and_busy(&run, 40..120));
 }
 
 /// To a quiet edge, overload looks like an origin that fails at random. See `journal/origin-limits.md`.
@@ -80,9 +89,9 @@ fn the_more_edges_share_a_demand_the_less_they_spare_an_origin_but_it_stays_busy
 
 #[test]
 fn an_origin_that_queues_without_bound_is_spared_before_requests_time_out() {
-    assert_spared_and_busy(&run(5, Origin::Queues, 30), 2..30);
+    runs(5, Origin::Queues, 30).for_each(|run| assert_spared_and_busy(&run, 2..30));
     for edges in [1, 100] {
-        assert_queue_stays_short(&run(edges, Origin::Queues, 120));
+        runs(edges, Origin::Queues, 120).for_each(|run| assert_queue_stays_short(&run));
     }
 }
 
@@ -92,20 +101,32 @@ fn assert_queue_stays_short(run: &Run) {
     assert_recovers(run, 120, 3);
 }
 
-/// It happens in about one seed in thirteen, such as this.
+fn a_few_edges_at_a_queue(seeds: usize) -> impl Iterator<Item = Run> {
+    runs_of(Fleet { is_zipf: false, ..popular(Origin::Queues, u64::MAX, 120) }, seeds)
+}
+
+/// It happens in about one seed in thirteen, and the test ends at the first.
 #[test]
 #[should_panic(expected = "offered")]
 fn known_issue_a_few_edges_sometimes_let_an_origins_queue_grow_again() {
-    let fleet = Fleet { is_zipf: false, ..popular(Origin::Queues, u64::MAX, 120) };
-    assert_queue_stays_short(&fleet.run::<Throttle<()>>(17_647_972_303_277_968_192));
+    a_few_edges_at_a_queue(300).for_each(|run| assert_queue_stays_short(&run));
+}
+
+#[test]
+fn in_most_seeds_a_few_edges_keep_it_short_and_soon_recover() {
+    let spared =
+        Vec::from_iter(a_few_edges_at_a_queue(12).filter(|run| is_spared_and_busy(run.mean(30..120))));
+    assert!(spared.len() >= 9, "only {} of 12 seeds spare it", spared.len());
+    spared.iter().for_each(|run| assert_recovers(run, 120, 3));
 }
 
 #[test]
 fn an_origin_that_is_down_gets_only_probes_and_is_soon_found_again() {
     for (origin, within_s) in [(Origin::Down, 5), (Origin::Silent, 8)] {
-        let run = run(5, origin, 60);
-        assert!(run.mean(40..60).offered < 20.0);
-        assert_recovers(&run, 60, within_s);
+        for run in runs(5, origin, 60) {
+            assert!(run.mean(40..60).offered < 20.0);
+            assert_recovers(&run, 60, within_s);
+        }
     }
 }
 
@@ -113,8 +134,9 @@ fn an_origin_that_is_down_gets_only_probes_and_is_soon_found_again() {
 fn an_origin_that_is_slow_or_fails_now_and_then_is_not_throttled() {
     for origin in [Origin::Slow, Origin::Uneven, Origin::Flaky] {
         for edges in [5, 100, 4000] {
-            let rates = run(edges, origin, 40).mean(5..40);
-            assert!(rates.offered >= 0.96 * rates.wanted, "{rates:?}");
+            for rates in runs(edges, origin, 40).map(|run| run.mean(5..40)) {
+                assert!(rates.offered >= 0.96 * rates.wanted, "{rates:?}");
+            }
         }
     }
 }
@@ -130,7 +152,7 @@ fn an_origin_that_was_down_is_found_within_three_seconds() {
 
 #[test]
 fn four_thousand_quiet_edges_send_an_origin_that_is_down_only_probes() {
-    assert!(run(4000, Origin::Down, 60).mean(40..60).offered < 520.0);
+    assert!(runs(4000, Origin::Down, 60).all(|run| run.mean(40..60).offered < 520.0));
 }
 
 #[test]
@@ -138,6 +160,6 @@ fn four_thousand_edges_soon_find_an_origin_again() {
     for (origin, trouble_s, within_s) in
         [(Origin::Down, 60, 12), (Origin::Refuses, 120, 30), (Origin::Limits, 120, 30)]
     {
-        assert_recovers(&run(4000, origin, trouble_s), trouble_s, within_s);
+        runs(4000, origin, trouble_s).for_each(|run| assert_recovers(&run, trouble_s, within_s));
     }
 }
