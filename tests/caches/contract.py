@@ -383,24 +383,32 @@ class Contract(unittest.TestCase):
     def test_a_publishers_own_bound_holds_whatever_befalls_the_agent(self) -> None:
         for fault in "kill", "pause", "partition":
             with self.subTest(fault):
-                changed, unchanged, failing = (f"/{fault}/{name}" for name in ("changed", "same", "failing"))
-                # A 304 would keep the old body.
-                PAGES[changed].headers["ETag"] = '"1"'
-                for path in changed, unchanged, failing:
-                    self.warm(path, "p2.example")
-                self.cluster.fault(fault, 5)
-                ends = time.monotonic() + 5
-                PAGES[failing].status = 503
-                self.change(changed, "p2", wait=False)
-                time.sleep(2)
-                self.assertEqual(self.get(changed, "p2.example").body, b"2")
-                replies = [self.get(path, "p2.example") for path in (unchanged, failing)]
-                if time.monotonic() < ends - 0.5:
-                    self.assertIn("detail=unconfirmed", replies[0].cache_status)
-                    self.assertIsNone(PAGES[unchanged].requests[-1]["If-None-Match"])
-                    self.assertEqual([reply.status for reply in replies], [200, 503])
-                self.warm(unchanged, "p2.example")
-                self.assertEqual(self.get(changed, "p2.example").body, b"2")
+                outlasted = any(self.read_past_the_bound(fault, seconds) for seconds in (5, 15, 45))
+                self.assertTrue(outlasted, "each fault had ended before the reads")
+
+    def read_past_the_bound(self, fault: str, seconds: int) -> bool:
+        """Returns whether the fault outlasted the reads. Only then can all of them be judged."""
+        changed, unchanged, failing = (
+            f"/{fault}/{seconds}/{name}" for name in ("changed", "same", "failing")
+        )
+        # A 304 would keep the old body.
+        PAGES[changed].headers["ETag"] = '"1"'
+        for path in changed, unchanged, failing:
+            self.warm(path, "p2.example")
+        ends = time.monotonic() + seconds
+        self.cluster.fault(fault, seconds)
+        PAGES[failing].status = 503
+        self.change(changed, "p2", wait=False)
+        time.sleep(2)
+        self.assertEqual(self.get(changed, "p2.example").body, b"2")
+        replies = [self.get(path, "p2.example") for path in (unchanged, failing)]
+        if is_in_time := time.monotonic() < ends:
+            self.assertIn("detail=unconfirmed", replies[0].cache_status)
+            self.assertIsNone(PAGES[unchanged].requests[-1]["If-None-Match"])
+            self.assertEqual([reply.status for reply in replies], [200, 503])
+        self.warm(unchanged, "p2.example")
+        self.assertEqual(self.get(changed, "p2.example").body, b"2")
+        return is_in_time
 
     def test_a_receipt_is_true_while_the_agent_is_dead_or_has_left(self) -> None:
         admin_port = urlsplit(self.cluster.edge["admin"]).port or 0

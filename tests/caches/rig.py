@@ -7,6 +7,7 @@ import itertools
 import json
 import os
 import random
+import signal
 import socket
 import subprocess
 import tempfile
@@ -21,6 +22,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
+
+from promises.processes import is_process_of
 
 PATIENCE_S = 60
 LARKSPUR = Path(os.environ["LARKSPUR"])
@@ -231,6 +234,22 @@ class Cluster:
         else:
             fault |= {"where": self.edge["city"], "role": "edge", "count": 1}
         self.apply(fault)
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        """Freezes the edge's agent for as long as a test needs, which on a busy machine no set time would."""
+
+        def process() -> int:
+            nodes = json.loads((self.folder / "cluster.json").read_text())["nodes"]
+            pid = next(node["pid"] for node in nodes if node["name"] == self.edge["name"])
+            return pid if is_process_of(self.edge["name"], pid, self.folder) else 0
+
+        eventually("the agent runs", process)
+        os.kill(pid := process(), signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
 
     def apply(self, fault: dict[str, object], strike: str = "agent") -> None:
         subprocess.check_output(

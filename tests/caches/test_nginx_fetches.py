@@ -8,14 +8,13 @@ import socket
 import sys
 import threading
 import time
-import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import ClassVar
 
 import sites
 from gateways import gateway
 from nginx_case import LONG_AGO, PLAIN, ConfigTest, etag_of_a_new_file, start_cluster
-from rig import PAGES, WITHHELD, Page, eventually, free_port
+from rig import PAGES, WITHHELD, Page, eventually
 from sites import Site
 
 setUpModule = start_cluster
@@ -195,27 +194,17 @@ class Scgi(Proxy):
     protocol = "scgi"
 
 
-@unittest.skipUnless(sites.nginx_version() >= (1, 29, 4), "this nginx speaks no HTTP/2 to an origin")
-class Http2(Proxy):
-    def cache(self, *settings: str) -> Site:
-        port, lines = free_port(), "".join(f"proxy_{setting};" for setting in settings)
-        origin = f"""server {{
-            listen 127.0.0.1:{port}; http2 on;
-            location / {{ proxy_pass http://origin; proxy_cache off; proxy_buffering off; add_header Via h2; }}
-        }}"""
-        location = f"location / {{ proxy_pass http://127.0.0.1:{port}; proxy_http_version 2; }}"
-        return self.nginx(lines + location, origin)
-
-
 class Fetches(ConfigTest):
     def test_an_unconfirmed_copy_is_fetched_whole_whatever_its_etag(self) -> None:
         site, strong, weak = self.nginx(), "/unconfirmed/strong", "/unconfirmed/weak"
         PAGES[weak].headers = etag_of_a_new_file()
         for path in strong, weak:
             site.warm(path, "p2.example")
-        self.cluster.fault("pause", 3)
-        eventually("it is unconfirmed", lambda: "unconfirmed" in site.get(weak, "p2.example").cache_status)
-        site.get(strong, "p2.example")
+        with self.cluster.paused():
+            eventually(
+                "it is unconfirmed", lambda: "unconfirmed" in site.get(weak, "p2.example").cache_status
+            )
+            self.assertIn("unconfirmed", site.get(strong, "p2.example").cache_status)
         site.warm(strong, "p2.example")
         self.assertEqual({request["If-None-Match"] for request in PAGES[weak].requests}, {None})
         self.assertEqual({request["If-None-Match"] for request in PAGES[strong].requests}, {None})

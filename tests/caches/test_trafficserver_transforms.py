@@ -22,9 +22,9 @@ class Transforms(Case):
     """A transform's output is stored unless a page of this cache has gone into it."""
 
     def assert_part_is_purged(
-        self, files: dict[str, str], plugins: str = "", is_stored: bool = False
+        self, files: dict[str, str], plugins: str = "", is_stored: bool = False, remap: str = JOINED
     ) -> Site:
-        site = self.start(Config(JOINED, {}, plugins, files))
+        site = self.start(Config(remap, {}, plugins, files))
         PAGES["/whole"].text = "@"
         for _ in range(3):
             if is_stored:
@@ -43,6 +43,13 @@ class Transforms(Case):
     def test_a_lua_transform_in_a_file_that_a_script_loads_shows_its_parts_purges(self) -> None:
         loader = 'dofile(ts.get_config_dir() .. "/inner.lua")'
         self.assert_part_is_purged({"join.lua": loader, "inner.lua": LUA_JOINING})
+
+    def test_a_global_scripts_transform_shows_its_parts_purges(self) -> None:
+        start = (
+            'function do_global_read_request() if ts.client_request.get_uri() ~= "/whole" then return 0 end'
+        )
+        script = LUA_JOINING.replace("function do_remap()", start)
+        self.assert_part_is_purged({"join.lua": script}, "tslua.so join.lua", remap=PLAIN)
 
     def test_compress_stores_every_page_but_the_joined_one(self) -> None:
         site = self.assert_part_is_purged(

@@ -424,12 +424,12 @@ class Varnish(contract.Contract):
     def test_an_error_from_the_origin_does_not_cost_an_unconfirmed_copy(self) -> None:
         self.use()
         self.warm("/spared")
-        self.cluster.fault("pause", 10)
-        PAGES["/spared"].status = 503
-        eventually("it is unconfirmed", lambda: self.get("/spared").status == 503)
-        PAGES["/spared"].is_personal = True
-        for _ in range(2):
-            read_together(self.port, "/spared", ["a", "b", "c"])
+        with self.cluster.paused():
+            PAGES["/spared"].status = 503
+            eventually("it is unconfirmed", lambda: self.get("/spared").status == 503)
+            PAGES["/spared"].is_personal = True
+            for _ in range(2):
+                read_together(self.port, "/spared", ["a", "b", "c"])
         self.warm("/confirmed-again")
         eventually("the copy is served", lambda: self.get("/spared").body == b"1")
 

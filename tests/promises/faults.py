@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from clients import Clients
+from processes import is_process_of
 from record import Fault
 
 # Nodes follow a change of link or clock faults within 50 ms on an idle machine. This leaves room for a busy one.
@@ -103,9 +104,12 @@ class Faults:
     @contextlib.asynccontextmanager
     async def signalled(self, number: signal.Signals, names: list[str]) -> AsyncIterator[None]:
         """Pauses or kills the nodes in the same instant. Killed ones stay down until a fault restarts them."""
-        # The list of processes is written after a restart, and a busy disk can hold it up.
         async with asyncio.timeout(60):
-            while not all(Path(f"/proc/{it['pid']}").exists() for it in self.nodes() if it["name"] in names):
+            while not all(
+                is_process_of(it["name"], it["pid"], self.folder)
+                for it in self.nodes()
+                if it["name"] in names
+            ):
                 await asyncio.sleep(0.1)
         earliest = self.recorder.now()
         self.send(number, names)

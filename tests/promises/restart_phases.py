@@ -5,6 +5,7 @@ import json
 import signal
 
 from phases import PAST_THE_WAIT_S, Phases
+from processes import is_process_of
 from reach import BARE_MAJORITY_S, RESTART_S
 from record import Fault, Search
 from workload import BULK, MAIN
@@ -108,12 +109,15 @@ class RestartPhases(Phases):
         """As in a reboot, but for the clock: nginx and its agent die, and the gate's file is gone when they start."""
         await asyncio.sleep(CHECKPOINTED_S)
         names = [node["name"] for node in self.clients.nodes if node.get("cache") == "nginx"]
+        agents = {node["name"]: node["pid"] for node in self.faults.nodes() if node["name"] in names}
         stops = [
             self.clients.spawn(self.faults.apply("kill", 4, where=name, strike="both", kept=[name]))
             for name in names
         ]
-        await asyncio.sleep(2)
-        for name in names:
+        for name, pid in agents.items():
+            async with asyncio.timeout(60):
+                while is_process_of(name, pid, self.faults.folder):
+                    await asyncio.sleep(0.05)
             (self.faults.folder / "nodes" / name / "gate").unlink()
         await asyncio.gather(*stops)
 

@@ -206,6 +206,9 @@ def no_over_purge(history: History) -> Finding:
         fetch = held and history.fetches.get(held.fetch)
         if not held or not fetch or history.restarted(read.edge, fetch.asked, read.end):
             continue
+        # A fallback gets this detail only if no purge has struck it. The edge may have been unconfirmed when it asked.
+        if read.cache_status.endswith("; detail=stale-if-error") and read.fetch == held.fetch:
+            continue
         purges = history.purges_of[read.url]
         outlived += read.hit and "unconfirmed" in held.cache_status and bool(purges)
         # A 304 answers a soft purge. A hard one is about the body, and leaves nothing to revalidate.

@@ -330,6 +330,11 @@ class CheckerTest(unittest.TestCase):
                 story.doctor(f"again {step}", body_fetch=story.named["fetched"].fetch)
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
+    def test_a_fallback_shows_an_over_purge_only_if_it_says_that_its_copy_was_purged(self) -> None:
+        for detail, violations in [("stale-if-error", 0), ("soft-purged-stale-if-error", 1)]:
+            story = Story().doctor("bystander", cache_status=f"x; fwd=stale; detail={detail}")
+            self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
     def test_mixed_faults_excuse_a_sweep_only_if_a_restarted_intake_may_have_lacked_a_majority(self) -> None:
         split = Fault("partition", 150, 150, 156, 156, sides=[["c"], ["a", "b"]])
         for phase, splits, at, violations in [

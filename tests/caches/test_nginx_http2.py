@@ -1,0 +1,23 @@
+"""How nginx fills its caches over HTTP/2. Debian's is too old for that, so `tests/caches/run` has a topic for it."""
+
+import sites
+import test_nginx_fetches
+from nginx_case import start_cluster
+from rig import free_port
+from sites import Site
+
+
+def setUpModule() -> None:
+    assert sites.nginx_version() >= (1, 29, 4), "this needs nginx 1.29.4 or later: see modules/build"
+    start_cluster()
+
+
+class Http2(test_nginx_fetches.Proxy):
+    def cache(self, *settings: str) -> Site:
+        port, lines = free_port(), "".join(f"proxy_{setting};" for setting in settings)
+        origin = f"""server {{
+            listen 127.0.0.1:{port}; http2 on;
+            location / {{ proxy_pass http://origin; proxy_cache off; proxy_buffering off; add_header Via h2; }}
+        }}"""
+        location = f"location / {{ proxy_pass http://127.0.0.1:{port}; proxy_http_version 2; }}"
+        return self.nginx(lines + location, origin)
