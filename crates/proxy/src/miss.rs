@@ -331,12 +331,6 @@ impl Miss {
     fn fallback(&mut self) -> Option<Response> {
         let now = self.proxy.clock.now();
         let (detail, held) = self.proxy.fallback(&self.read, now).filter(|(_, held)| self.may_open(held))?;
-        // The edge may have been confirmed while the reader waited, and then the copy is not stale.
-        if held.is_hit(now) {
-            return self
-                .reply_from(&held, now, Some(reply::HIT))
-                .inspect(|_| _ = self.proxy.metrics.hits.inc());
-        }
         self.reply_from(&held, now, Some(reply::stale(detail, Occasion::Failed)))
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
     }

@@ -145,14 +145,3 @@ async fn an_expired_copy_is_no_fallback_unless_the_origin_allowed_it() {
         assert_eq!(reader.await.unwrap().status, 502);
     }
 }
-
-#[tokio::test]
-async fn a_fresh_copy_is_a_hit_if_the_edge_is_confirmed_before_the_origin_fails() {
-    let rig = Rig::unconfirmed(EdgeSettings::default()).await;
-    rig.miss("/", "Cache-Control: max-age=3600, stale-if-error=3600", "page").await;
-    let (reader, asked) = (rig.get("/"), rig.asked().await);
-    rig.confirm();
-    drop(asked);
-    let got = reader.await.unwrap();
-    assert_eq!((got.header("cache-status"), &got.body[..]), ("larkspur; hit", &b"page"[..]));
-}
