@@ -96,7 +96,8 @@ def unsure_never_serves(history: History) -> Finding:
         if read.status == NO_REPLY or not unsure:
             continue
         # A read that waits until the split has healed may be answered under a new confirmation.
-        if read.hit and history.reach.healed(read.edge, read.start, read.end):
+        says_confirmed = read.hit or read.cache_status.endswith("; detail=stale-if-error")
+        if says_confirmed and history.reach.healed(read.edge, read.start, read.end):
             continue
         # A shield that is confirmed may answer for it, and the other checks judge that answer.
         if not read.hit and not all(
