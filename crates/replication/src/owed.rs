@@ -38,6 +38,8 @@ impl Replication {
         done: &Positions,
         settle: &mut impl FnMut(u64, SaveResult),
     ) {
+        // The frames that are lost with a majority of disks may have asked for repeats, which only a sweep stands in for.
+        self.quorum.owes_sweep |= self.quorum.is_outdated() && self.guard.has_given_up();
         self.repeats.notice_expiring(self.writer.discarded());
         self.repeats.review(now, self.quorum.synced(), done);
         match self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering)) {

@@ -47,6 +47,10 @@ impl RecoveryGuard {
         self.once_held.iter().all(|&position| position == Position(0))
     }
 
+    pub fn has_given_up(&self) -> bool {
+        self.gave_up.is_some()
+    }
+
     pub fn lacks_frames(&self, quorum: &Quorum) -> bool {
         quorum.phase() != Phase::Recovered && !quorum.synced().covers(&self.once_held(quorum))
     }

@@ -181,10 +181,8 @@ fn an_intake_that_restarts_after_a_fork_learns_from_the_others_that_a_repeat_cam
     forgotten.finish(&mut net, edge);
 }
 
-/// Every voter answers, so nobody sweeps. Edges that lack the first purge empty their caches instead.
 #[test]
-#[should_panic(expected = "nothing stands in for the second purge")]
-fn known_issue_a_repeat_is_lost_if_both_its_disks_are_replaced_at_once() {
+fn a_later_sweep_stands_in_even_if_both_disks_are_replaced_at_once() {
     let (mut net, edge) = network(3);
     net.checks_promises = false;
     net.isolate(&[2, edge]);
