@@ -46,3 +46,8 @@ The check now passes over such a reply if it is the very copy that the edge held
 its reason at a lower level. A failing test now shows each daemon's last lines at that level.
 
 These still rest on a set time, for want of a condition that a test can see: an edge's taking up of new keys under the same name (3 s), the copying of the history (3 s), and a disk's return from a hang (1 s).
+
+## Privacy at nginx
+
+The outside checker had left every guarded cache out of `privacy`. With all 34 kinds of page sent to the nginx of an upgrade, 12 were shared: two with `Authorization`, two with a
+contradictory or misspelt `Cache-Control`, and eight with a forwarding header. The other 22 are now judged there too. Varnish and Traffic Server are still left out.

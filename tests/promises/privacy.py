@@ -44,13 +44,23 @@ CASES: list[tuple[dict[str, str], dict[str, str]]] = [
 ]
 
 
+def nginx_shares(request: dict[str, str], reply: dict[str, str]) -> bool:
+    """It obeys the first `max-age` and no misspelt word, and takes no login or forwarding header as personal."""
+    is_misread = reply.get("Cache-Control") in ("max-age=600, max-age=0", "nocache, max-age=600")
+    # It drops a header whose name has an underscore.
+    return is_misread or (reply == SHARED and "X_Forwarded_Host" not in request)
+
+
 class Privacy:
     def __init__(self, workload: Workload) -> None:
         self.workload, self.clients = workload, workload.clients
         self.turns = itertools.cycle(workload.random.sample(CASES, len(CASES)))
-        # What another cache shares is up to its own config.
-        guarded = {node["name"] for node in self.clients.nodes if node.get("cache")}
-        self.edges = [edge for edge in self.clients.edges if edge not in guarded]
+
+    def edges_for(self, request: dict[str, str], reply: dict[str, str]) -> list[str]:
+        """What another cache shares is up to its own rules, and only nginx's are known here."""
+        kinds = [None] if nginx_shares(request, reply) else [None, "nginx"]
+        caches = {node["name"]: node.get("cache") or None for node in self.clients.nodes}
+        return [edge for edge in self.clients.edges if caches.get(edge) in kinds]
 
     def start(self) -> None:
         self.workload.tell([(self.visit_after_another, 2)])
@@ -60,7 +70,7 @@ class Privacy:
         request, reply = next(self.turns)
         path, edge = (
             f"/account/{self.clients.recorder.number()}",
-            self.workload.random.choice(self.edges),
+            self.workload.random.choice(self.edges_for(request, reply)),
         )
         self.workload.origin.echoes[MAIN + path] = reply
 
