@@ -13,6 +13,9 @@ pub struct Counters {
     pub frames_duplicated: u64,
     /// Frames that no intake made. Some node that holds the packet key is lying.
     pub false_frames: u64,
+    /// Frames' signatures that this node has made for the push, and has checked outside catch-up.
+    pub signatures_made: u64,
+    pub signatures_checked: u64,
     pub purges_received: u64,
     pub repair_requests_sent: u64,
     pub repair_requests_dropped: u64,

@@ -1,12 +1,10 @@
 use std::ops::RangeInclusive;
 
+pub use larkspur_frame::CHUNK_FRAMES;
 use larkspur_transport::Blob;
 use larkspur_types::position::Position;
 use larkspur_types::span::Span;
 use serde::{Deserialize, Serialize};
-
-/// Catch-up reads a stream in spans that start at a multiple of this many positions.
-pub const CHUNK_FRAMES: u64 = 256;
 
 /// Names the chunk that holds a position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,8 +1,9 @@
 //! The frame: a batch of purges that an intake seals and saves, the push carries, and servers apply.
 //!
 //! Each intake writes its own stream of frames, at consecutive positions. A frame ends in a trailer that links it to
-//! the frame before, so that no relay can pass off a false one.
+//! the frame before, and a signature travels beside it, so that no relay can pass off a false one.
 
+pub mod signature;
 pub mod trailer;
 
 use std::sync::Arc;
@@ -12,8 +13,10 @@ use larkspur_types::position::Position;
 use larkspur_types::span::Span;
 use serde::{Deserialize, Serialize};
 
-/// An intake seals a frame at this many purges, so that it fits one datagram.
-pub const MAX_FRAME_PURGES: usize = 137;
+/// An intake seals a frame at this many purges, so that it fits one datagram with its signature.
+pub const MAX_FRAME_PURGES: usize = 128;
+/// Catch-up reads a stream in spans that start at a multiple of this many positions.
+pub const CHUNK_FRAMES: u64 = 256;
 /// About what a frame takes on the wire beside its purges.
 pub const FRAME_HEADER_BYTES: usize = 16;
 /// Logs may hold frames this large, which travel in fragments.

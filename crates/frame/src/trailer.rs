@@ -15,7 +15,7 @@ use larkspur_credentials::{MacKey, digest};
 use larkspur_types::position::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::{FRAME_TAG_BYTES, Frame, FrameRef, LINK_BYTES, Payload, split_payload};
+use crate::{CHUNK_FRAMES, FRAME_TAG_BYTES, Frame, FrameRef, LINK_BYTES, Payload, split_payload};
 
 /// The start of a frame's SHA-256.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +31,11 @@ pub struct Tip {
 impl Tip {
     pub fn all_at(position: Position) -> RangeInclusive<Self> {
         Self { position, link: Link::default() }..=Self { position, link: Link([u8::MAX; _]) }
+    }
+
+    /// Whether the frame is a chunk's last, so that its signature serves the whole chunk.
+    pub fn ends_chunk(self) -> bool {
+        self.position.0.is_multiple_of(CHUNK_FRAMES)
     }
 }
 
@@ -62,6 +67,11 @@ impl FrameRef<'_> {
             .last_chunk()
             .map(|&link| Link(link))
             .filter(|&link| link != Link::default())
+    }
+
+    /// The frame that it follows.
+    pub fn named(self) -> Option<Tip> {
+        Some(Tip { position: self.span().after, link: self.follows()? })
     }
 
     pub fn tip(self) -> Tip {

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use larkspur_base::Network;
 use larkspur_credentials::MacKey;
+use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
 use larkspur_frame::{Frame, FrameRef, Payload, split_payload};
 use larkspur_push::batch::{Batches, whole_frames};
@@ -54,8 +55,8 @@ impl Liar {
                 let packet = PushPacket { sum: None, ..packet };
                 Receiver::default().take(Time::ZERO, from, &packet, &mut self.pushed);
                 let mut batches = Batches::new(usize::MAX);
-                for frame in std::mem::take(&mut self.pushed.last) {
-                    batches.add_whole(self.falsify(frame.borrowed()).borrowed());
+                for (frame, signature) in std::mem::take(&mut self.pushed.last) {
+                    batches.add_whole(self.falsify(frame.borrowed()).borrowed(), |_| signature);
                 }
                 for batch in batches.finish() {
                     network.send(to, outbox.encode(&body, &PushPacket { batch: &batch, ..packet }.encode()));
@@ -63,8 +64,8 @@ impl Liar {
             }
             Body::Repair => {
                 let mut packer = outbox.pack(to, &body, network);
-                for frame in whole_frames(tail, self.intakes).flatten() {
-                    packer.add(&self.falsify(frame));
+                for (frame, signature) in whole_frames(tail, self.intakes).flatten() {
+                    packer.add(&self.falsify(frame), |_| signature);
                 }
                 packer.finish();
             }
@@ -121,7 +122,7 @@ impl Liar {
             payload: Payload(&[]),
         };
         let mut packer = outbox.pack(&to, &Body::Repair, network);
-        packer.add(&frame.sealed(None, &self.key));
+        packer.add(&frame.sealed(None, &self.key), |_| None);
         packer.finish();
     }
 
@@ -141,7 +142,7 @@ impl Liar {
 #[derive(Default)]
 struct Pushed {
     recent: [BTreeMap<Position, (u64, Link)>; MAX_INTAKES],
-    last: Vec<Frame>,
+    last: Vec<(Frame, Option<Signature>)>,
 }
 
 impl FrameConsumer for Pushed {
@@ -153,13 +154,13 @@ impl FrameConsumer for Pushed {
         self.recent[usize::from(stream)].get(&position).copied().into_iter()
     }
 
-    fn take(&mut self, frame: FrameRef) -> Link {
+    fn take(&mut self, frame: FrameRef, signature: Option<Signature>) -> Link {
         let (recent, link) = (&mut self.recent[usize::from(frame.stream)], frame.tip().link);
         recent.insert(frame.position, (frame.stamp_us, link));
         if recent.len() > CHUNK_FRAMES as usize {
             recent.pop_first();
         }
-        self.last.push(frame.owned());
+        self.last.push((frame.owned(), signature));
         link
     }
 

@@ -24,7 +24,7 @@ use larkspur_wire::{
     Seats, Undecodable, proven_tail,
 };
 
-use crate::catch_up::{ArrivedChunk, CatchUp, Note};
+use crate::catch_up::{ArrivedChunk, CatchUp, Evidence, Note};
 use crate::host::TableHost;
 use crate::status::NodeStatus;
 
@@ -202,7 +202,8 @@ impl Node {
         }
     }
 
-    fn accept_chunk(&mut self, now: Time, ArrivedChunk { chunk, runs, mut has_rest, .. }: ArrivedChunk) {
+    fn accept_chunk(&mut self, now: Time, arrived: ArrivedChunk) {
+        let ArrivedChunk { chunk, runs, mut has_rest, .. } = arrived;
         for run in runs {
             if self.streams.accept_run(now, chunk.stream, run) {
                 self.cx.counters.frames_caught_up += run.span().len();
@@ -216,10 +217,19 @@ impl Node {
         if !has_rest && !is_wary {
             return;
         }
-        let again = if is_wary { chunk.frames().collect() } else { Vec::new() };
-        for frame in chunk.frames().chain(again.into_iter().rev()) {
-            self.cx.counters.frames_caught_up += u64::from(self.accept(now, frame, Via::Chunk));
+        let (frames, before) = (Vec::from_iter(chunk.frames().zip(&chunk.evidence)), self.arrivals.len());
+        let again = frames.iter().rev().filter(|_| is_wary);
+        for &(frame, &Evidence { tip, is_true }) in frames.iter().chain(again) {
+            let signature = chunk.signature.filter(|_| tip.position == chunk.span.through);
+            if let Some(signature) = signature {
+                self.streams.keep_signature(chunk.stream, tip, signature);
+            }
+            match is_true {
+                true => self.admit(now, None, (frame, tip), signature, Via::Chunk),
+                false => _ = self.offer(now, None, frame, None, Via::Chunk),
+            }
         }
+        self.cx.counters.frames_caught_up += (self.arrivals.len() - before) as u64;
     }
 
     /// An ask that says only what this node holds, for the caller to add to.

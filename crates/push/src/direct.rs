@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_frame::Frame;
+use larkspur_frame::signature::Signature;
 use larkspur_types::{Time, TokenBucket};
 
 /// Frames count as few while they come more slowly than this. A frame with many purges counts as several.
@@ -23,7 +24,7 @@ pub struct Direct {
     /// When the frames so far would have ended, had they come at the greatest rate.
     busy_until: Time,
     datagrams: TokenBucket,
-    waiting: Vec<Frame>,
+    waiting: Vec<(Frame, Option<Signature>)>,
 }
 
 impl Default for Direct {
@@ -39,12 +40,12 @@ impl Direct {
         link_bytes_per_s.is_none_or(|link| link >= LEAST_LINK_BYTES_PER_S)
     }
 
-    pub fn enqueue(&mut self, now: Time, frame: &Frame) {
+    pub fn enqueue(&mut self, now: Time, frame: &Frame, signature: Option<Signature>) {
         let share = Duration::from_secs(frame.payload.len().div_ceil(BYTES_OF_A_FRAME) as u64) / FRAMES_PER_S;
         let is_lone = self.busy_until + share <= now + BURST;
         self.busy_until = (self.busy_until.max(now) + share).min(now + 2 * BURST);
         if is_lone && !self.receivers.is_empty() {
-            self.waiting.push(frame.clone());
+            self.waiting.push((frame.clone(), signature));
         }
     }
 
@@ -53,7 +54,7 @@ impl Direct {
     }
 
     /// The frames to send to all receivers now.
-    pub fn take_due(&mut self, now: Time) -> Option<Vec<Frame>> {
+    pub fn take_due(&mut self, now: Time) -> Option<Vec<(Frame, Option<Signature>)>> {
         (self.due() <= now).then(|| {
             self.datagrams.spend(now, self.receivers.len());
             std::mem::take(&mut self.waiting)

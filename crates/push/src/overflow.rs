@@ -43,9 +43,12 @@ pub struct Overflow {
 }
 
 impl Overflow {
-    pub fn hear_frame(&mut self, now: Time, stream: u8, stamp_us: u64) {
+    /// The frame is `overdue` by its stream's clock. A stream's first frame may have queued already, and would otherwise
+    /// make that queue pass for the length of the path.
+    pub fn hear_frame(&mut self, now: Time, stream: u8, stamp_us: u64, overdue: Duration) {
         let transit_us = (now.as_nanos() / 1000).wrapping_sub(stamp_us) as i64;
-        let least_us = self.least_transits_us[usize::from(stream)].get_or_insert(transit_us);
+        let least_us = self.least_transits_us[usize::from(stream)]
+            .get_or_insert(transit_us.saturating_sub(overdue.as_micros() as i64));
         let late_us = transit_us.saturating_sub(*least_us);
         // The least transit time creeps up, so a longer route or a drifting clock is forgiven within about 1,000
         // frames.
@@ -91,13 +94,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_queue_that_was_there_before_the_first_frame_is_seen() {
+        let (mut overflow, queue) = (Overflow::default(), Duration::from_millis(700));
+        overflow.hear_frame(Time::ZERO, 0, 0, queue);
+        overflow.review(Time::ZERO + LONGEST_QUEUE);
+        assert_eq!(overflow.queue, queue);
+    }
+
+    #[test]
     fn only_loss_and_delay_together_are_an_overflow() {
         let found_after_ms = |late_ms: u64, sent: [u32; 2]| {
             let mut overflow = Overflow::default();
-            overflow.hear_frame(Time::ZERO, 0, 0);
+            overflow.hear_frame(Time::ZERO, 0, 0, Duration::ZERO);
             (0..1000).find(|ms| {
                 let now = Time::ZERO + Duration::from_millis(ms + late_ms);
-                overflow.hear_frame(now, 0, ms * 1000);
+                overflow.hear_frame(now, 0, ms * 1000, Duration::ZERO);
                 (1..)
                     .zip(sent)
                     .for_each(|(port, sent)| overflow.hear_packet(([127, 0, 0, 1], port).into(), sent, 500));

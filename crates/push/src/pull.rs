@@ -28,6 +28,11 @@ const MAX_TRIES: u8 = 8;
 const WINDOW_BYTES: usize = 192 << 10;
 /// On a thin link no more is on order than it sends in this time, so repairs delay a fresh frame by no longer.
 const WINDOW_TIME: Duration = Duration::from_millis(8);
+/// More gaps than this on a thin link show that it has overflowed. The backlog then needs room beside the losses of the
+/// moment, and the link's queue is likely to be longer than the push shows.
+const GAPS_OF_AN_OVERFLOW: usize = 12;
+const WINDOW_TIME_AFTER_OVERFLOW: Duration = Duration::from_millis(24);
+const QUEUE_AFTER_OVERFLOW: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: u32 = 4;
 /// A longer gap comes of an outage, which the parents may have shared. It is pulled only once a digest has offered
 /// it, and leaves half the window to the losses of the moment.
@@ -118,6 +123,7 @@ pub struct Puller {
     /// Pulls share datagrams as pushes do, so each round of them is followed by a short rest.
     rests_until: Time,
     backoff: u32,
+    has_overflowed: bool,
     /// Catch-up is reading a long gap.
     pub leaves_backlog: bool,
     /// For each stream, the newest frame of a backlog that was pulled too late to be fresh.
@@ -165,14 +171,15 @@ impl Puller {
     }
 
     fn window(&self) -> usize {
-        let most =
-            self.link_bytes_per_s.map_or(f32::INFINITY, |link| link as f32 * WINDOW_TIME.as_secs_f32());
+        let time = if self.has_overflowed { WINDOW_TIME_AFTER_OVERFLOW } else { WINDOW_TIME };
+        let most = self.link_bytes_per_s.map_or(f32::INFINITY, |link| link as f32 * time.as_secs_f32());
         (most as usize).clamp(WINDOW_BYTES / 32, WINDOW_BYTES >> self.backoff)
     }
 
     /// How long to wait for a source. Tries go round a few sources, so the wait doubles at every second one.
     fn timeout(&self, round_trip: Duration, tries: u8) -> Duration {
-        let queue = if round_trip > LEAST_SPACING { self.queue } else { Duration::ZERO };
+        let least = if self.has_overflowed { QUEUE_AFTER_OVERFLOW } else { Duration::ZERO };
+        let queue = if round_trip > LEAST_SPACING { self.queue.max(least) } else { Duration::ZERO };
         (round_trip + queue) * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
     }
 
@@ -352,6 +359,8 @@ impl Puller {
         self.wants.retain(|want| {
             !stock.held(want.stream).contains(want.span) && (want.tries < MAX_TRIES || want.due > now)
         });
+        self.has_overflowed =
+            self.link_bytes_per_s.is_some() && !self.leaves_backlog && self.wants.len() > GAPS_OF_AN_OVERFLOW;
         for stream in 0..stock.streams() as u8 {
             if let Some(asked) = self.probe(now, stream, &source) {
                 let after = stock.held(stream).highest();
@@ -437,9 +446,11 @@ impl Puller {
     ) -> Option<SocketAddr> {
         let watch = Some(self.watches[usize::from(stream)]).filter(|watch| watch.due <= now)?;
         self.watches[usize::from(stream)].due = Time::NEVER;
-        // Behind a long queue the push is only late, and the answer would repeat all that the queue holds.
+        // Behind a long queue the push is only late, and the answer would repeat all that the queue holds. On the
+        // thinnest links, catch-up needs the room.
         if watch.probes >= MAX_TRIES
             || self.queue >= LATE_AFTER
+            || self.leaves_backlog && self.link_bytes_per_s.is_some_and(|link| (link as usize) < WINDOW_BYTES)
             || !self.budget.is_ready(now - LONGEST_QUEUE / 4)
         {
             return None;

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use larkspur_frame::Frame;
+use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
 use larkspur_types::Time;
 
@@ -32,9 +33,17 @@ pub(crate) struct Conditions {
     pub room: Room,
 }
 
+/// A frame to send.
+#[derive(Clone)]
+pub(crate) struct QueuedFrame {
+    pub frame: Frame,
+    /// The frame's own hash.
+    pub link: Link,
+    pub signature: Option<Signature>,
+}
+
 pub(crate) struct SendQueue {
-    /// The frames to send, each with its own hash.
-    waiting: Vec<(Frame, Link)>,
+    waiting: Vec<QueuedFrame>,
     waiting_bytes: usize,
     last_whole: LastWhole,
     encoder: SumEncoder,
@@ -67,18 +76,18 @@ impl SendQueue {
     }
 
     /// The frames that are waiting, and when they are to leave.
-    pub fn unsent(&self) -> (Vec<(Frame, Link)>, Time) {
+    pub fn unsent(&self) -> (Vec<QueuedFrame>, Time) {
         (self.waiting.clone(), self.due)
     }
 
     /// Prepares for a new subscriber: each stream's next frame goes whole. `unsent` has any frames that were waiting
     /// for that subscriber in another queue.
-    pub fn begin_afresh(&mut self, (unsent, due): (Vec<(Frame, Link)>, Time)) {
-        for (frame, link) in unsent {
-            if self.waiting.iter().all(|&(_, known)| known != link) {
+    pub fn begin_afresh(&mut self, (unsent, due): (Vec<QueuedFrame>, Time)) {
+        for queued in unsent {
+            if self.waiting.iter().all(|known| known.link != queued.link) {
                 (self.due, self.waiting_bytes) =
-                    (self.due.min(due), self.waiting_bytes + frame.payload.len());
-                self.waiting.push((frame, link));
+                    (self.due.min(due), self.waiting_bytes + queued.frame.payload.len());
+                self.waiting.push(queued);
             }
         }
         self.last_whole = LastWhole::default();
@@ -94,13 +103,13 @@ impl SendQueue {
     }
 
     /// A frame that finds the link idle leaves at once. None waits beyond the time that the last packet named.
-    pub fn push(&mut self, now: Time, frame: &Frame, link: Link, spacing: Spacing) {
+    pub fn push(&mut self, now: Time, queued: QueuedFrame, spacing: Spacing) {
         self.spacing = if self.waiting.is_empty() { spacing } else { self.spacing.min(spacing) };
         let spaced = self.last_sent + spacing.duration();
         let due = if spacing.duration() < BEAT || spaced <= now { spaced } else { nearest_beat(spaced) };
         self.due = self.due.min(due.max(now));
-        self.waiting.push((frame.clone(), link));
-        self.waiting_bytes += frame.payload.len();
+        self.waiting_bytes += queued.frame.payload.len();
+        self.waiting.push(queued);
         if self.waiting_bytes >= TRAIN_BYTES {
             self.hurry(now);
         }
@@ -167,9 +176,9 @@ impl SendQueue {
     fn pack(&mut self, next_ms: u8, link: &Conditions) -> Vec<Vec<u8>> {
         let most_bytes = link.packet_bytes - PACKET_HEADER_BYTES;
         let mut batches = Batches::new(most_bytes);
-        self.waiting.sort_by_key(|(frame, _)| (frame.stream, frame.position));
-        for (frame, own_link) in self.waiting.drain(..) {
-            batches.add(frame.borrowed(), own_link, &mut self.last_whole);
+        self.waiting.sort_by_key(|QueuedFrame { frame, .. }| (frame.stream, frame.position));
+        for QueuedFrame { frame, link, signature } in self.waiting.drain(..) {
+            batches.add(frame.borrowed(), link, signature, &mut self.last_whole);
         }
         let mut packets = Vec::new();
         for batch in batches.finish() {

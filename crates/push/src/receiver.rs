@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::{Link, Tip};
 use larkspur_frame::{Frame, FrameRef, Payload};
 use larkspur_types::Time;
@@ -29,7 +30,7 @@ pub trait FrameConsumer {
     fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (u64, Link)>;
 
     /// Returns the frame's link, whether or not it was new.
-    fn take(&mut self, frame: FrameRef) -> Link;
+    fn take(&mut self, frame: FrameRef, signature: Option<Signature>) -> Link;
 
     /// Frames have come that cannot be read until this one has.
     fn miss(&mut self, stream: u8, position: Position);
@@ -75,6 +76,7 @@ struct Unlinked {
     position: Position,
     name: FrameName,
     rest: Vec<u8>,
+    signatures: Vec<Option<Signature>>,
     came: Time,
 }
 
@@ -106,17 +108,20 @@ impl Receiver {
         let mut is_well_formed = true;
         let mut read = |batch: &[u8]| {
             for run in runs(batch, holder.streams()) {
-                let Some(FrameRun { stream, start, rest }) = run else { return is_well_formed = false };
+                let Some(FrameRun { stream, start, rest, mut signatures }) = run else {
+                    return is_well_formed = false;
+                };
                 let last = &mut link.positions[usize::from(stream)];
                 match start {
                     RunStart::Whole(frame) => {
-                        let tip = Tip { position: frame.position, link: holder.take(frame) };
-                        read_further(stream, tip, frame.stamp_us, rest, payload, holder);
+                        let link = holder.take(frame, signatures.next().flatten());
+                        let tip = Tip { position: frame.position, link };
+                        read_further(stream, tip, frame.stamp_us, rest, signatures, payload, holder);
                         *last = frame.position;
                     }
                     RunStart::After(name) => {
                         let Some(position) = name.position_near(*last) else { continue };
-                        if !read_after(stream, position, name, rest, payload, holder) {
+                        if !read_after(stream, position, name, rest, signatures.clone(), payload, holder) {
                             holder.miss(stream, position);
                             unlinked.drain(..unlinked.len().saturating_sub(MAX_UNLINKED - 1));
                             unlinked.push_back(Unlinked {
@@ -124,6 +129,7 @@ impl Receiver {
                                 position,
                                 name,
                                 rest: rest.to_vec(),
+                                signatures: signatures.collect(),
                                 came: now,
                             });
                         }
@@ -145,7 +151,16 @@ impl Receiver {
         let mut waiting = usize::MAX;
         while std::mem::replace(&mut waiting, self.unlinked.len()) > waiting {
             self.unlinked.retain(|run| {
-                !read_after(run.stream, run.position, run.name, &run.rest, &mut self.payload, holder)
+                let signatures = run.signatures.iter().copied();
+                !read_after(
+                    run.stream,
+                    run.position,
+                    run.name,
+                    &run.rest,
+                    signatures,
+                    &mut self.payload,
+                    holder,
+                )
             });
         }
     }
@@ -179,13 +194,16 @@ fn read_after(
     position: Position,
     name: FrameName,
     rest: &[u8],
+    signatures: impl Iterator<Item = Option<Signature>>,
     payload: &mut Vec<u8>,
     holder: &mut impl FrameConsumer,
 ) -> bool {
     let named =
         holder.find(stream, position).find(|&(_, link)| FrameName::of(Tip { position, link }) == name);
     named
-        .map(|(stamp_us, link)| read_further(stream, Tip { position, link }, stamp_us, rest, payload, holder))
+        .map(|(stamp_us, link)| {
+            read_further(stream, Tip { position, link }, stamp_us, rest, signatures, payload, holder)
+        })
         .is_some()
 }
 
@@ -195,6 +213,7 @@ fn read_further(
     Tip { mut position, mut link }: Tip,
     mut stamp_us: u64,
     mut rest: &[u8],
+    mut signatures: impl Iterator<Item = Option<Signature>>,
     payload: &mut Vec<u8>,
     holder: &mut impl FrameConsumer,
 ) {
@@ -203,6 +222,7 @@ fn read_further(
         stamp_us = stamp_us.wrapping_add(low_us.wrapping_sub(stamp_us as u16).into());
         abridged.clone_into(payload);
         payload.extend(link.0);
-        link = holder.take(Frame { stream, position, skipped: 0, stamp_us, payload: Payload(payload) });
+        let frame = Frame { stream, position, skipped: 0, stamp_us, payload: Payload(payload) };
+        link = holder.take(frame, signatures.next().flatten());
     }
 }

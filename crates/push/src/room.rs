@@ -12,10 +12,10 @@ use crate::timing::{BEAT, RATE_AVERAGED_OVER, RATE_KEPT_FOR};
 
 /// The least loss that is planned for, since a clean link may begin to lose at any moment.
 const LEAST_LOSS: f32 = 0.02;
-/// What a frame's bytes are multiplied by on the wire, if it fills a datagram.
-const WITH_HEADERS: f32 = 1.06;
+/// What a frame's bytes are multiplied by on the wire, if it fills a datagram. Its signature counts as a header.
+const WITH_HEADERS: f32 = 1.12;
 /// The headers of a light stream's datagrams, which are far from full, at one for every other beat.
-const SMALL_DATAGRAMS_BYTES_PER_S: f32 = 8000.0;
+const SMALL_DATAGRAMS_BYTES_PER_S: f32 = 16_000.0;
 /// The shares of a subscriber's link that one way may fill with its sums, and two ways. The rest is for gossip, leases,
 /// pulls and catch-up, and keeps the queue short.
 const ONE_WAY_SHARE: f32 = 0.82;

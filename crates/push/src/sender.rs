@@ -4,11 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_frame::Frame;
+use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
 use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
 
-use crate::queue::{Conditions, SendQueue};
+use crate::batch::LARGE_BYTES;
+use crate::queue::{Conditions, QueuedFrame, SendQueue};
 use crate::room::{Inflow, Loss, Outflow, Room, StreamRates, on_the_wire};
 use crate::subscription::{Feed, Spacing, Subscription};
 use crate::timing::{BEAT, LEAST_SPACING, QUICKENED_SPACINGS};
@@ -60,13 +62,18 @@ impl SubscriberGroup {
         self.members.swap_remove(index);
     }
 
-    /// The spacing that a feed really gets. It is wider on a thin link, to save headers. It is narrower on a first way
-    /// when time is short, since a member that leaves its second way unread no longer gets the sooner of two copies.
-    fn spacing(&self, Feed { spacing, is_second }: Feed) -> Spacing {
+    /// The spacing that a feed really gets. It is wider on a thin link, to save headers and signatures. It is narrower on a
+    /// first way when time is short, since a member that leaves its second way unread no longer gets the sooner of two copies.
+    fn spacing(&self, Feed { spacing, is_second }: Feed, frame: &Frame) -> Spacing {
         if let Some(link) = self.wants.link_bytes_per_s.filter(|_| self.is_far && !self.room.has_second_ways)
         {
             let least = Duration::from_secs_f32(BYTES_BETWEEN_DATAGRAMS / link.max(1) as f32);
-            return spacing.max(Spacing::new(least.min(2 * BEAT)));
+            // Only small frames can share a datagram and its signature, so only they gain by a longer wait.
+            let wait = match frame.payload.len() < LARGE_BYTES {
+                true => (2 * least).min((2 * least).saturating_sub(4 * BEAT).clamp(4 * BEAT, 16 * BEAT)),
+                false => least.min(2 * BEAT),
+            };
+            return spacing.max(Spacing::new(wait));
         }
         let is_quickened = !self.has_beat && !is_second && QUICKENED_SPACINGS.contains(&spacing.duration());
         if is_quickened { Spacing::new(spacing.duration() * 5 / 8) } else { spacing }
@@ -195,7 +202,14 @@ impl PushSender {
     }
 
     /// Queues a new frame for every subscriber to its stream. `link` is the frame's own hash.
-    pub fn enqueue(&mut self, now: Time, frame: &Frame, link: Link, from: Option<SocketAddr>) {
+    pub fn enqueue(
+        &mut self,
+        now: Time,
+        frame: &Frame,
+        link: Link,
+        signature: Option<Signature>,
+        from: Option<SocketAddr>,
+    ) {
         self.rates.count(now, frame.borrowed());
         if self.next_review <= now {
             self.review_room(now);
@@ -204,7 +218,11 @@ impl PushSender {
             if let Some(feed) = group.wants.feed(frame.stream)
                 && group.is_fed[usize::from(frame.stream)]
             {
-                group.queue.push(now, frame, link, group.spacing(feed));
+                group.queue.push(
+                    now,
+                    QueuedFrame { frame: frame.clone(), link, signature },
+                    group.spacing(feed, frame),
+                );
                 self.due = self.due.min(group.queue.due());
             }
         }

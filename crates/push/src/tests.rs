@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
 use larkspur_frame::{FRAME_TAG_BYTES, Frame, FrameRef, MAX_FRAME_PURGES};
 use larkspur_types::position::Position;
@@ -32,7 +33,7 @@ impl FrameConsumer for Child {
         self.frames.get(&position).map(|(it, _)| (it.stamp_us, it.borrowed().tip().link)).into_iter()
     }
 
-    fn take(&mut self, frame: FrameRef) -> Link {
+    fn take(&mut self, frame: FrameRef, _: Option<Signature>) -> Link {
         let took_ms = self.now_ms.wrapping_sub(frame.stamp_us / 1000);
         self.frames.entry(frame.position).or_insert((frame.owned(), took_ms));
         frame.tip().link
@@ -77,7 +78,7 @@ impl Hop {
                 let (position, stamp_us) =
                     (Position::new(3, self.sealed.len() as u64), self.child.now_ms * 1000);
                 let frame: Frame = Frame { stream: 0, position, skipped: 0, stamp_us, payload };
-                self.sender.enqueue(now, &frame, frame.borrowed().tip().link, None);
+                self.sender.enqueue(now, &frame, frame.borrowed().tip().link, None, None);
                 self.sealed.push(frame);
             }
             self.sender.send(now, PACKET_BYTES, |Outgoing { packet, .. }| {
@@ -181,7 +182,7 @@ fn a_crowd_of_new_subscribers_gets_only_the_room_that_is_left() {
             .subscribe(Subscriber { address, until: Time::NEVER, has_beat: true, is_far: true }, &hop.wants);
     }
     (frame.position, frame.stamp_us) = (frame.position.next(), 501_000);
-    hop.sender.enqueue(now, &frame, Link::default(), None);
+    hop.sender.enqueue(now, &frame, Link::default(), None, None);
     let mut fed = std::collections::BTreeSet::<SocketAddr>::new();
     hop.sender.send(now, PACKET_BYTES, |sent| fed.extend(sent.to));
     assert!(fed.contains(&PARENT) && (4..=10).contains(&fed.len()), "{fed:?}");
@@ -221,7 +222,7 @@ fn a_second_way_wakes_a_member_only_for_the_most_urgent_frames() {
         let Hop { mut sender, wants, .. } = Hop::new(feed, None);
         sender.subscribe(Subscriber { address: PARENT, until: Time::NEVER, has_beat, is_far: false }, &wants);
         let frame = Frame { stream: 0, position: Position(1), skipped: 0, stamp_us: 0, payload: [].into() };
-        sender.enqueue(Time::ZERO, &frame, Link::default(), None);
+        sender.enqueue(Time::ZERO, &frame, Link::default(), None, None);
         let mut is_prompt = None;
         sender.send(sender.due(), PACKET_BYTES, |sent| is_prompt = Some(!sent.is_patient));
         is_prompt.unwrap()
@@ -240,7 +241,7 @@ fn in_a_city_a_train_has_packets_of_one_size_and_a_shorter_last() {
     for (position, purges) in (1..).map(Position).zip([90, 80, 40, 100, 5, 20, 85]) {
         let payload = vec![7; purges * Purge::BYTES].into();
         let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload };
-        sender.enqueue(Time::ZERO, &frame, Link::default(), None);
+        sender.enqueue(Time::ZERO, &frame, Link::default(), None, None);
     }
     let mut sizes = Vec::new();
     sender.send(Time::ZERO, PACKET_BYTES, |sent| sizes.push(sent.packet.len()));

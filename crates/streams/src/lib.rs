@@ -4,7 +4,8 @@
 //! order. A node holds a *prefix* of each stream without a gap, and perhaps some spans above it.
 //!
 //! Frames reach an edge through other edges, any of which may lie. So each frame carries a *link*, which is the hash of
-//! the frame before. With every lease an intake *vouches* for the hash of a recent frame, and that proves all before it.
+//! the frame before, and waits in [`Quarantine`] until a signature or a link shows that an intake made it.
+//! With every lease an intake *vouches* for the hash of a recent frame, and that proves all before it.
 //!
 //! [`Streams::accept`] is where a frame enters, and [`Start`] decides where a new or restarted edge begins to read.
 //!
@@ -23,7 +24,9 @@ mod holding;
 mod marks;
 mod pool;
 mod proof;
+mod quarantine;
 mod runs;
+mod signatures;
 mod start;
 mod stream;
 #[cfg(test)]
@@ -35,6 +38,7 @@ use std::time::Duration;
 
 use larkspur_base::timing::{CLOCK_LEAP, FRAME_SHARED_WITHIN};
 use larkspur_frame::FrameRef;
+use larkspur_frame::signature::{Signature, Signer};
 use larkspur_frame::trailer::Tip;
 use larkspur_types::Time;
 use larkspur_types::position::{PerIntake, Position, Positions};
@@ -44,6 +48,7 @@ pub use dates::Dates;
 use history::FrameHistory;
 pub use holding::{Holding, LinkedRun, MAX_LINKED_RUNS};
 pub use pool::PayloadPool;
+pub use quarantine::{Quarantine, Suspect};
 pub use runs::{AppliedRun, Dater};
 pub use start::{Bookmark, HeldPrefixes, Landmark, Resumption, Start};
 pub use stream::{Arrival, Check, StoredStream, Stream, Via};
@@ -52,6 +57,9 @@ const MAX_HISTORY_BYTES: usize = 32 << 20;
 
 pub struct Streams {
     streams: Vec<Stream>,
+    pub quarantine: Quarantine,
+    /// Frames that never took effect, since they had a false signature or a true rival.
+    forgeries: u64,
     pool: Option<Arc<dyn PayloadPool>>,
     ends_noted: Time,
 }
@@ -59,7 +67,13 @@ pub struct Streams {
 impl Streams {
     pub fn new(stored: Vec<StoredStream>, now: Time) -> Self {
         let streams = stored.into_iter().map(|stored| Stream::new(now, stored));
-        Self { streams: streams.collect(), pool: None, ends_noted: Time::ZERO }
+        Self {
+            streams: streams.collect(),
+            quarantine: Quarantine::default(),
+            forgeries: 0,
+            pool: None,
+            ends_noted: Time::ZERO,
+        }
     }
 
     /// Makes room for intakes that have been added.
@@ -103,6 +117,38 @@ impl Streams {
     /// `None` if the frame is not new, or is false.
     pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via, check: Check) -> Option<Arrival> {
         self.streams[usize::from(frame.stream)].accept(now, frame, via, check, self.pool.as_deref())
+    }
+
+    /// Whether an intake has signed this frame. If so, the signature is kept for this edge's peers.
+    pub fn verify(&mut self, signer: Signer<'_>, stream: u8, tip: Tip, signature: Signature) -> bool {
+        let is_true = match &self.pool {
+            Some(pool) => pool.verify(signer, stream, tip, &signature),
+            None => signer.verify(stream, tip, &signature),
+        };
+        if is_true {
+            self.keep_signature(stream, tip, signature);
+        }
+        self.forgeries += u64::from(!is_true);
+        is_true
+    }
+
+    /// For a signature that has been checked.
+    pub fn keep_signature(&mut self, stream: u8, tip: Tip, signature: Signature) {
+        self.streams[usize::from(stream)].signatures.insert(tip, signature);
+    }
+
+    /// Puts a frame in quarantine, unless another is known to belong in its place.
+    pub fn suspect(&mut self, now: Time, tip: Tip, suspect: Suspect) {
+        let proof = &mut self.streams[usize::from(suspect.frame.stream)].proof;
+        match proof.wants(tip.position) {
+            true => proof.notice_lies(now, 1),
+            false => self.quarantine.insert(now, tip, suspect),
+        }
+    }
+
+    /// Clears the quarantine at the position of a frame that an intake has made.
+    pub fn drop_suspects(&mut self, stream: u8, tip: Tip) {
+        self.forgeries += self.quarantine.drop_rivals(stream, tip);
     }
 
     /// Returns false if its frames must be offered one by one.
@@ -160,7 +206,7 @@ impl Streams {
     }
 
     pub fn false_frames(&self) -> u64 {
-        self.streams.iter().map(|stream| stream.proof.false_frames()).sum()
+        self.forgeries + self.streams.iter().map(|stream| stream.proof.false_frames()).sum::<u64>()
     }
 
     /// Whether most streams' clocks have leapt ahead of this node's since it last heard of them. One that does may
@@ -230,7 +276,8 @@ impl Streams {
     }
 
     pub fn bytes(&self) -> usize {
-        self.history_bytes() + self.streams.iter().map(|stream| stream.proof.bytes()).sum::<usize>()
+        let evidence = self.streams.iter().map(|stream| stream.proof.bytes() + stream.signatures.bytes());
+        self.history_bytes() + self.quarantine.bytes() + evidence.sum::<usize>()
     }
 
     fn history_bytes(&self) -> usize {
@@ -238,6 +285,7 @@ impl Streams {
     }
 
     pub fn trim_history(&mut self, now: Time, keep: Duration) {
+        self.quarantine.trim(now);
         for stream in &mut self.streams {
             stream.trim_history(now, keep);
         }

@@ -3,6 +3,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_frame::FrameRef;
+use larkspur_frame::signature::{Signature, Signer};
+use larkspur_frame::trailer::Tip;
 
 /// Lets edges in one process keep one copy of each payload between them. A simulator of a large fleet needs it.
 pub trait PayloadPool: Send + Sync {
@@ -19,4 +21,9 @@ pub trait PayloadPool: Send + Sync {
 
     /// Returns the same bytes.
     fn share_chunk(&self, chunk: Bytes) -> Bytes;
+
+    /// As [`Signer::verify`], but may reuse another edge's result.
+    fn verify(&self, signer: Signer<'_>, stream: u8, tip: Tip, signature: &Signature) -> bool {
+        signer.verify(stream, tip, signature)
+    }
 }

@@ -1,12 +1,12 @@
-//! Which of a stream's frames are known to be true.
+//! Which of a stream's frames are known to be in the intakes' history.
 //!
-//! Any relay may lie. An edge applies each frame at once all the same, since a false purge costs only a fetch. But
-//! the frame stays in doubt until the links lead back to it from one that an intake has vouched for. Only proven
-//! frames count towards a lease, a receipt or a bookmark. Several rivals for one position may be in doubt at once,
-//! so a false frame that comes first does not keep the true one out.
+//! An edge applies a frame as soon as it knows that an intake made it. But that intake may not have saved it, and after
+//! a fork another frame can take its position. So the frame stays in doubt until the links lead back to it from one
+//! that an intake has vouched for. Only proven frames count towards a lease, a receipt or a bookmark. Several rivals for
+//! one position may be in doubt at once, so a false frame that comes first does not keep the true one out.
 //!
-//! A liar could still refill each gap with false frames sooner than repair brings the true ones. So an edge that has
-//! been lied to is wary for a while: of the frames that an intake has vouched for, it takes each only when the one
+//! A peer could still refill each gap with false frames sooner than repair brings the true ones. So an edge that has
+//! met one is wary for a while: of the frames that an intake has vouched for, it takes each only when the one
 //! after has named it. Repairs come newest first, so that costs no round trip.
 
 use std::collections::BTreeMap;
@@ -147,6 +147,18 @@ impl Proof {
     pub(super) fn before(&self, tip: Tip) -> Option<Tip> {
         let frame = self.doubted.get(&tip)?;
         Some(Tip { position: frame.after, link: frame.follows? })
+    }
+
+    /// Whether a vouch or a frame that has been taken names this one, which shows that an intake made it.
+    pub fn names(&self, tip: Tip) -> bool {
+        let mut next = self.doubted.range(Tip::all_at(tip.position.next()).start()..).take(MAX_RIVALS);
+        self.wanted.get(&tip.position) == Some(&tip.link)
+            || next.any(|(_, frame)| (frame.after, frame.follows) == (tip.position, Some(tip.link)))
+    }
+
+    /// Whether it knows which frame belongs at this position, and lacks it.
+    pub(super) fn wants(&self, position: Position) -> bool {
+        self.wanted.contains_key(&position)
     }
 
     /// The claim, if the links lead from it through every frame in doubt to the end of all that is proven.

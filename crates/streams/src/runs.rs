@@ -48,8 +48,8 @@ impl AppliedRun {
     }
 
     /// Adds the frame to the last run if it names that, or else begins another.
-    pub fn append(runs: &mut Vec<Self>, frame: FrameRef<'_>) {
-        let (after, follows, tip) = (frame.span().after, frame.follows(), frame.tip());
+    pub fn append(runs: &mut Vec<Self>, frame: FrameRef<'_>, tip: Tip) {
+        let (after, follows) = (frame.span().after, frame.follows());
         let purges = frame.purges().len() as u64;
         match runs.last_mut().filter(|run| run.tip.position == after && Some(run.tip.link) == follows) {
             Some(run) => (run.tip, run.purges) = (tip, run.purges + purges),

@@ -5,7 +5,7 @@ mod lineage;
 use std::borrow::Cow;
 use std::time::Duration;
 
-use larkspur_base::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR};
+use larkspur_base::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR, LONG_HISTORY};
 use larkspur_credentials::MacKey;
 use larkspur_frame::trailer::Tip;
 use larkspur_frame::{Frame, FrameRef};
@@ -20,6 +20,7 @@ use crate::history::FrameHistory;
 use crate::pool::PayloadPool;
 use crate::proof::{Proof, Reception};
 use crate::runs::{AppliedRun, Dater};
+use crate::signatures::Signatures;
 use crate::witness::Witness;
 
 /// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
@@ -47,6 +48,8 @@ pub struct Stream {
     pub held: SpanSet,
     pub proof: Proof,
     pub history: FrameHistory,
+    /// An intake keeps none, since it can sign any frame again.
+    pub signatures: Signatures,
     pub clock: StreamClock,
     lineage: ForkCheck,
     /// An intake takes no frame by its tag beyond this, or of another branch.
@@ -96,7 +99,7 @@ pub enum Via {
 /// How a node tells whether a frame is true.
 #[derive(Clone, Copy)]
 pub enum Check<'a> {
-    /// An edge finds out later, by the links.
+    /// An edge knows that an intake made it, and finds out later by the links whether it is in their history.
     Links,
     /// An intake looks at the tag.
     Tag(&'a MacKey),
@@ -114,6 +117,7 @@ impl Stream {
             held: held.clone(),
             proof: Proof::of_log(held, ends.into_iter()),
             history,
+            signatures: Signatures::default(),
             clock: StreamClock::restored(now, clock, clock_age),
             lineage: ForkCheck::default(),
             fence,
@@ -306,5 +310,7 @@ impl Stream {
         {
             self.history.drop_oldest();
         }
+        self.signatures.serves_other_cities = keep >= LONG_HISTORY;
+        self.signatures.forget_before(self.history.oldest().map_or(self.history.floor(), |it| it.position));
     }
 }

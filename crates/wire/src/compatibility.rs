@@ -340,7 +340,7 @@ fn debt_messages() -> [(&'static str, Body); 4] {
 /// Every kind with its tail, and every variant of the types inside them.
 fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let mut batches = Batches::new(usize::MAX);
-    batches.add_whole(FRAME);
+    batches.add_whole(FRAME, |_| None);
     let (entry, frame) = (batches.finish().next().unwrap(), encoded(FRAME));
     let packet =
         PushPacket { number: 7, next_ms: 5, sum: Some(Sum { covers: 3, bytes: b"sum" }), batch: &entry };

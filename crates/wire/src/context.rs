@@ -3,6 +3,7 @@ use std::net::SocketAddr;
 
 use larkspur_base::{Config, Counters, Events, Roster, Tuning};
 use larkspur_credentials::{EdgeId, EdgeKeys, IntakeKeys, MacKey};
+use larkspur_frame::signature::Signer;
 use larkspur_types::Time;
 
 use crate::exchange::Nonce;
@@ -73,6 +74,15 @@ impl Context {
 
     pub fn intake_keys(&self) -> Option<&IntakeKeys> {
         self.config.credentials.intake()
+    }
+
+    pub fn signer(&self) -> Signer<'_> {
+        Signer { network: self.outbox.network.0, credentials: &self.config.credentials }
+    }
+
+    /// For a caller that signs frames as it sends them.
+    pub fn signer_and_outbox(&mut self) -> (Signer<'_>, &mut Outbox) {
+        (Signer { network: self.outbox.network.0, credentials: &self.config.credentials }, &mut self.outbox)
     }
 
     /// The key that this intake shares with an edge, unless the edge is revoked.

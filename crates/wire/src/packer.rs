@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use larkspur_base::{MAX_WHOLE_BYTES, Network};
 use larkspur_frame::Frame;
+use larkspur_frame::signature::Signature;
+use larkspur_frame::trailer::Tip;
 use larkspur_push::batch::Batches;
 
 pub struct FramePacker<'a, N: Network> {
@@ -19,8 +21,8 @@ impl<'a, N: Network> FramePacker<'a, N> {
     }
 
     /// Returns how many bytes it takes. A frame too large for any datagram gets a message of its own.
-    pub fn add(&mut self, frame: &Frame) -> usize {
-        self.batches.add_whole(frame.borrowed())
+    pub fn add(&mut self, frame: &Frame, signature: impl FnOnce(Tip) -> Option<Signature>) -> usize {
+        self.batches.add_whole(frame.borrowed(), signature)
     }
 
     /// Returns how many bytes each receiver was sent.

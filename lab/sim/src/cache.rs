@@ -84,7 +84,7 @@ impl Cache {
         self.audit.confirmed_as_of = Time::ZERO;
     }
 
-    pub fn apply(&mut self, frame: &FrameRef, mut dates: Dates, is_true: bool, host: &mut Host) {
+    pub fn apply(&mut self, frame: &FrameRef, mut dates: Dates, host: &mut Host) {
         if host.has_bug(Bug::ReuseFrameNumbers) && self.mistakes_for_duplicate(frame) {
             return;
         }
@@ -95,9 +95,7 @@ impl Cache {
         let is_misdated = is_late && host.has_bug(Bug::DatePurgesEarly);
         let error = if is_misdated { Duration::from_secs(5) } else { Duration::ZERO };
         self.gate.apply_late(frame.purges(), dates.drop_by - error, dates.heard_by - error);
-        if is_true {
-            self.audit.judge(frame, dates, host);
-        }
+        self.audit.judge(frame, dates, host);
     }
 
     fn mistakes_for_duplicate(&mut self, frame: &FrameRef) -> bool {

@@ -22,6 +22,10 @@ pub const LEASE_ASK_NS: u64 = 3_400;
 /// This one is from a profile of the simulator, and is probably too high.
 pub const SHORT_LEASE_ASK_NS: u64 = 1_900;
 
+/// Making and checking one frame's signature.
+pub const SIGN_NS: u64 = 10_000;
+pub const VERIFY_NS: u64 = 44_000;
+
 /// Putting a chunk together, and checking it.
 pub const CHECKSUM_BYTES_PER_NS: u64 = 4;
 /// Dating and hashing a frame of a chunk.

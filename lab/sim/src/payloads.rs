@@ -1,11 +1,11 @@
 //! One copy of each recent frame's purges, and of each chunk, for all the edges of a shard, and one of each page of
-//! history for the whole world. They would otherwise fill memory.
+//! history for the whole world. They would otherwise fill memory. Each signature is checked once for the whole world too.
 
 use std::any::Any;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use larkspur_protocol::{FrameRef, MAX_INTAKES, PayloadPool};
+use larkspur_protocol::{FrameRef, MAX_INTAKES, PayloadPool, Signature, Signer, Tip};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
@@ -16,12 +16,18 @@ type Page = dyn Any + Send + Sync;
 /// A page, with its number.
 type PageSlot = Mutex<Option<(u64, Weak<Page>)>>;
 
+/// A true signature, with the network, stream and frame that it is for.
+type SignatureSlot = Mutex<Option<(u64, u8, Tip, Signature)>>;
+
 #[derive(Clone)]
-pub struct Pages(Arc<[PageSlot]>);
+pub struct Pages(Arc<[PageSlot]>, Arc<[SignatureSlot]>);
 
 impl Default for Pages {
     fn default() -> Self {
-        Self((0..MAX_INTAKES * SLOTS).map(|_| Mutex::default()).collect())
+        fn slots<T: Default>() -> Arc<[T]> {
+            (0..MAX_INTAKES * SLOTS).map(|_| T::default()).collect()
+        }
+        Self(slots(), slots())
     }
 }
 
@@ -55,6 +61,14 @@ impl PayloadPool for Payloads {
             *slot = Some((number, Arc::downgrade(&page)));
             page
         })
+    }
+
+    fn verify(&self, signer: Signer<'_>, stream: u8, tip: Tip, signature: &Signature) -> bool {
+        let slots = &self.pages.1;
+        let slot = &slots[larkspur_world::mix(tip.position.0, stream.into()) as usize % slots.len()];
+        let claim = Some((signer.network, stream, tip, *signature));
+        let is_known = *slot.lock() == claim;
+        is_known || signer.verify(stream, tip, signature).then(|| *slot.lock() = claim).is_some()
     }
 
     fn share_chunk(&self, chunk: Bytes) -> Bytes {

@@ -12,7 +12,7 @@ use larkspur_types::Time;
 
 use crate::Bug;
 use crate::cache::Cache;
-use crate::cpu::{FRAME_NS, FULL_GATE_NS, HASH_BYTES_PER_NS};
+use crate::cpu::{FRAME_NS, FULL_GATE_NS, HASH_BYTES_PER_NS, SIGN_NS, VERIFY_NS};
 use crate::disk::Disk;
 use crate::environment::Host;
 use crate::event::Input;
@@ -77,18 +77,33 @@ impl Process {
 
     #[inline]
     pub fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
+        let before_ns = self.signatures_ns();
         match self {
             Self::Edge(edge) => edge.handle(now, input, host),
             Self::Intake(intake) => intake.handle(now, input, disk, host),
         }
+        host.cpu.charge(host.env.now_ns, self.signatures_ns().saturating_sub(before_ns));
     }
 
     #[inline]
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
-        match self {
+        let before_ns = self.signatures_ns();
+        let due = match self {
             Self::Edge(edge) => edge.poll(now, host),
             Self::Intake(intake) => intake.poll(now, disk, host),
-        }
+        };
+        host.cpu.charge(host.env.now_ns, self.signatures_ns().saturating_sub(before_ns));
+        due
+    }
+
+    /// The processor time that frames' signatures have taken so far.
+    #[inline]
+    fn signatures_ns(&self) -> u64 {
+        let counters = match self {
+            Self::Edge(edge) => edge.core.counters(),
+            Self::Intake(intake) => intake.core.counters(),
+        };
+        counters.signatures_made * SIGN_NS + counters.signatures_checked * VERIFY_NS
     }
 
     pub fn take_brief(&mut self) -> Option<Brief> {
@@ -257,18 +272,19 @@ impl TableHost for CacheHost<'_, '_, '_> {
 impl EdgeHost for CacheHost<'_, '_, '_> {
     #[inline]
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
-        // A false frame takes effect like any other, but the checks must not take it for the true one.
-        let is_true = !self.host.env.shared.has_liars || self.host.env.shared.tag_keys.is_true(frame);
+        // An edge makes a sweep of its own at position zero.
+        let is_own = frame.position.0 == 0 && frame.is_sweep();
+        let is_true =
+            !self.host.env.shared.has_liars || is_own || self.host.env.shared.tag_keys.is_true(frame);
+        assert!(is_true, "an edge has applied a frame that no intake made");
         if let Some(cache) = &mut self.server.cache {
-            cache.apply(&frame, dates, is_true, self.host);
+            cache.apply(&frame, dates, self.host);
         }
         if self.host.env.shared.plan.cached_keys > 0 {
             self.host.cpu.charge(self.host.env.now_ns, FULL_GATE_NS * frame.purges().len() as u64);
         }
-        if is_true {
-            self.host.applied(&frame);
-        }
-        if is_true && frame.is_sweep() {
+        self.host.applied(&frame);
+        if frame.is_sweep() {
             let env = &mut *self.host.env;
             env.meter.swept(self.host.nic.node, env.timebase.harness_us(env.now_ns));
         }

@@ -19,6 +19,8 @@ pub const CLOCK_TRUSTED_FOR: Duration = secs(2);
 pub const CLOCK_LEAP: Duration = secs(1);
 /// How long an edge that has met a false frame distrusts its peers.
 pub const WARY_FOR: Duration = secs(10);
+/// A frame with no signature waits this long for a later frame or a vouch to name it.
+pub const QUARANTINED_FOR: Duration = secs(5);
 /// An edge hands out a frame for this long, if the vouches that it hears fall short of it.
 pub const UNVOUCHED_PASSED_ON_FOR: Duration = secs(10);
 

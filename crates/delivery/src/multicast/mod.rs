@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 
 use larkspur_base::timing::{LATE_AFTER, LONGEST_QUEUE, MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
 use larkspur_base::{Config, MAX_WHOLE_BYTES, Network};
+use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
 use larkspur_push::{
     Direct, FrameStock, Outgoing, Overflow, PullReason, PullSource, Puller, PushSender, Receiver, Spacing,
@@ -130,6 +131,9 @@ impl Multicast {
             if self.overflow.queue >= LATE_AFTER {
                 overlay.hear_queue(now);
             }
+            if self.overflow.queue >= LONGEST_QUEUE {
+                overlay.hear_deep_queue(now);
+            }
         }
         let overlay = overlay.as_deref();
         if let Some(overlay) = overlay.filter(|_| self.is_intake) {
@@ -140,10 +144,15 @@ impl Multicast {
         self.puller.is_in_overlay = overlay.is_some();
         let spare = overlay.and_then(|overlay| overlay.spare_bytes_per_s(&self.overflow));
         let link = overlay.and_then(Overlay::push_bytes_per_s);
-        let for_pulls = link.zip(spare).map(|(link, spare)| {
-            if self.puller.leaves_backlog { spare.min(link / 12) } else { spare.max(link / 5) }
-        });
         self.least_room = overlay.map_or(0, |overlay| (1.35 * overlay.one_way_bytes_per_s) as u32);
+        // A chunk brings a backlog in far fewer bytes than pulls do.
+        let for_pulls = link.zip(spare).map(|(link, spare)| {
+            if self.puller.leaves_backlog {
+                spare.min(link.saturating_sub(2 * self.least_room).max(link / 6) / 12)
+            } else {
+                spare.max(link / 5)
+            }
+        });
         // Elsewhere a delay is more likely a path that has grown.
         let queue = self.overflow.queue
             * u32::from(link.is_some() || self.puller.leaves_backlog && overlay.is_some());
@@ -159,13 +168,20 @@ impl Multicast {
         self.puller.leaves_backlog = is_reading;
     }
 
-    pub fn pass_on(&mut self, now: Time, arrival: &Arrival, link: Link, from: Option<SocketAddr>) {
+    pub fn pass_on(
+        &mut self,
+        now: Time,
+        arrival: &Arrival,
+        link: Link,
+        signature: Option<Signature>,
+        from: Option<SocketAddr>,
+    ) {
         if arrival.is_fresh {
             let (count, newest) = &mut self.new_frames[usize::from(arrival.frame.stream)];
             (*count, *newest) = (*count + 1, arrival.frame.position.max(*newest));
-            self.push.enqueue(now, &arrival.frame, link, from);
+            self.push.enqueue(now, &arrival.frame, link, signature, from);
             if from.is_none() || !self.is_intake {
-                self.direct.enqueue(now, &arrival.frame);
+                self.direct.enqueue(now, &arrival.frame, signature);
             }
         }
     }
@@ -186,7 +202,9 @@ impl Multicast {
     ) {
         new.iter().for_each(|it| self.notice_gap(now, from, it.frame.stream, it.overtook, streams));
         if self.puller.is_in_overlay && !self.push.is_near(from) {
-            new.iter().for_each(|it| self.overflow.hear_frame(now, it.frame.stream, it.frame.stamp_us));
+            for Arrival { frame, dates, .. } in new {
+                self.overflow.hear_frame(now, frame.stream, frame.stamp_us, now - dates.drop_by);
+            }
             self.overflow.hear_packet(from, self.receiver.last_packet.0, self.receiver.last_packet.1);
         }
         // The other feeder probes for itself, and a thin link has no room for both answers.
@@ -250,7 +268,7 @@ impl Multicast {
         }
         if let Some(frames) = self.direct.take_due(now).filter(|_| cx.tuning().push) {
             let mut packer = cx.outbox.pack(&self.direct.receivers, &Body::Repair, network);
-            frames.iter().for_each(|frame| _ = packer.add(frame));
+            frames.iter().for_each(|(frame, signature)| _ = packer.add(frame, |_| *signature));
             pushed_bytes += packer.finish();
         }
         for (source, wanted) in self.puller.take_due(now, &HeldFrames(streams), repair_source) {

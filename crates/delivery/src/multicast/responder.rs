@@ -39,18 +39,20 @@ impl Responder {
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        let to = [asker];
-        let mut packer = cx.outbox.pack(&to, &Body::Repair, network);
+        let (to, (signer, outbox)) = ([asker], cx.signer_and_outbox());
+        let (mut packer, mut is_over_budget) = (outbox.pack(&to, &Body::Repair, network), false);
         for frame in pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).repairs(span).rev()) {
-            if !self.budget.is_ready(now) || is_far && !self.far_budget.is_ready(now) {
-                cx.counters.repair_requests_dropped += 1;
+            is_over_budget = !self.budget.is_ready(now) || is_far && !self.far_budget.is_ready(now);
+            if is_over_budget {
                 break;
             }
-            let bytes = packer.add(frame);
+            let kept = &streams.get(frame.stream).signatures;
+            let bytes = packer.add(frame, |tip| kept.get(tip).or_else(|| signer.sign(frame.stream, tip)));
             self.budget.spend(now, bytes);
             self.far_budget.spend(now, usize::from(is_far) * bytes);
         }
         let bytes = packer.finish();
+        cx.counters.repair_requests_dropped += u64::from(is_over_budget);
         self.bytes_sent += bytes;
         cx.counters.repair_bytes_sent += bytes as u64;
     }

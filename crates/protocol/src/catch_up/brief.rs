@@ -2,8 +2,10 @@
 
 use larkspur_base::NetworkId;
 use larkspur_catch_up::{CatchUpReport, ChunkName, NodeView};
-use larkspur_credentials::MacKey;
+use larkspur_credentials::Credentials;
 use larkspur_frame::Frame;
+use larkspur_frame::signature::Signature;
+use larkspur_frame::trailer::Tip;
 use larkspur_streams::{AppliedRun, Dater};
 use larkspur_types::position::Positions;
 
@@ -15,8 +17,8 @@ pub struct Brief(pub(super) ToWorker);
 pub(super) enum ToWorker {
     /// Begins a round, which ends with a [`WorkerTally`]. Only then does the next come, so a slow worker gets fewer.
     Round(Box<WorkerRound>),
-    /// Ends a [`FromWorker::Read`]. They are in any order.
-    Frames(ChunkName, Vec<Frame>),
+    /// Ends a [`FromWorker::Read`]. The frames are in any order. An edge adds the signatures that it has for them.
+    Frames(ChunkName, Vec<Frame>, Vec<(Tip, Signature)>),
 }
 
 /// From a worker to its node, with the network of its last view.
@@ -70,6 +72,5 @@ pub(super) struct WorkerRound {
     pub view: NodeView,
     /// One for each stream, which is present if the worker is to apply late frames itself.
     pub daters: Vec<Option<Dater>>,
-    /// Only on an intake.
-    pub key: Option<MacKey>,
+    pub credentials: Credentials,
 }

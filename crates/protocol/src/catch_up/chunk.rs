@@ -5,10 +5,13 @@
 use larkspur_base::MAX_WHOLE_BYTES;
 use larkspur_catch_up::{Chunk, ChunkName};
 use larkspur_credentials::{Mac, MacKey};
+use larkspur_frame::signature::Signature;
 use larkspur_frame::{Frame, FrameRef};
 use larkspur_transport::{Blob, TransferLimits};
 use larkspur_types::span::Span;
 use larkspur_wire::{CHUNK_FRAMES, append, chunk_frames};
+
+use super::signatures::Evidence;
 
 /// A piece leaves room in its datagram for the longest header, and a chunk has at most one large frame for each position.
 pub(super) const LIMITS: TransferLimits = TransferLimits {
@@ -22,11 +25,17 @@ const PURPOSE: &str = "chunk";
 
 /// A chunk that [`received`] has passed.
 #[derive(Clone)]
-pub(crate) struct CheckedChunk(pub(super) Chunk);
+pub(crate) struct CheckedChunk {
+    pub(super) chunk: Chunk,
+    /// For each frame.
+    pub evidence: Vec<Evidence>,
+    /// On an edge: the last frame's, if it came with one.
+    pub signature: Option<Signature>,
+}
 
 impl CheckedChunk {
     pub fn frames(&self) -> impl Iterator<Item = FrameRef<'_>> {
-        frames(&self.0)
+        frames(&self.chunk)
     }
 }
 
@@ -34,7 +43,7 @@ impl std::ops::Deref for CheckedChunk {
     type Target = Chunk;
 
     fn deref(&self) -> &Chunk {
-        &self.0
+        &self.chunk
     }
 }
 
@@ -81,7 +90,7 @@ pub(super) fn received(name: ChunkName, blob: Blob) -> Option<Chunk> {
     Some(Chunk { stream: name.stream, span, blob })
 }
 
-fn frames(chunk: &Chunk) -> impl Iterator<Item = FrameRef<'_>> {
+pub(super) fn frames(chunk: &Chunk) -> impl Iterator<Item = FrameRef<'_>> {
     chunk_frames(&chunk.blob.bytes[MAC_BYTES..], usize::MAX).flatten()
 }
 

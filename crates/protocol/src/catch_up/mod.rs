@@ -8,6 +8,8 @@
 mod backlog;
 mod brief;
 mod chunk;
+mod retention;
+mod signatures;
 mod worker;
 
 use std::collections::VecDeque;
@@ -17,6 +19,7 @@ use larkspur_base::{Config, Event, Events};
 pub(crate) use larkspur_catch_up::Surroundings;
 use larkspur_catch_up::{CHUNKS_KEPT_FOR, ChunkName, NodeView, StreamView, VIEW_INTERVAL};
 use larkspur_frame::Frame;
+use larkspur_frame::trailer::Tip;
 use larkspur_replication::Read;
 use larkspur_streams::{Stream, Streams};
 use larkspur_types::Time;
@@ -28,6 +31,7 @@ pub(crate) use brief::ArrivedChunk;
 pub use brief::{Brief, Note};
 use brief::{FromWorker, ToWorker, WorkerRound, WorkerTally};
 use chunk::CheckedChunk;
+pub(crate) use signatures::Evidence;
 pub use worker::ChunkWorker;
 
 pub(crate) struct CatchUp {
@@ -242,8 +246,14 @@ impl CatchUp {
 
     /// Adds the history's frames, of which the newest may not be on the disk yet.
     fn supply(&mut self, name: ChunkName, mut frames: Vec<Frame>, streams: &Streams) {
-        frames.extend(streams.get(name.stream).history.overlapping(name.whole()).cloned());
-        self.briefs.push_back(Brief(ToWorker::Frames(name, frames)));
+        let Stream { history, signatures, .. } = streams.get(name.stream);
+        frames.extend(history.overlapping(name.whole()).cloned());
+        let signed = frames.iter().filter_map(|&Frame { position, .. }| {
+            let tip = Tip { position, link: history.link(position)? };
+            Some((tip, signatures.get(tip)?))
+        });
+        let signed = signed.collect();
+        self.briefs.push_back(Brief(ToWorker::Frames(name, frames, signed)));
     }
 
     /// Call it on each tick. While nobody near is catching up, the worker only notes the round trips now and then.
@@ -296,7 +306,7 @@ impl CatchUp {
             network: cx.outbox.network,
             view,
             daters,
-            key: cx.intake_keys().map(|keys| keys.shared().clone()),
+            credentials: cx.config().credentials.clone(),
         };
         self.round_began = (self.round_began + VIEW_INTERVAL).max(now - VIEW_INTERVAL / 2);
         self.awaits_tally = true;

@@ -7,16 +7,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_base::timing::SOURCE_SILENT_AFTER;
 use larkspur_base::{Config, Network};
-use larkspur_catch_up::{Chunk, Outlet, SpoolJob, Swarm, SwarmSettings};
-use larkspur_credentials::MacKey;
+use larkspur_catch_up::{Chunk, Outlet, SpoolJob, Swarm, SwarmMessage, SwarmSettings};
+use larkspur_credentials::{Credentials, IntakeKeys};
 use larkspur_frame::FrameRef;
+use larkspur_frame::signature::Signer;
 use larkspur_streams::{AppliedRun, Dater, Dates, PayloadPool};
-use larkspur_transport::Received;
+use larkspur_transport::{BlobLabel, Received};
 use larkspur_types::Time;
 use larkspur_wire::{Body, Message, Outbox, Undecodable};
 
 use super::brief::{ArrivedChunk, Brief, FromWorker, Note, ToWorker, WorkerRound, WorkerTally};
 use super::chunk::{self, CheckedChunk, LIMITS};
+use super::retention;
+use super::signatures::{ChunkSignatures, Evidence, SignatureStore};
 
 /// Further messages for an idle worker are ignored, like lost ones.
 const MOST_PARKED: usize = 2048;
@@ -29,7 +32,8 @@ pub struct ChunkWorker {
     swarm: Swarm,
     /// As in the last round.
     daters: Vec<Option<Dater>>,
-    key: Option<MacKey>,
+    credentials: Credentials,
+    signatures: SignatureStore,
     next_round: Option<WorkerRound>,
     /// While it is idle its view is old, so these wait for the next.
     parked: Vec<(Time, Vec<u8>)>,
@@ -45,14 +49,55 @@ pub struct ChunkWorker {
 struct WorkerOutlet<'a, N> {
     outbox: &'a mut Outbox,
     network: &'a mut N,
+    signer: Signer<'a>,
+    signatures: &'a SignatureStore,
     piece_bytes: &'a mut u64,
 }
 
 impl<N: Network> Outlet for WorkerOutlet<'_, N> {
-    fn send(&mut self, to: SocketAddr, message: larkspur_catch_up::SwarmMessage, bytes: &[u8]) {
-        let sent = self.outbox.send_with_tail(to, &Body::CatchUp(message), bytes, self.network);
-        *self.piece_bytes += if bytes.is_empty() { 0 } else { sent as u64 };
+    fn send(&mut self, to: SocketAddr, message: SwarmMessage, bytes: &[u8]) {
+        let appended = match &message {
+            SwarmMessage::Offer(offer) => retention::sign(offer, self.signer).map(|signature| {
+                let mut bytes = Vec::new();
+                larkspur_wire::append(&signature, &mut bytes);
+                bytes
+            }),
+            message => chunk_ended_by(message).map(|label| self.signatures.get(label).encode()),
+        };
+        let appended = appended.unwrap_or_default();
+        let message = self.outbox.encode_appending(false, &Body::CatchUp(message), &appended, bytes);
+        self.network.send(&[to], message);
+        *self.piece_bytes += if bytes.is_empty() { 0 } else { message.len() as u64 };
     }
+}
+
+/// The chunk's label, if the message is its last piece.
+fn chunk_ended_by(message: &SwarmMessage) -> Option<BlobLabel> {
+    let SwarmMessage::Piece(piece) = message else { return None };
+    piece.label.filter(|label| (piece.index as usize + 1) * LIMITS.piece_bytes >= label.length as usize)
+}
+
+/// `None` if the chunk is known to be false.
+fn authenticate(
+    chunk: Chunk,
+    signatures: &ChunkSignatures,
+    signer: Signer<'_>,
+    pool: Option<&dyn PayloadPool>,
+) -> Option<CheckedChunk> {
+    let frames = Vec::from_iter(chunk::frames(&chunk));
+    if let Some(keys) = signer.credentials.intake() {
+        let evidence = frames.iter().map(|frame| Evidence { tip: frame.tip(), is_true: true }).collect();
+        return chunk::is_authentic(&chunk, keys.shared()).then_some(CheckedChunk {
+            chunk,
+            evidence,
+            signature: None,
+        });
+    }
+    let evidence = signatures.check(&frames, |tip, signature| match pool {
+        Some(pool) => pool.verify(signer, chunk.stream, tip, signature),
+        None => signer.verify(chunk.stream, tip, signature),
+    })?;
+    Some(CheckedChunk { signature: signatures.get(chunk.span.through), chunk, evidence })
 }
 
 impl ChunkWorker {
@@ -69,7 +114,8 @@ impl ChunkWorker {
         Self {
             swarm: Swarm::new(settings),
             daters: Vec::new(),
-            key: None,
+            credentials: config.credentials.clone(),
+            signatures: SignatureStore::default(),
             next_round: None,
             parked: Vec::new(),
             is_busy: false,
@@ -103,9 +149,18 @@ impl ChunkWorker {
     pub fn handle_brief(&mut self, now: Time, brief: Brief) {
         match brief.0 {
             ToWorker::Round(round) => self.next_round = Some(*round),
-            ToWorker::Frames(name, mut frames) => {
+            ToWorker::Frames(name, mut frames, signed) => {
                 frames.sort_by_key(|frame| frame.position);
-                if self.swarm.handle_read(now, name, chunk::cut(name, &frames, self.key.as_ref()).as_ref()) {
+                let chunk = chunk::cut(name, &frames, self.credentials.intake().map(IntakeKeys::shared));
+                if let Some(chunk) = &chunk {
+                    let signer = Signer { network: self.outbox.network.0, credentials: &self.credentials };
+                    let signatures = ChunkSignatures::gather(&Vec::from_iter(chunk::frames(chunk)), |tip| {
+                        let kept = signed.iter().find(|&&(signed, _)| signed == tip);
+                        kept.map(|&(_, signature)| signature).or_else(|| signer.sign(name.stream, tip))
+                    });
+                    self.signatures.insert(chunk.blob.label, signatures);
+                }
+                if self.swarm.handle_read(now, name, chunk.as_ref()) {
                     self.note(FromWorker::Unreadable(name));
                 }
             }
@@ -127,9 +182,18 @@ impl ChunkWorker {
             return;
         }
         match Message::decode(message, self.daters.len()) {
-            Ok((Message { from, body: Body::CatchUp(header), tail }, theirs))
+            Ok((Message { from, body: Body::CatchUp(mut header), tail }, theirs))
                 if theirs == self.outbox.network =>
             {
+                if let Some(label) = chunk_ended_by(&header)
+                    && let Some(signatures) = ChunkSignatures::appended_to(message)
+                {
+                    self.signatures.insert(label, signatures);
+                }
+                if let SwarmMessage::Offer(offer) = &mut header {
+                    let signer = Signer { network: theirs.0, credentials: &self.credentials };
+                    retention::drop_unless_signed(offer, message, signer);
+                }
                 self.take(Received { came, from, header, bytes: tail }, network);
             }
             Err(Undecodable::Malformed) => self.tally.malformed_messages += 1,
@@ -138,19 +202,26 @@ impl ChunkWorker {
         }
     }
 
-    fn take(&mut self, message: Received<larkspur_catch_up::SwarmMessage>, network: &mut impl Network) {
+    fn take(&mut self, message: Received<SwarmMessage>, network: &mut impl Network) {
         let WorkerTally { malformed_messages, bytes_sent, .. } = &mut self.tally;
+        let signer = Signer { network: self.outbox.network.0, credentials: &self.credentials };
+        let (signatures, pool, mut checked) = (&self.signatures, self.pool.as_deref(), None);
         let check = |name, blob| {
-            let is_taken = |it: &Chunk| self.key.as_ref().is_none_or(|key| chunk::is_authentic(it, key));
-            let mut chunk = chunk::received(name, blob).filter(is_taken);
-            *malformed_messages += u64::from(chunk.is_none());
-            if let Some((chunk, pool)) = chunk.as_mut().zip(self.pool.as_ref()) {
-                chunk.blob.bytes = pool.share_chunk(std::mem::take(&mut chunk.blob.bytes));
-            }
-            chunk
+            checked = chunk::received(name, blob).and_then(|mut chunk| {
+                if let Some(pool) = pool {
+                    chunk.blob.bytes = pool.share_chunk(std::mem::take(&mut chunk.blob.bytes));
+                }
+                let signatures = signatures.get(chunk.blob.label);
+                authenticate(chunk, &signatures, signer, pool)
+            });
+            *malformed_messages += u64::from(checked.is_none());
+            checked.as_ref().map(|checked| checked.chunk.clone())
         };
-        let mut sender = WorkerOutlet { outbox: &mut self.outbox, network, piece_bytes: bytes_sent };
-        self.undelivered.extend(self.swarm.handle_message(message, check, &mut sender).map(CheckedChunk));
+        let mut sender =
+            WorkerOutlet { outbox: &mut self.outbox, network, signer, signatures, piece_bytes: bytes_sent };
+        if self.swarm.handle_message(message, check, &mut sender).is_some() {
+            self.undelivered.extend(checked);
+        }
     }
 
     /// Hands over the chunks that have come. On an edge it first calls `apply` for most of their frames, which must do
@@ -159,11 +230,11 @@ impl ChunkWorker {
         for chunk in std::mem::take(&mut self.undelivered) {
             let (held, dater) = (self.swarm.held(chunk.stream), &self.daters[usize::from(chunk.stream)]);
             let (mut runs, mut has_rest) = (Vec::new(), false);
-            for frame in chunk.frames().filter(|frame| !held.contains(frame.span())) {
-                match dater.as_ref().and_then(|dater| dater.date(now, frame)) {
+            let frames = chunk.frames().zip(&chunk.evidence);
+            for (frame, &Evidence { tip, is_true }) in frames.filter(|(it, _)| !held.contains(it.span())) {
+                match dater.as_ref().filter(|_| is_true).and_then(|dater| dater.date(now, frame)) {
                     Some(dates) => {
-                        // Hashing comes first, since it is slow enough to hide the wait for the frame's bytes.
-                        AppliedRun::append(&mut runs, frame);
+                        AppliedRun::append(&mut runs, frame, tip);
                         apply(frame, dates);
                     }
                     None => has_rest = true,
@@ -180,8 +251,14 @@ impl ChunkWorker {
         if let Some(round) = self.next_round.take() {
             self.begin_round(now, round, network);
         }
-        let mut sender =
-            WorkerOutlet { outbox: &mut self.outbox, network, piece_bytes: &mut self.tally.bytes_sent };
+        let id = self.outbox.network.0;
+        let mut sender = WorkerOutlet {
+            outbox: &mut self.outbox,
+            network,
+            signer: Signer { network: id, credentials: &self.credentials },
+            signatures: &self.signatures,
+            piece_bytes: &mut self.tally.bytes_sent,
+        };
         let due = self.swarm.poll(now, &mut sender, |sender| flush(sender.network));
         while let Some(name) = self.swarm.take_read() {
             self.note(FromWorker::Read(name));
@@ -192,18 +269,18 @@ impl ChunkWorker {
     fn begin_round(
         &mut self,
         now: Time,
-        WorkerRound { network: id, view, daters, key }: WorkerRound,
+        WorkerRound { network: id, view, daters, credentials }: WorkerRound,
         network: &mut impl Network,
     ) {
         if id != self.outbox.network {
             self.swarm.start_over();
         }
         self.swarm.set_view(now, view);
-        (self.outbox.network, self.daters, self.key, self.is_busy) = (id, daters, key, true);
+        (self.outbox.network, self.daters, self.credentials, self.is_busy) = (id, daters, credentials, true);
         self.last_heard.take_if(|heard| now - *heard > 2 * SOURCE_SILENT_AFTER);
         let tally = WorkerTally {
             is_busy: self.swarm.is_busy() || self.last_heard.is_some() || !self.parked.is_empty(),
-            state_bytes: self.swarm.bytes(),
+            state_bytes: self.swarm.bytes() + self.signatures.bytes(),
             gone: self.swarm.take_gone(),
             account: self.swarm.account(now),
             ..std::mem::take(&mut self.tally)
@@ -212,6 +289,9 @@ impl ChunkWorker {
             self.handle_message(came, &message, network);
         }
         self.is_busy = tally.is_busy;
+        if !self.is_busy {
+            self.signatures = SignatureStore::default();
+        }
         self.note(FromWorker::Tally(tally));
     }
 }

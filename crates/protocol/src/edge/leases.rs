@@ -263,8 +263,8 @@ impl Edge {
         if self.node.streams.shows_lost_time(now, &vouch) {
             self.handle_lost_time(now, host);
         }
-        self.node.streams.hear_vouch(asked, now, &vouch);
-        self.sweep_if_owed(now, host);
+        self.node.hear_vouch(asked, now, &vouch);
+        self.apply_arrivals(now, host);
         self.review_bookmark(now, &demand.positions, true, host);
         self.node.catch_up.set_goal(now, asked, demand.positions.clone());
         if grant.date.is_some() || self.wants(now) == Wants::Goal {

@@ -1,19 +1,22 @@
 //! How frames enter a node. Pushed, pulled or sealed here, each goes through `accept_from`, which offers it to the
 //! streams, queues it for this node's subscribers, and leaves it for the edge to apply or the intake to save.
+//!
+//! Invariant: an edge accepts only a frame that has a true signature, or that a vouch or an accepted frame names.
 
 use std::net::SocketAddr;
 
 use larkspur_base::Network;
 use larkspur_base::timing::FRAME_FRESH_FOR;
 use larkspur_frame::FrameRef;
-use larkspur_frame::trailer::Link;
+use larkspur_frame::signature::Signature;
+use larkspur_frame::trailer::{Link, Tip};
 use larkspur_push::batch::whole_frames;
 use larkspur_push::{FrameConsumer, PushPacket, Receiver};
-use larkspur_streams::{Check, Via};
+use larkspur_streams::{Check, Suspect, Via};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
 use larkspur_types::span::Span;
-use larkspur_wire::{Body, Message};
+use larkspur_wire::{Body, Message, Vouch};
 
 use super::Node;
 
@@ -64,7 +67,7 @@ impl Node {
         let before = self.arrivals.len();
         for frame in whole_frames(batch, self.streams.count()) {
             match frame {
-                Some(frame) => _ = self.accept_from(now, Some(from), frame, via),
+                Some((frame, signature)) => _ = self.offer(now, Some(from), frame, signature, via),
                 None => self.cx.counters.malformed_messages += 1,
             }
         }
@@ -77,24 +80,91 @@ impl Node {
         rivals.find_map(|(kept, link)| (kept.borrowed() == frame).then_some(link))
     }
 
-    /// Returns whether the frame was new.
-    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via) -> bool {
-        self.accept_from(now, None, frame, via).is_some()
+    /// Takes a frame that an intake is known to have made.
+    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via) {
+        self.admit(now, None, (frame, frame.tip()), None, via);
     }
 
-    /// Returns the frame's link if it was new.
-    fn accept_from(
+    /// Takes a frame that anyone may have made, and returns its link.
+    pub(super) fn offer(
         &mut self,
         now: Time,
         from: Option<SocketAddr>,
         frame: FrameRef<'_>,
+        signature: Option<Signature>,
         via: Via,
-    ) -> Option<Link> {
+    ) -> Link {
+        let (kept, proof) = (self.kept_link(frame), &self.streams.get(frame.stream).proof);
+        let tip = kept.map_or_else(|| frame.tip(), |link| Tip { position: frame.position, link });
+        let is_held = kept.is_some() && self.streams.get(frame.stream).held.contains(frame.span());
+        if is_held || proof.proven().contains(frame.span()) {
+            self.cx.counters.frames_duplicated += 1;
+        } else if self.cx.intake_keys().is_some() {
+            self.accept_from(now, from, (frame, tip), signature, via);
+        } else {
+            let is_named = proof.names(tip);
+            self.cx.counters.signatures_checked += u64::from(signature.is_some());
+            let signature =
+                signature.filter(|&it| self.streams.verify(self.cx.signer(), frame.stream, tip, it));
+            match is_named || signature.is_some() {
+                true => self.admit(now, from, (frame, tip), signature, via),
+                false => self.streams.suspect(now, tip, Suspect { frame: frame.owned(), from, via }),
+            }
+        }
+        tip.link
+    }
+
+    /// Accepts a true frame, and those in quarantine that its links lead back to.
+    pub(super) fn admit(
+        &mut self,
+        now: Time,
+        from: Option<SocketAddr>,
+        (frame, tip): (FrameRef<'_>, Tip),
+        signature: Option<Signature>,
+        via: Via,
+    ) {
+        if self.streams.get(frame.stream).proof.is_wary(now) {
+            self.accept_from(now, from, (frame, tip), signature, via);
+            self.release(now, frame.stream, frame.named());
+        } else {
+            self.release(now, frame.stream, frame.named());
+            self.accept_from(now, from, (frame, tip), signature, via);
+        }
+    }
+
+    /// Takes what an intake said after this edge `asked`. The frames that it names become arrivals.
+    pub fn hear_vouch(&mut self, asked: Time, now: Time, vouch: &Vouch) {
+        self.streams.hear_vouch(asked, now, vouch);
+        for (stream, vouch) in (0..self.streams.count() as u8).zip(&vouch.0) {
+            self.release(now, stream, vouch.link.map(|link| Tip { position: vouch.position, link }));
+        }
+    }
+
+    fn release(&mut self, now: Time, stream: u8, named: Option<Tip>) {
+        let mut released = self.streams.quarantine.release(stream, named);
+        // Oldest first, no frame seems to overtake another. But a wary edge takes each only after the next.
+        if !self.streams.get(stream).proof.is_wary(now) {
+            released.reverse();
+        }
+        for (tip, Suspect { frame, from, via }) in released {
+            self.accept_from(now, from, (frame.borrowed(), tip), None, via);
+        }
+    }
+
+    fn accept_from(
+        &mut self,
+        now: Time,
+        from: Option<SocketAddr>,
+        (frame, tip): (FrameRef<'_>, Tip),
+        signature: Option<Signature>,
+        via: Via,
+    ) {
+        self.streams.drop_suspects(frame.stream, tip);
         // After a heal, peers push on what they have just fetched, and that may be seconds old.
         let is_prompt = via == Via::Push && self.lease.age(now).is_some_and(|age| age < FRAME_FRESH_FOR);
         let check = match self.cx.intake_keys() {
             // It is asked for again.
-            None if !is_prompt && self.streams.awaits_clock(now, frame) => return None,
+            None if !is_prompt && self.streams.awaits_clock(now, frame) => return,
             None => Check::Links,
             Some(_) if via == Via::Chunk => Check::Done,
             // Just after the intake key was replaced, the frames that it has yet to copy have tags under the old one.
@@ -102,8 +172,7 @@ impl Node {
             Some(keys) => Check::Tag(keys.shared()),
         };
         let Some(mut arrival) = self.streams.accept(now, frame, via, check) else {
-            self.cx.counters.frames_duplicated += 1;
-            return None;
+            return self.cx.counters.frames_duplicated += 1;
         };
         // So that no wrong clock can stop the push.
         arrival.is_fresh |= via == Via::Push;
@@ -111,10 +180,13 @@ impl Node {
         if let Some(meter) = &mut self.meter {
             meter.count(now, &arrival, &self.streams);
         }
-        let link = self.kept_link(frame).unwrap_or_else(|| frame.tip().link);
-        self.multicast.pass_on(now, &arrival, link, from);
+        // An intake goes by the tag, and passes on whatever signature came. It signs its own frames and those of chunks.
+        let needs_signature = from.is_none() && arrival.is_fresh && self.cx.intake_keys().is_some();
+        self.cx.counters.signatures_made += u64::from(needs_signature);
+        let signature =
+            signature.or_else(|| needs_signature.then(|| self.cx.signer().sign(frame.stream, tip))?);
+        self.multicast.pass_on(now, &arrival, tip.link, signature, from);
         self.arrivals.push(arrival);
-        Some(link)
     }
 }
 
@@ -131,17 +203,17 @@ impl FrameConsumer for FrameSink<'_> {
     }
 
     fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (u64, Link)> {
-        self.node.streams.get(stream).history.rivals(position).map(|(frame, link)| (frame.stamp_us, link))
+        let streams = &self.node.streams;
+        let frames =
+            streams.get(stream).history.rivals(position).chain(streams.quarantine.at(stream, position));
+        frames.map(|(frame, link)| (frame.stamp_us, link))
     }
 
-    fn take(&mut self, frame: FrameRef) -> Link {
-        if let Some(link) = self.node.kept_link(frame) {
-            self.node.cx.counters.frames_duplicated += 1;
-            return link;
-        }
-        let link = self.node.accept_from(self.now, Some(self.from), frame, Via::Push);
-        self.node.cx.counters.frames_pushed += u64::from(link.is_some());
-        link.unwrap_or_else(|| frame.tip().link)
+    fn take(&mut self, frame: FrameRef, signature: Option<Signature>) -> Link {
+        let before = self.node.arrivals.len();
+        let link = self.node.offer(self.now, Some(self.from), frame, signature, Via::Push);
+        self.node.cx.counters.frames_pushed += (self.node.arrivals.len() - before) as u64;
+        link
     }
 
     fn miss(&mut self, stream: u8, through: Position) {

@@ -7,12 +7,13 @@ use std::rc::Rc;
 use fastrand::Rng;
 use larkspur_catch_up::{ChunkName, LogSource, Neighbours, Offer, OfferRequest, PackedSpans, SwarmMessage};
 use larkspur_protocol::bulk::{Blob, BlobLabel, Piece, PieceRequest, RequestNumbers};
-use larkspur_protocol::{BULK_MARKS, Position};
+use larkspur_protocol::{BULK_MARKS, Credentials, Frame, NetworkId, Payload, Position, Signer};
 use larkspur_types::Time;
+use larkspur_wire::Message;
 use serde::Serialize;
 
 use crate::network::kind::CATCH_UP;
-use crate::network::{Net, Packet, address, ms};
+use crate::network::{Net, Packet, address, intake_keys, ms};
 
 /// Near the start, an epoch's end or the last position, so that messages often name the same chunks.
 fn position(random: &mut Rng) -> u64 {
@@ -30,15 +31,20 @@ fn body(message: SwarmMessage) -> Vec<u8> {
     encode((CATCH_UP, message, 0u8))
 }
 
-/// Answers with a few frames or with noise, whole or as a piece that claims to be part of more.
-fn piece(random: &mut Rng, fetch: PieceRequest<ChunkName>) -> Vec<u8> {
+/// Answers with a few frames or with noise, whole or as a piece that claims to be part of more. The frames have
+/// true signatures, since they would otherwise get no further than the quarantine.
+fn piece(random: &mut Rng, network: NetworkId, fetch: PieceRequest<ChunkName>) -> Vec<u8> {
     let ChunkName { stream, position: Position(first) } = fetch.name;
     // An edge puts no MAC before the frames.
-    let mut bytes = vec![0; 16];
+    let (mut bytes, mut signatures) = (vec![0; 16], Vec::new());
+    let signer = Signer { network: network.0, credentials: &Credentials::Intake(intake_keys()) };
     for number in 0..random.u64(..5) {
         let skipped = random.choice([0, 0, 0, 255, u64::MAX]).unwrap();
         let payload = vec![7u8; 8 * random.usize(..3)];
-        bytes.extend(encode((stream, first.saturating_add(number), skipped, position(random), payload)));
+        let (stamp_us, position) = (position(random), Position(first.saturating_add(number)));
+        let frame = Frame { stream, position, skipped, stamp_us, payload: Payload(&payload) };
+        bytes.extend(encode(frame));
+        signatures.push((position, signer.sign(stream, frame.tip()).unwrap()));
     }
     if random.u8(..5) == 0 {
         random.fill(&mut bytes);
@@ -51,7 +57,7 @@ fn piece(random: &mut Rng, fetch: PieceRequest<ChunkName>) -> Vec<u8> {
         index: random.choice([0, 0, 0, 400, u32::MAX]).unwrap(),
         waited_us: random.u32(..),
     };
-    [body(SwarmMessage::Piece(piece)), bytes].concat()
+    [encode((CATCH_UP, SwarmMessage::Piece(piece), encode(signatures))), bytes].concat()
 }
 
 /// Any numbers at all, for up to more streams than a network can have.
@@ -119,7 +125,7 @@ fn reply(random: &mut Rng, packet: &Packet) -> Option<Vec<u8>> {
                 gone: None,
             }))))
         }
-        SwarmMessage::Fetch(fetch) => Some(piece(random, *fetch)),
+        SwarmMessage::Fetch(fetch) => Some(piece(random, Message::decode(&packet.bytes, 3).ok()?.1, *fetch)),
         _ => None,
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use larkspur_protocol::{
     Batch, Dates, EdgeHost, Frame, FrameRef, IntakeHost, MAX_DATAGRAM_BYTES, MAX_STORED_FRAME_PURGES,
-    Network, PurgeId, Read, Refusal, Skip, SpoolJob, TAG_BYTES, TableBatch, TableContent, TableHost,
-    TableRefusal, TableUpdate, VoteRecord,
+    Network, Position, PurgeId, Read, Refusal, Signature, Skip, SpoolJob, TAG_BYTES, TableBatch,
+    TableContent, TableHost, TableRefusal, TableUpdate, VoteRecord,
 };
 use larkspur_types::Time;
 
@@ -106,9 +106,14 @@ impl Host {
 
 impl Network for Host {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
-        // Only the largest frame that a log can hold, alone under its headers, needs more than a datagram.
-        let is_largest_frame = (0..64).contains(&message.len().wrapping_sub(8 * MAX_STORED_FRAME_PURGES));
-        let fits = message.len() + TAG_BYTES <= MAX_DATAGRAM_BYTES;
+        // Only two things need more than a datagram: the largest frame that a log can hold, alone with its signature,
+        // and the signatures on a chunk's last piece.
+        let largest_frame = 8 * MAX_STORED_FRAME_PURGES + size_of::<Signature>();
+        let is_largest_frame = (0..64).contains(&message.len().wrapping_sub(largest_frame));
+        let signatures = larkspur_wire::Message::appended::<Vec<(Position, Signature)>>(message);
+        let mut appended = Vec::new();
+        signatures.inspect(|signatures| larkspur_wire::append(signatures, &mut appended));
+        let fits = message.len() - appended.len() + TAG_BYTES <= MAX_DATAGRAM_BYTES;
         assert!(fits || is_largest_frame, "a message of {} bytes", message.len());
         self.outgoing.extend(to.iter().map(|&to| (to, message.to_vec())));
     }

@@ -1,9 +1,14 @@
 //! A node that has an edge's keys, and so can send datagrams, has none of an intake's powers.
 
+mod unsigned;
+
+use larkspur_catch_up::SwarmMessage;
 use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, Frame, IntakeKeys, Payload, Position, Symptom};
 use larkspur_push::batch::Batches;
+use larkspur_wire::{Body, Message, Outbox};
 
-use crate::network::{Net, NodeId, Packet, Told, intake_keys, kind, ms, secs};
+use crate::catch_up::miss_a_minute;
+use crate::network::{Net, NodeId, Packet, intake_keys, kind, ms, secs};
 
 /// The same three intakes and two edges at the same addresses and in the same network, under the best key that an edge has.
 fn impostors() -> Net {
@@ -159,53 +164,74 @@ fn frames_from_before_the_intake_key_was_replaced_raise_no_alarm() {
     assert_eq!([0, 1, 2].map(|intake| net.status(intake).counters.false_frames), [0; 3]);
 }
 
-/// With the fingerprint key, the false purge can be of all that a publisher has.
+/// With the fingerprint key, a false purge could be of all that a publisher has.
 #[test]
-#[should_panic(expected = "an edge has applied a purge that no intake made")]
-fn known_issue_a_stolen_edge_can_empty_other_caches_with_false_purges() {
+fn a_stolen_edge_cannot_empty_other_caches_with_false_purges() {
     let forged = impostors().record(|net| {
         net.acknowledged_purge(0);
         net.run(ms(100));
     });
     let (mut net, [_, member]) = honest();
-    net.checks_promises = false;
     let pushes = forged.iter().filter(|it| it.to == member && it.carries_frames());
     pushes.for_each(|packet| net.inject(member, &packet.bytes));
-    let has_purges = |(_, told): &(_, Told)| matches!(told, Told::Apply { frame, .. } if frame.borrowed().purges().len() > 0);
-    assert!(!net[member].host.told.iter().any(has_purges), "an edge has applied a purge that no intake made");
+    net.run(secs(10));
+    assert!(net.status(member).counters.false_frames > 0, "the script has missed its aim");
+    let has_purges = net[member].host.applied().any(|frame| frame.purges().len() > 0);
+    assert!(!has_purges, "an edge has applied a purge that no intake made");
 }
 
-/// No vouch ever reaches them, so each edge forgets them after a minute, and must not then get them back from another.
 #[test]
-fn forged_frames_die_out_once_their_liar_is_silent() {
+fn a_forged_frame_with_no_signature_is_neither_applied_nor_passed_on() {
     for ahead in [2, 1 << 30] {
         let (mut net, [head, member]) = honest();
         let edges = [[head, member], net.add_city("south"), net.add_city("east")].concat();
         let (mut random, mut batches) = (fastrand::Rng::with_seed(ahead), Batches::new(1000));
-        (net.checks_promises, net.step) = (false, ms(5));
+        net.step = ms(5);
         net.drop_if(move |_| random.u8(..10) == 0);
         let of_liar = net.record(|net| net.run(secs(1))).into_iter().find(|it| it.from == member).unwrap();
         let last = net[head].edge().unwrap().bookmark().unwrap().positions[0];
         for position in (0..20).map(|number| Position(last.0 + ahead + number)) {
             let payload = Payload(&[9; 8]);
-            batches.add_whole(Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload });
+            batches.add_whole(Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload }, |_| None);
         }
+        let before = net.status(head).state_bytes;
         for batch in batches.finish() {
             net.inject(head, &[of_liar.header(), &[kind::REPAIR, 0], &batch].concat());
         }
-        let effects = |net: &Net| {
-            let applied = edges.iter().flat_map(|&edge| net[edge].host.applied());
-            let refused: u64 = (0..3).map(|intake| net.status(intake).counters.false_frames).sum();
-            (applied.filter(|frame| *frame.payload == [9; 8]).count(), refused)
-        };
-        net.run_with_purges(secs(20), 1, ms(20));
-        let early = effects(&net);
-        assert!(early.0 > 20, "the script has missed its aim");
-        net.run_with_purges(secs(130), 1, ms(20));
-        assert_eq!(effects(&net), early, "{ahead} ahead");
+        assert!(net.status(head).state_bytes > before, "the script has missed its aim");
+        net.run_with_purges(secs(150), 1, ms(20));
+        let mut applied = edges.iter().flat_map(|&edge| net[edge].host.applied());
+        assert!(!applied.any(|frame| *frame.payload == [9; 8]), "{ahead} ahead");
+        drop(applied);
+        assert_eq!([0, 1, 2].map(|intake| net.status(intake).counters.false_frames), [0; 3]);
         let purge = net.submit(0, 1);
         net.run_until(secs(2), |net| edges.iter().all(|&edge| net.has_applied(edge, purge)));
     }
+}
+
+/// A feeder tells its members where the logs are, so a stolen one can answer in their place.
+#[test]
+fn an_edge_cannot_empty_a_returning_ones_cache_by_saying_that_the_logs_lack_its_backlog() {
+    let (mut net, [_, member]) = honest();
+    miss_a_minute(&mut net, &[member]);
+    net.drop_if(move |packet| packet.to == member && packet.is_catch_up());
+    let mut lies = 0;
+    for _ in 0..50 {
+        for packet in net.record(|net| net.run(ms(100))).into_iter().filter(|it| it.to == member) {
+            let (Message { from, mut body, .. }, network) = Message::decode(&packet.bytes, 3).unwrap();
+            let Body::CatchUp(SwarmMessage::Offer(offer)) = &mut body else { continue };
+            let Some(gone) = &mut offer.gone else { continue };
+            gone.fill(Position(u64::MAX / 2));
+            let mut outbox = Outbox::new(from);
+            outbox.network = network;
+            net.inject(member, outbox.encode(&body, &[]));
+            lies += 1;
+        }
+    }
+    assert!(lies > 0, "the script has missed its aim");
+    net.heal();
+    net.run_until(secs(10), |net| net.is_serving(member));
+    assert_eq!(net[member].host.last_resorts(), []);
 }
 
 /// Whether a purge gets a receipt that says done, while an edge that has no cache at all calls it unguarded.

@@ -8,8 +8,8 @@ const INTAKE: &str = "washington-intake";
 #[test]
 fn a_request_is_spread_over_its_frames() {
     let places =
-        frames_of(SavedId { stream: 1, position: 9, frames: 3, index: 130 }, 200).map(|(_, places)| places);
-    assert_eq!(places.collect::<Vec<_>>(), [130..137, 0..137, 0..56]);
+        frames_of(SavedId { stream: 1, position: 9, frames: 3, index: 121 }, 200).map(|(_, places)| places);
+    assert_eq!(places.collect::<Vec<_>>(), [121..128, 0..128, 0..65]);
 }
 
 /// Two shards that learn of acknowledgements late, against a list of every pair.

@@ -256,6 +256,16 @@ impl Overlay {
         self.link.hear_queue(now);
     }
 
+    /// A full queue loses most trains. The other feeder shares the link, and may have measured it before it filled.
+    pub(crate) fn hear_deep_queue(&mut self, now: Time) {
+        let fellow = self.fellow.and_then(|fellow| self.peers.all.get(&fellow)?.profile.as_ref());
+        if let (None, Some(bytes_per_s @ 1..)) =
+            (self.link.bytes_per_s(), fellow.and_then(|it| it.link_bytes_per_s))
+        {
+            self.link.hear_overflow(now, bytes_per_s as f32);
+        }
+    }
+
     /// Takes how many fresh frames each stream has brought since the last tick. If one runs dry, every peer is asked.
     pub(crate) fn hear_frames(&mut self, now: Time, frames: [(u32, Position); MAX_INTAKES]) {
         for ((stream, flow), frames) in (0..).zip(&mut self.flows).zip(frames) {
