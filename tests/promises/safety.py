@@ -18,7 +18,7 @@ DOUBT_PER_S_OF_LATENESS = 0.002
 # A bare majority waits this long for the missing intakes.
 SWEEP_AFTER_S = 3
 # A catch-up is long if it has more frames than this, and a frame holds up to this many keys.
-LONG_CATCH_UP_FRAMES, FRAME_KEYS = 3072, 137
+LONG_CATCH_UP_FRAMES, FRAME_KEYS = 3072, 128
 # By edge, page and purge, the end of the first read that only this purge explains.
 Applied = dict[tuple[str, str, int], float]
 
