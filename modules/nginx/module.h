@@ -19,6 +19,8 @@ typedef struct {
     bool keeps_odd_headers;
     /* In some location. */
     bool has_cache;
+    /* The places of the variables whose text some `set` or `rewrite` can take. */
+    ngx_array_t sources;
 } main_conf_t;
 
 typedef struct {
@@ -36,6 +38,7 @@ typedef struct {
 /* What must outlast an internal redirect, which clears a module's context. Subrequests share it. */
 typedef struct {
     struct trail *trails;
+    const struct fetch *fetches;
     /* The subrequest for a download's latest slice, and the slice module's context for it. */
     const ngx_http_request_t *slice;
     void *slice_context;
@@ -51,6 +54,13 @@ ngx_int_t ngx_larkspur_note_lookup(ngx_http_request_t *r);
 
 static inline const main_conf_t *main_conf_of(ngx_http_request_t *r) {
     return ngx_http_get_module_main_conf(r, ngx_http_larkspur_module);
+}
+
+static inline bool is_source(const main_conf_t *conf, ngx_uint_t index) {
+    for (ngx_uint_t place = 0; place < conf->sources.nelts; place++)
+        if (((const ngx_uint_t *)conf->sources.elts)[place] == index)
+            return true;
+    return false;
 }
 
 static inline const larkspur_gate *gate_of(ngx_http_request_t *r) {

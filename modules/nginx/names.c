@@ -13,6 +13,8 @@ typedef struct trail {
     /* The last that were noted. */
     const u_char *uri;
     const ngx_http_upstream_t *upstream;
+    /* A fragment is purged by the URL that its page names, and the text of an error by its own. Others have none. */
+    larkspur_text part;
 } trail_t;
 
 static trail_t *trail_of(ngx_http_request_t *r) {
@@ -52,6 +54,7 @@ static trail_t *begin_trail(ngx_http_request_t *r) {
         if (append(&trail->urls, &inherited->urls) != NGX_OK || append(&trail->headers, &inherited->headers) != NGX_OK)
             return NULL;
         trail->uri = inherited->uri;
+        trail->part = inherited->part;
     }
     trail->request = r;
     trail->next = visit->trails;
@@ -93,6 +96,12 @@ static ngx_int_t note_reply(trail_t *trail, const ngx_http_upstream_t *u) {
     return lines.first ? append(&trail->headers, &(ngx_array_t){(void *)lines.first, lines.count, .size = sizeof *lines.first}) : NGX_ERROR;
 }
 
+static ngx_http_request_t *original_of(ngx_http_request_t *r) {
+    while (is_clone(r))
+        r = r->parent;
+    return r;
+}
+
 ngx_int_t ngx_larkspur_note_step(ngx_http_request_t *r) {
     if (!r->internal)
         return NGX_DECLINED;
@@ -103,6 +112,9 @@ ngx_int_t ngx_larkspur_note_step(ngx_http_request_t *r) {
         add_url(&trail->urls, r->headers_in.server, current_target(r)) != NGX_OK)
         return NGX_HTTP_INTERNAL_SERVER_ERROR;
     trail->uri = r->uri.data;
+    bool is_new_fragment = original_of(r) != r->main && !trail->part.data;
+    if ((is_new_fragment || r->err_status >= NGX_HTTP_BAD_REQUEST) && !(trail->part = current_target(r)).data)
+        return NGX_HTTP_INTERNAL_SERVER_ERROR;
     return NGX_DECLINED;
 }
 
@@ -120,12 +132,6 @@ static ngx_int_t add_operators_url(ngx_http_request_t *r, ngx_array_t *urls, ngx
     if (!slash)
         return add_url(urls, url, current_target(r));
     return add_url(urls, (ngx_str_t){slash - url.data, url.data}, text((ngx_str_t){end - slash, slash}));
-}
-
-static ngx_http_request_t *original_of(ngx_http_request_t *r) {
-    while (is_clone(r))
-        r = r->parent;
-    return r;
 }
 
 /* Every URL that the request has had since the one that was sent. */
@@ -155,18 +161,29 @@ ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *req
     return NGX_OK;
 }
 
-ngx_int_t ngx_larkspur_name_reader(ngx_http_request_t *r, larkspur_request *request) {
+/* The path and query that the upstream's reply stands for. */
+static larkspur_text wanted_target(ngx_http_request_t *r) {
+    /* No reader or page names the location of an auth_request, so its only URL is the one that is sent. */
+    if ((r != r->main && r->header_only) || is_same_text(r->upstream->uri, r->unparsed_uri))
+        return text(r->upstream->uri);
+    const trail_t *trail = own_or_inherited_trail(r);
+    return trail && trail->part.data ? trail->part : text(r->unparsed_uri);
+}
+
+ngx_int_t ngx_larkspur_name_reader(ngx_http_request_t *r, bool is_redirected, larkspur_request *request) {
     const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
-    ngx_http_request_t *page = original_of(r);
-    /* A fragment, or the text of an error, is purged by its own URL. */
-    bool is_part = page != r->main || page->err_status >= NGX_HTTP_BAD_REQUEST;
-    bool is_sent_as_page = r->upstream->uri.len == r->unparsed_uri.len &&
-                           !ngx_memcmp(r->upstream->uri.data, r->unparsed_uri.data, r->unparsed_uri.len);
+    larkspur_text target = wanted_target(r);
     ngx_array_t urls;
-    if (ngx_array_init(&urls, r->pool, 2, sizeof(larkspur_url)) != NGX_OK ||
-        add_url(&urls, r->headers_in.server, is_part && !is_sent_as_page ? current_target(r) : text(r->unparsed_uri)) != NGX_OK ||
-        (location->url && add_operators_url(r, &urls, location->url) != NGX_OK))
+    if (ngx_array_init(&urls, r->pool, 2, sizeof(larkspur_url)) != NGX_OK || add_url(&urls, r->headers_in.server, target) != NGX_OK)
         return NGX_ERROR;
+    if (location->url && !is_redirected) {
+        if (add_operators_url(r, &urls, location->url) != NGX_OK)
+            return NGX_ERROR;
+        /* Whether a query shares its path's copy is for the cache that has the copy to say. The host must still be obeyed. */
+        larkspur_text *named = &((larkspur_url *)urls.elts)[1].path_and_query;
+        if (is_same_text(string(*named), r->uri) || is_same_text(string(*named), (ngx_str_t){path_length(target), (u_char *)target.data}))
+            *named = target;
+    }
     *request = (larkspur_request){
         .urls = urls.elts,
         .url_count = urls.nelts,

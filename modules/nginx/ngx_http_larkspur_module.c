@@ -9,6 +9,7 @@
 #include "hooks.h"
 #include "names.h"
 #include "shield.h"
+#include "stacked.h"
 
 #define DEFAULT_GATE "/run/larkspur/gate"
 
@@ -23,7 +24,10 @@ static ngx_int_t follow(ngx_http_request_t *r) {
     ngx_larkspur_restore_slice(r);
     /* A request that nginx could not parse skips the first phase, and may yet reach an error_page. */
     ngx_larkspur_drop_odd_headers(r);
-    return ngx_larkspur_hide_token(r) == NGX_OK ? ngx_larkspur_note_step(r) : NGX_ERROR;
+    if (ngx_larkspur_hide_token(r) != NGX_OK)
+        return NGX_ERROR;
+    ngx_int_t refusal = ngx_larkspur_check_consumed_reply(r);
+    return refusal == NGX_DECLINED ? ngx_larkspur_note_step(r) : refusal;
 }
 
 static ngx_int_t add_hooks(ngx_conf_t *cf) {
@@ -40,7 +44,8 @@ static ngx_int_t add_hooks(ngx_conf_t *cf) {
 }
 
 static void *create_main_conf(ngx_conf_t *cf) {
-    return ngx_pcalloc(cf->pool, sizeof(main_conf_t));
+    main_conf_t *conf = ngx_pcalloc(cf->pool, sizeof *conf);
+    return conf && ngx_array_init(&conf->sources, cf->pool, 4, sizeof(ngx_uint_t)) == NGX_OK ? conf : NULL;
 }
 
 static void close_gate(void *gate) {
@@ -82,6 +87,8 @@ static void *create_location_conf(ngx_conf_t *cf) {
 /* Runs after the upstream modules' own merges, so that no location with a cache can be left out. */
 static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_conf_merge_ptr_value(((location_conf_t *)child)->url, ((location_conf_t *)parent)->url, NULL);
+    if (ngx_larkspur_note_sources(cf) != NGX_OK)
+        return NGX_CONF_ERROR;
     ngx_larkspur_follow_rewrites(cf);
     ngx_larkspur_hurry_purges(cf);
     return ngx_larkspur_guard_location(cf);

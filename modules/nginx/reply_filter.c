@@ -2,8 +2,7 @@
 
 #include "headers.h"
 #include "hooks.h"
-#include "names.h"
-#include "reader.h"
+#include "stacked.h"
 
 static ngx_http_output_header_filter_pt next_header_filter;
 
@@ -44,32 +43,6 @@ static ngx_int_t name_edge(ngx_http_request_t *r) {
     return !name.length || add_reply_line(r, "Larkspur-Edge", name) ? NGX_OK : NGX_ERROR;
 }
 
-static bool is_from_cache_behind(ngx_http_request_t *r, const reader_t *reader) {
-    const ngx_http_upstream_t *u = r->upstream;
-    /* An upstream that has ended, as before a redirect, has no cleanup. Only the proxy module speaks to a cache. */
-    if (!u || !u->cleanup || !u->request_bufs || r->cached || !(reader || r->method & (NGX_HTTP_GET | NGX_HTTP_HEAD)) ||
-        u->schema.len < 4 || ngx_strncasecmp(u->schema.data, (u_char *)"http", 4) ||
-        (reader && reader->fetch && reader->fetch->detour))
-        return false;
-    ngx_list_part_t rest = u->headers_in.headers.part;
-    for (const ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
-        if (larkspur_is_from_cache((larkspur_header){text(line->key), text(line->value)}))
-            return true;
-    return false;
-}
-
-/* It logs why. */
-static bool escapes_purges(ngx_http_request_t *r) {
-    const ngx_buf_t *sent = r->upstream->request_bufs->buf;
-    larkspur_request request;
-    if (ngx_larkspur_name_reader(r, &request) != NGX_OK)
-        return true;
-    ngx_str_t cause = string(larkspur_escapes_purges(gate_of(r), text((ngx_str_t){sent->last - sent->start, sent->start}), &request));
-    if (cause.len)
-        ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: %V, as by \"proxy_set_header Host $host\" and no rewrite", &cause);
-    return cause.len;
-}
-
 static ngx_int_t filter_header(ngx_http_request_t *r) {
     const reader_t *reader = reader_of(r);
     /* An HTTP/0.9 copy from before the module was loaded. */
@@ -77,11 +50,9 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
         ngx_larkspur_delete_copy(reader->cache);
         return NGX_ERROR;
     }
-    if (is_from_cache_behind(r, reader) && escapes_purges(r)) {
-        /* The refusal comes through this filter too. */
-        r->upstream->request_bufs = NULL;
-        return ngx_http_filter_finalize_request(r, NULL, NGX_HTTP_BAD_GATEWAY);
-    }
+    ngx_int_t refusal = ngx_larkspur_check_passed_reply(r);
+    if (refusal != NGX_DECLINED)
+        return refusal;
     if (r != r->main)
         return next_header_filter(r);
     remove_foreign_lines(r);

@@ -75,6 +75,37 @@ class Keys(ConfigTest):
     def test_a_purge_of_the_path_reaches_a_default_query_that_an_if_supplies(self) -> None:
         self.assert_default_query_is_purged('if ($args = "") { set $args page=1; } proxy_pass http://origin;')
 
+    def assert_unrelated_variable_spares_queries(self, path: str, lines: str) -> None:
+        site = self.nginx(f"location / {{ set $skip 0; proxy_cache_bypass $skip; {lines} }}")
+        for url in f"{path}?page=0", f"{path}?page=10":
+            site.warm(url)
+            self.change(path)
+            self.assertTrue(site.get(url).is_hit, "the query is purged")
+
+    def test_an_unrelated_variable_has_no_part_in_a_key_from_a_set(self) -> None:
+        lines = "set $key $host$request_uri; proxy_cache_key $key; proxy_pass http://origin;"
+        self.assert_unrelated_variable_spares_queries("/unrelated/set", lines)
+
+    @known_issue("the query is purged")
+    def test_an_unrelated_variable_has_no_part_in_a_proxy_pass(self) -> None:
+        lines = "proxy_pass http://origin$request_uri;"
+        self.assert_unrelated_variable_spares_queries("/unrelated/pass", lines)
+
+    @known_issue("the query is purged")
+    def test_a_purge_of_the_path_spares_a_query_that_a_set_copies_alone(self) -> None:
+        site = self.nginx("location / { set $q $args; proxy_cache_key $uri?$q; proxy_pass http://origin; }")
+        site.warm("/copied?size=m")
+        self.change("/copied")
+        self.assertTrue(site.get("/copied?size=m").is_hit, "the query is purged")
+
+    def test_a_default_from_a_variable_is_purged_though_the_config_reads_the_whole_url(self) -> None:
+        start = "proxy_pass http://origin; proxy_cache_key $key; set $seen $request_uri; set $first 1;"
+        self.assert_default_query_is_purged(
+            f"{start} set $key $uri?page=$page;",
+            f"{start} set $key $uri?page=$first;",
+            f"{start} if ($first ~ (.+)) {{ set $key $uri?page=$1; }}",
+        )
+
     def test_a_page_whose_tags_are_to_come_in_a_trailer_is_not_stored(self) -> None:
         site = self.nginx()
         for trailer, fetches in ("X-Sum, Surrogate-Key", 3), ("Cache-Control", 3), ("X-Sum", 1):

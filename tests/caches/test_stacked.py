@@ -23,6 +23,17 @@ FRONT_NGINX = """rewrite ^/renamed(.*) /cached$1; rewrite ^/moved(.*) /uncached/
     location /passed { proxy_pass http://origin/cached; proxy_set_header Host $host; proxy_cache off; }
     location /cached/hostless { proxy_pass http://origin; proxy_cache off; }
     location /cached/forwarded { proxy_pass http://origin; proxy_set_header X-Forwarded-Host $host; }"""
+DETOURS = """location /cached/detour/ {
+        proxy_set_header Host $host; proxy_intercept_errors on; error_page 404 = /file; proxy_pass http://origin;
+        location /cached/detour/off/ { proxy_pass http://origin; proxy_cache off; }
+        location /cached/detour/renamed/ { proxy_pass http://origin/cached/detour/; }
+        location /cached/detour/renamed/off/ { proxy_pass http://origin/cached/detour/off/; proxy_cache off; }
+        location /cached/detour/members/ { proxy_pass http://origin; auth_request /passed/auth; }
+        location /cached/detour/mirrored/ { proxy_pass http://origin; mirror /cached/hostless; }
+        location /cached/detour/bare/ { proxy_pass http://origin; larkspur_url p0.example$uri; }
+        location /cached/detour/alias/ { proxy_pass http://origin; larkspur_url p0.example/en$uri; }
+    }
+    location = /file { internal; return 200 file; }"""
 FRONT_VCL = """sub vcl_recv {
         if (req.url ~ "^/passed") { set req.url = regsub(req.url, "^/passed", "/cached"); return (pass); }
         set req.url = regsub(regsub(req.url, "^/renamed", "/cached"), "^/moved", "/uncached/moved");
@@ -51,7 +62,7 @@ class Stacked(unittest.TestCase):
         cls.pairs = {}
         for name, inner in ("nginx", sites.nginx(place, NGINX)), ("varnish", sites.varnish(place, VCL)):
             front = sites.Place(place.folder, place.gate, stack.enter_context(inner).port)
-            cls.pairs["nginx", name] = stack.enter_context(sites.nginx(front, FRONT_NGINX))
+            cls.pairs["nginx", name] = stack.enter_context(sites.nginx(front, FRONT_NGINX + DETOURS))
             cls.pairs["varnish", name] = stack.enter_context(sites.varnish(front, FRONT_VCL))
 
     def kept(self, start: str, **headers: str) -> set[tuple[str, str]]:
@@ -110,3 +121,38 @@ class Stacked(unittest.TestCase):
         for (outer, inner), site in self.pairs.items():
             PAGES[path := f"/uncached/whole/{outer}/{inner}"] = Page(text=f"<p>{INCLUDES[outer]}")
             self.assertEqual(site.get(path).body, b"<p>part", (outer, inner))
+
+    def test_a_reply_that_nginx_consumes_is_refused_if_it_was_renamed(self) -> None:
+        site = self.pairs["nginx", "varnish"]
+        for place in "", "off/":
+            PAGES[f"/cached/detour/{place}redirect"] = Page(headers={"X-Accel-Redirect": "/file"})
+            PAGES[f"/cached/detour/{place}missing"] = Page(status=404)
+            for end in f"{place}redirect", f"{place}missing":
+                with self.subTest(end):
+                    self.assertEqual(site.get(f"/cached/detour/{end}").body, b"file")
+                    reply = site.get(f"/cached/detour/renamed/{end}")
+                    self.assertEqual((reply.status, reply.headers["Cache-Control"]), (502, None))
+
+    def test_an_auth_request_or_a_mirror_may_go_to_the_cache_behind(self) -> None:
+        for inner in INCLUDES:
+            for place in "members", "mirrored":
+                reply = self.pairs["nginx", inner].get(f"/cached/detour/{place}/{inner}")
+                self.assertEqual((reply.status, reply.body), (200, b"1"), (inner, place))
+
+    def test_a_renamed_fragment_fails_without_its_page(self) -> None:
+        PAGES["/cached/price"].text = "price"
+        for inner in INCLUDES:
+            for start in "renamed", "passed":
+                path = f"/uncached/whole/{start}/{inner}"
+                PAGES[path].text = f'<p><!--# include virtual="/{start}/price" -->end'
+                body = self.pairs["nginx", inner].get(path).body
+                self.assertRegex(body, rb"(?s)^<p>.*502 Bad Gateway.*end$")
+                self.assertNotIn(b"price", body)
+
+    def test_larkspur_url_may_drop_the_query_but_not_name_another_page(self) -> None:
+        for inner in INCLUDES:
+            site = self.pairs["nginx", inner]
+            for end in "page", "page?id=1", "a%20b?id=1":
+                self.assertEqual(site.get(f"/cached/detour/bare/{end}").status, 200, (inner, end))
+            self.assertEqual(site.get("/cached/detour/alias/page").status, 502)
+            self.assertIn("larkspur_url may name no other", site.log())
