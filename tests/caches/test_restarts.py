@@ -85,6 +85,7 @@ class Site(unittest.TestCase):
         self.addCleanup(origin.shutdown)
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.checkpoint = self.folder / "checkpoint"
+        self.listeners = self.folder / "checkpoint.listeners"
         self.port, self.admin, self.api, intake = 8080, 7411, 7402, 7400
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.addCleanup(self.kill_all)
@@ -268,7 +269,7 @@ class Site(unittest.TestCase):
         return sum(reply.is_hit for reply in self.read(paths, host))
 
     def await_caches(self, count: int) -> None:
-        file = self.folder / "checkpoint.listeners"
+        file = self.listeners
         eventually(
             f"the agent has recorded {count} caches",
             lambda: file.exists() and len(file.read_text().splitlines()) == count,
@@ -500,7 +501,7 @@ class Varnish(AgentRestarts):
         self.shut_down()
         config = self.folder / "agent.toml"
         config.write_text(config.read_text().replace('"checkpoint"', '""'))
-        (self.folder / "checkpoint.listeners").unlink(missing_ok=True)
+        self.listeners = self.folder / "run%2Fgate.listeners"
         self.boot()
         self.start_other_cache()
         self.stop("other", signal.SIGKILL)
@@ -693,6 +694,37 @@ class Nginx(Reboots):
         os.kill(self.processes_of_cache()[0], signal.SIGHUP)
         self.assert_is_waited_for()
 
+    def test_a_new_agent_waits_for_a_paused_cache_that_has_served_without_the_module(self) -> None:
+        self.await_caches(1)
+        self.stop("agent", signal.SIGTERM)
+        self.stop("cache", signal.SIGKILL)
+        self.drop_module()
+        self.start_cache()
+        self.pages("unguarded", 1)
+        os.killpg(self.processes["cache"].pid, signal.SIGSTOP)
+        # The second must not take anything that the first has left for proof that the cache is down.
+        for _ in range(2):
+            self.start_agent()
+            eventually("a receipt waits", lambda: self.receipt(1)["servers"].get("unguarded"))
+            receipt = self.receipt(3)
+            self.assertEqual((receipt["done"], receipt["servers"].get("unguarded")), (False, 1))
+            self.stop("agent", signal.SIGTERM)
+
+    def test_with_no_checkpoint_the_agent_of_another_gate_does_not_adopt_this_cache(self) -> None:
+        self.shut_down()
+        config = self.folder / "agent.toml"
+        config.write_text(config.read_text().replace('"checkpoint"', '""'))
+        self.listeners.unlink(missing_ok=True)
+        self.boot()
+        eventually("it is recorded", lambda: any(it.read_text() for it in self.folder.glob("*.listeners")))
+        self.stop("agent", signal.SIGTERM)
+        (self.folder / "second").mkdir()
+        config.write_text(config.read_text().replace("run/gate", "second/gate"))
+        self.start_agent()
+        self.await_agent()
+        self.assertNotIn(f"port {self.port}", self.details()["cache_fault"] or "")
+        eventually("a receipt is done", lambda: self.receipt()["done"])
+
 
 class NginxPastRetention(PastRetention):
     cache = "nginx"
@@ -720,6 +752,16 @@ class TrafficServer(Reboots):
         eventually("it counts as barred", lambda: self.receipt()["servers"]["barred"])
         self.assertTrue(self.receipt(20)["done"])
         self.assertTrue(is_listening(self.port))
+        # A new agent knows it too, even once readers have left it no room in the socket's queue.
+        for readers in 0, 100_000:
+            with contextlib.suppress(TimeoutError):
+                for _ in range(readers):
+                    socket.create_connection(("127.0.0.1", self.port), 0.5).close()
+            self.stop("agent", signal.SIGTERM)
+            self.start_agent()
+            self.await_agent()
+            eventually("it says so", lambda: b"cache_down" in send(self.admin, "GET", "/readyz", {}).body)
+        self.assertTrue(self.receipt(20)["done"])
 
     def test_one_that_its_manager_starts_without_the_plugin_is_waited_for_beside_another(self) -> None:
         self.start_under_manager()

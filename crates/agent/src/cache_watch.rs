@@ -3,10 +3,11 @@
 //!
 //! A cache that attends vouches for each of its listening sockets, and the agent records their addresses. Only an operator
 //! removes one, since a cache that has moved looks like one that is down beside a new one. Any socket at such an address
-//! is unguarded, unless a cache vouches for it now or nothing takes its connections. A cache that has never attended, or
-//! listens elsewhere, is left to the load balancer's health check.
+//! is unguarded, unless a cache vouches for it now or nothing has taken its connections since one did. A cache that has
+//! never attended, or listens elsewhere, is left to the load balancer's health check.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,6 +25,8 @@ use crate::shared::SharedGateOwner;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Reading the kernel's tables takes milliseconds, so it is done less often while every place is guarded.
 const GUARDED_INTERVAL: Duration = Duration::from_secs(1);
+/// After a longer gap between looks, the agent was paused, and cannot say what a socket has served.
+const LONGEST_GAP: Duration = Duration::from_secs(5);
 
 pub struct CacheWatch {
     gate: Arc<SharedGateOwner>,
@@ -36,11 +39,17 @@ pub struct CacheWatch {
     last_read: Option<(Instant, Vec<u64>)>,
     /// For the sockets that nobody vouches for, by the lowest inode at each address.
     knocks: BTreeMap<u64, Knock>,
+    /// Where those that wait came from. The next agent looks for them in the sockets' queues.
+    sources: BTreeMap<u64, SocketAddr>,
+    sources_file: ListFile,
+    last_look: Option<Instant>,
 }
 
 impl CacheWatch {
-    /// Keeps [`SharedGateOwner::cache`] current from now on, and its record at `path`.
-    pub fn start(gate: &Arc<SharedGateOwner>, path: &Path) -> io::Result<()> {
+    /// Keeps [`SharedGateOwner::cache`] current from now on, and its record at `path`. The file `knocks` need not
+    /// outlast a reboot.
+    pub fn start(gate: &Arc<SharedGateOwner>, path: &Path, knocks: PathBuf) -> io::Result<()> {
+        let sources_file = ListFile::open(knocks, "that the cache is down")?;
         let file = ListFile::open(path.into(), "where the cache listens")?;
         let mut watch = Self {
             gate: Arc::clone(gate),
@@ -50,6 +59,9 @@ impl CacheWatch {
             listeners: Vec::new(),
             last_read: None,
             knocks: BTreeMap::new(),
+            sources: sources_file.read().lines().filter_map(parse_source).collect(),
+            sources_file,
+            last_look: None,
         };
         watch.update();
         let run = move || {
@@ -71,7 +83,8 @@ impl CacheWatch {
 
     /// One for each of `listeners`.
     fn guards(&self) -> io::Result<Vec<SocketGuard>> {
-        self.listeners.iter().map(|listener| self.gate.writer.lock().guard_of(listener.inode)).collect()
+        let guards = self.listeners.iter().map(|listener| self.gate.writer.lock().guard_of(listener.inode));
+        Ok(extend_samples(&self.listeners, guards.collect::<io::Result<_>>()?))
     }
 
     fn guarded_places(&self, guards: &[SocketGuard]) -> BTreeSet<ListenAddress> {
@@ -101,6 +114,7 @@ impl CacheWatch {
     fn look(&mut self) -> io::Result<CacheState> {
         let guards = self.refresh()?;
         let impostor = self.find_impostor(&guards);
+        self.save_sources();
         let writer = self.gate.writer.lock();
         // Readers hang at a socket that is frozen or idle, whatever another cache does.
         let hangs =
@@ -118,6 +132,15 @@ impl CacheWatch {
         })
     }
 
+    fn save_sources(&mut self) {
+        let sources =
+            self.knocks.iter().filter_map(|(&inode, knock)| Some((inode, knock.source()?))).collect();
+        if self.sources != sources {
+            self.sources = sources;
+            self.sources_file.save(self.sources.iter().map(|(inode, source)| format!("{inode} {source}")));
+        }
+    }
+
     fn find_impostor(&mut self, guards: &[SocketGuard]) -> Option<ListenAddress> {
         let guarded = self.guarded_places(guards);
         let is_suspect = |found: &ListenAddress| {
@@ -130,12 +153,18 @@ impl CacheWatch {
             }
         }
         let (mut earlier, mut impostor) = (std::mem::take(&mut self.knocks), None);
+        let now = Instant::now();
+        let has_watched = self.last_look.replace(now).is_some_and(|last| now - last < LONGEST_GAP);
         for (place, sockets) in suspects {
             let inode = sockets.iter().map(|socket| socket.inode).min().expect("each place has one");
             let mut knock = earlier.remove(&inode).unwrap_or_else(|| {
                 // A cache may have opened it since it last listed its own.
                 self.gate.writer.lock().call_roll();
-                Knock::Due
+                match self.sources.get(&inode) {
+                    Some(&source) => Knock::Inherited(source, now),
+                    None if has_watched => Knock::Due,
+                    None => Knock::Answered,
+                }
             });
             if !knock.finds_idle(place, &sockets) {
                 impostor.get_or_insert_with(|| place.clone());
@@ -143,5 +172,39 @@ impl CacheWatch {
             self.knocks.insert(inode, knock);
         }
         impostor
+    }
+}
+
+fn parse_source(line: &str) -> Option<(u64, SocketAddr)> {
+    let (inode, source) = line.split_once(' ')?;
+    Some((inode.parse().ok()?, source.parse().ok()?))
+}
+
+/// Lets each [`SocketGuard::Sample`] stand for the other sockets at its address.
+fn extend_samples(listeners: &[Listener], mut guards: Vec<SocketGuard>) -> Vec<SocketGuard> {
+    let samples = listeners.iter().zip(&guards).filter(|(_, guard)| **guard == SocketGuard::Sample);
+    let places = BTreeSet::from_iter(samples.map(|(listener, _)| &listener.place));
+    for (listener, guard) in listeners.iter().zip(&mut guards) {
+        if *guard == SocketGuard::Absent && places.contains(&listener.place) {
+            *guard = SocketGuard::Running;
+        }
+    }
+    guards
+}
+
+#[cfg(test)]
+mod tests {
+    use super::SocketGuard::{Absent, Running, Sample};
+    use super::*;
+
+    #[test]
+    fn only_a_module_that_cannot_name_every_socket_vouches_for_a_whole_address() {
+        let listeners = [(1, 80), (2, 80), (3, 81)].map(|(inode, port)| Listener {
+            inode,
+            place: ListenAddress::Tcp(([127, 0, 0, 1], port).into()),
+            has_queue: false,
+        });
+        assert_eq!(extend_samples(&listeners, vec![Absent, Sample, Absent]), [Running, Sample, Absent]);
+        assert_eq!(extend_samples(&listeners, vec![Absent, Running, Absent]), [Absent, Running, Absent]);
     }
 }

@@ -78,13 +78,15 @@ impl RoleSettings for AgentSettings {
                 "`{name}` must be from {least} to 65536"
             );
         }
+        // Agents may share a folder, but never a gate.
+        let own_name = self.gate.to_string_lossy().replace('%', "%25").replace('/', "%2F");
         self.gate = folder.join(&self.gate);
         self.checkpoint = self.checkpoint().map(|path| folder.join(path)).unwrap_or_default();
         ensure!(self.checkpoint != self.gate, "`checkpoint` and `gate` must be different files");
         let listeners = self.listeners.take().unwrap_or_else(|| match self.checkpoint() {
             Some(checkpoint) => checkpoint.with_added_extension("listeners"),
             None => Path::new(&std::env::var_os("STATE_DIRECTORY").unwrap_or_default())
-                .join("checkpoint.listeners"),
+                .join(format!("{own_name}.listeners")),
         });
         let listeners = folder.join(listeners);
         ensure!(
@@ -118,7 +120,7 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
     agent.succeed(&config.role.gate.with_added_extension("process"), Some(&config.role.gate));
     writer.set_name(&agent.guard().name);
     let gate = Arc::new(SharedGateOwner::new(writer, fingerprinter));
-    CacheWatch::start(&gate, open_listeners(&config.role)?)?;
+    CacheWatch::start(&gate, open_listeners(&config.role)?, config.role.gate.with_added_extension("knocks"))?;
     let keyed = Arc::clone(&gate);
     follow_keys(agent.node_keys(), move |keys| {
         let writer = keyed.writer.lock();

@@ -2,13 +2,13 @@
 //! behind it.
 //!
 //! The agent connects, and hangs up its side. Connections are accepted in order, so while that one waits, no later reader
-//! has been served.
+//! has been served. That says nothing of earlier readers, so it must connect as soon as nobody vouches for the socket.
 
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use crate::listeners::Listener;
+use crate::listeners::{self, Listener};
 use crate::place::ListenAddress;
 
 /// The kernel completes the handshake at once, unless the queue is full.
@@ -19,11 +19,24 @@ const IDLE_AFTER: Duration = Duration::from_secs(1);
 pub enum Knock {
     Due,
     Waiting(TcpStream, Instant),
-    /// This is final, since a program that stalls later still has its copies and its readers.
+    /// An earlier agent connected from this address.
+    Inherited(SocketAddr, Instant),
+    /// Something has accepted a connection, or may have while no agent looked. This is final, since a program that stalls
+    /// later still has its copies and its readers.
     Answered,
 }
 
 impl Knock {
+    /// Where the connection that waits came from.
+    pub fn source(&self) -> Option<SocketAddr> {
+        match self {
+            // Without it the next agent holds receipts, which is safe.
+            Self::Waiting(stream, _) => stream.local_addr().ok(),
+            Self::Inherited(source, _) => Some(*source),
+            Self::Due | Self::Answered => None,
+        }
+    }
+
     /// Whether it is shown that nothing serves at these sockets, which have one address.
     pub fn finds_idle(&mut self, place: &ListenAddress, sockets: &[&Listener]) -> bool {
         match (&*self, place) {
@@ -36,6 +49,17 @@ impl Knock {
                     return since.elapsed() > IDLE_AFTER && sockets.iter().any(|socket| socket.has_queue);
                 }
                 *self = Self::Answered;
+            }
+            (&Self::Inherited(source, since), &ListenAddress::Tcp(address)) => {
+                // A connection of its own is cheaper to watch, if the queue has room. It comes first, to leave no gap.
+                let own = connect(address);
+                match (listeners::is_queued(source, address.port()), own) {
+                    (Ok(true), Ok(stream)) => *self = Self::Waiting(stream, since),
+                    (Ok(true), Err(_)) => return since.elapsed() > IDLE_AFTER,
+                    (Ok(false), _) => *self = Self::Answered,
+                    // This shows nothing, and is tried again.
+                    (Err(_), _) => {}
+                }
             }
             _ => {}
         }

@@ -7,6 +7,7 @@ use std::net::{IpAddr, SocketAddr};
 use crate::place::ListenAddress;
 
 const TCP_LISTENING: &str = "0A";
+const TCP_CLOSE_WAIT: &str = "08";
 const UNIX_LISTENING: &str = "00010000";
 
 pub struct Listener {
@@ -17,13 +18,35 @@ pub struct Listener {
 }
 
 pub fn all() -> io::Result<Vec<Listener>> {
-    let mut found = tcp("/proc/net/tcp")?;
-    // A kernel without IPv6 lacks this one.
-    if fs::exists("/proc/net/tcp6")? {
-        found.extend(tcp("/proc/net/tcp6")?);
+    let mut found = Vec::new();
+    for table in tcp_tables()? {
+        found.extend(tcp(table)?);
     }
     found.extend(String::from_utf8_lossy(&fs::read("/proc/net/unix")?).lines().filter_map(parse_unix));
     Ok(found)
+}
+
+/// Whether a connection from `source`, which has hung up, still waits to be accepted. It may read every connection.
+pub fn is_queued(source: SocketAddr, port: u16) -> io::Result<bool> {
+    for table in tcp_tables()? {
+        for line in BufReader::new(File::open(table)?).lines() {
+            // A connection gets its inode when it is accepted.
+            if let [_, local, remote, TCP_CLOSE_WAIT, _, _, _, _, _, "0", ..] =
+                Vec::from_iter(line?.split_whitespace())[..]
+                && parse_endpoint(remote) == Some(source)
+                && parse_endpoint(local).is_some_and(|local| local.port() == port)
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+fn tcp_tables() -> io::Result<&'static [&'static str]> {
+    const TABLES: &[&str] = &["/proc/net/tcp", "/proc/net/tcp6"];
+    // A kernel without IPv6 lacks the second.
+    Ok(if fs::exists(TABLES[1])? { TABLES } else { &TABLES[..1] })
 }
 
 /// Listeners come first, and a busy cache has a million connections after them.
@@ -38,10 +61,14 @@ fn parse_tcp(line: &str) -> Option<Listener> {
     else {
         return None;
     };
-    let (address, port) = local.split_once(':')?;
-    let address = SocketAddr::new(parse_address(address)?, u16::from_str_radix(port, 16).ok()?);
+    let address = parse_endpoint(local)?;
     let has_queue = u32::from_str_radix(queues.split_once(':')?.1, 16).ok()? > 0;
     Some(Listener { inode: inode.parse().ok()?, place: ListenAddress::Tcp(address), has_queue })
+}
+
+fn parse_endpoint(hex: &str) -> Option<SocketAddr> {
+    let (address, port) = hex.split_once(':')?;
+    Some(SocketAddr::new(parse_address(address)?, u16::from_str_radix(port, 16).ok()?))
 }
 
 /// The kernel prints each 32 bits as a number in the machine's byte order.

@@ -32,6 +32,8 @@ pub enum Attendance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SocketGuard {
     Running,
+    /// It does, with a module of release 0.5.0 that had no room to name all its sockets.
+    Sample,
     /// It does, but has not run for seconds.
     Frozen,
     Absent,
@@ -101,6 +103,10 @@ impl Sockets {
                 self.inodes[place].store(inode, Relaxed);
             }
         }
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.count.load(Relaxed) > MAX_SOCKETS as u64
     }
 
     pub fn inodes(&self) -> Vec<u64> {

@@ -295,7 +295,11 @@ impl GateWriter {
             true if header.cache_beats.has_stopped(inode) => SocketGuard::Frozen,
             true => SocketGuard::Running,
             false if header.socket_beats.is_running(inode) && self.attendance() == Attendance::Guarded => {
-                SocketGuard::Running
+                if header.cache_sockets.has_overflowed() {
+                    SocketGuard::Sample
+                } else {
+                    SocketGuard::Running
+                }
             }
             false => SocketGuard::Absent,
         })
