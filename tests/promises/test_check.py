@@ -508,8 +508,8 @@ class CheckerTest(unittest.TestCase):
 
     def test_only_a_fetch_in_flight_at_a_long_catch_up_is_lost_and_only_by_an_agent(self) -> None:
         for cache, end, missed, violations in [
-            ("nginx", 60.5, 500_000, 0),
-            ("nginx", 60.5, 400_000, 1),
+            ("nginx", 60.5, 400_000, 0),
+            ("nginx", 60.5, 390_000, 1),
             ("nginx", 59, 500_000, 1),
             ("", 60.5, 500_000, 1),
         ]:
