@@ -7,7 +7,7 @@ use std::rc::Rc;
 use fastrand::Rng;
 use larkspur_catch_up::{ChunkName, LogSource, Neighbours, Offer, OfferRequest, PackedSpans, SwarmMessage};
 use larkspur_protocol::bulk::{Blob, BlobLabel, Piece, PieceRequest, RequestNumbers};
-use larkspur_protocol::{BULK_MARKS, Credentials, Frame, NetworkId, Payload, Position, Signer};
+use larkspur_protocol::{BULK_MARKS, Credentials, Frame, NetworkId, Payload, Position, Signature, Signer};
 use larkspur_types::Time;
 use larkspur_wire::Message;
 use serde::Serialize;
@@ -31,7 +31,7 @@ fn body(message: SwarmMessage) -> Vec<u8> {
     encode((CATCH_UP, message, 0u8))
 }
 
-/// Answers with a few frames or with noise, whole or as a piece that claims to be part of more. The frames have
+/// Answers with a few frames or with noise, whole or as a piece that claims to be part of more. Most frames have
 /// true signatures, since they would otherwise get no further than the quarantine.
 fn piece(random: &mut Rng, network: NetworkId, fetch: PieceRequest<ChunkName>) -> Vec<u8> {
     let ChunkName { stream, position: Position(first) } = fetch.name;
@@ -44,7 +44,11 @@ fn piece(random: &mut Rng, network: NetworkId, fetch: PieceRequest<ChunkName>) -
         let (stamp_us, position) = (position(random), Position(first.saturating_add(number)));
         let frame = Frame { stream, position, skipped, stamp_us, payload: Payload(&payload) };
         bytes.extend(encode(frame));
-        signatures.push((position, signer.sign(stream, frame.tip()).unwrap()));
+        match random.u8(..8) {
+            0 => {}
+            1 => signatures.push((position, Signature([7; _]))),
+            _ => signatures.push((position, signer.sign(stream, frame.tip()).unwrap())),
+        }
     }
     if random.u8(..5) == 0 {
         random.fill(&mut bytes);

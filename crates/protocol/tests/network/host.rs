@@ -110,7 +110,8 @@ impl Network for Host {
         // and the signatures on a chunk's last piece.
         let largest_frame = 8 * MAX_STORED_FRAME_PURGES + size_of::<Signature>();
         let is_largest_frame = (0..64).contains(&message.len().wrapping_sub(largest_frame));
-        let signatures = larkspur_wire::Message::appended::<Vec<(Position, Signature)>>(message);
+        let signatures = larkspur_wire::Message::appended::<Vec<(Position, Signature)>>(message)
+            .filter(|it| it.len() <= 4 && larkspur_wire::message_kind(message) == Some("catch_up"));
         let mut appended = Vec::new();
         signatures.inspect(|signatures| larkspur_wire::append(signatures, &mut appended));
         let fits = message.len() - appended.len() + TAG_BYTES <= MAX_DATAGRAM_BYTES;

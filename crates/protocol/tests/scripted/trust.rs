@@ -3,7 +3,9 @@
 mod unsigned;
 
 use larkspur_catch_up::SwarmMessage;
-use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, Frame, IntakeKeys, Payload, Position, Symptom};
+use larkspur_protocol::{
+    Credentials, EdgeId, EdgeKeys, Frame, IntakeKeys, Payload, Position, Signer, Symptom,
+};
 use larkspur_push::batch::Batches;
 use larkspur_wire::{Body, Message, Outbox};
 
@@ -180,32 +182,62 @@ fn a_stolen_edge_cannot_empty_other_caches_with_false_purges() {
     assert!(!has_purges, "an edge has applied a purge that no intake made");
 }
 
+/// Six edges under loss, one of which has just been sent twenty frames that no log holds, so far `ahead` of the stream.
+fn with_stray_frames(ahead: u64, are_signed: bool) -> (Net, Vec<NodeId>) {
+    let (mut net, [head, member]) = honest();
+    let edges = [[head, member], net.add_city("south"), net.add_city("east")].concat();
+    let (mut random, mut batches) = (fastrand::Rng::with_seed(ahead), Batches::new(1000));
+    (net.checks_promises, net.step) = (!are_signed, ms(5));
+    net.drop_if(move |_| random.u8(..10) == 0);
+    let of_liar = net.record(|net| net.run(secs(1))).into_iter().find(|it| it.from == member).unwrap();
+    let last = net[head].edge().unwrap().bookmark().unwrap().positions[0];
+    let signer =
+        Signer { network: net.status(0).network.0, credentials: &Credentials::Intake(intake_keys()) };
+    for position in (0..20).map(|number| Position(last.0 + ahead + number)) {
+        let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload: Payload(&[9; 8]) };
+        batches.add_whole(frame, |tip| signer.sign(0, tip).filter(|_| are_signed));
+    }
+    let before = net.status(head).state_bytes;
+    for batch in batches.finish() {
+        net.inject(head, &[of_liar.header(), &[kind::REPAIR, 0], &batch].concat());
+    }
+    assert!(net.status(head).state_bytes > before, "the script has missed its aim");
+    (net, edges)
+}
+
+/// How often edges have applied those frames, and intakes have refused them.
+fn effects(net: &Net, edges: &[NodeId]) -> (usize, u64) {
+    let applied = edges.iter().flat_map(|&edge| net[edge].host.applied());
+    let refused = (0..3).map(|intake| net.status(intake).counters.false_frames).sum();
+    (applied.filter(|frame| *frame.payload == [9; 8]).count(), refused)
+}
+
+fn assert_purges_arrive(net: &mut Net, edges: &[NodeId]) {
+    let purge = net.submit(0, 1);
+    net.run_until(secs(2), |net| edges.iter().all(|&edge| net.has_applied(edge, purge)));
+}
+
 #[test]
 fn a_forged_frame_with_no_signature_is_neither_applied_nor_passed_on() {
     for ahead in [2, 1 << 30] {
-        let (mut net, [head, member]) = honest();
-        let edges = [[head, member], net.add_city("south"), net.add_city("east")].concat();
-        let (mut random, mut batches) = (fastrand::Rng::with_seed(ahead), Batches::new(1000));
-        net.step = ms(5);
-        net.drop_if(move |_| random.u8(..10) == 0);
-        let of_liar = net.record(|net| net.run(secs(1))).into_iter().find(|it| it.from == member).unwrap();
-        let last = net[head].edge().unwrap().bookmark().unwrap().positions[0];
-        for position in (0..20).map(|number| Position(last.0 + ahead + number)) {
-            let payload = Payload(&[9; 8]);
-            batches.add_whole(Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload }, |_| None);
-        }
-        let before = net.status(head).state_bytes;
-        for batch in batches.finish() {
-            net.inject(head, &[of_liar.header(), &[kind::REPAIR, 0], &batch].concat());
-        }
-        assert!(net.status(head).state_bytes > before, "the script has missed its aim");
+        let (mut net, edges) = with_stray_frames(ahead, false);
         net.run_with_purges(secs(150), 1, ms(20));
-        let mut applied = edges.iter().flat_map(|&edge| net[edge].host.applied());
-        assert!(!applied.any(|frame| *frame.payload == [9; 8]), "{ahead} ahead");
-        drop(applied);
-        assert_eq!([0, 1, 2].map(|intake| net.status(intake).counters.false_frames), [0; 3]);
-        let purge = net.submit(0, 1);
-        net.run_until(secs(2), |net| edges.iter().all(|&edge| net.has_applied(edge, purge)));
+        assert_eq!(effects(&net, &edges), (0, 0), "{ahead} ahead");
+        assert_purges_arrive(&mut net, &edges);
+    }
+}
+
+/// No vouch ever reaches them, so each edge forgets them after a minute, and must not then get them back from another.
+#[test]
+fn signed_frames_that_were_never_saved_die_out() {
+    for ahead in [2, 1 << 30] {
+        let (mut net, edges) = with_stray_frames(ahead, true);
+        net.run_with_purges(secs(20), 1, ms(20));
+        let early = effects(&net, &edges);
+        assert!(early.0 > 20, "the script has missed its aim");
+        net.run_with_purges(secs(130), 1, ms(20));
+        assert_eq!(effects(&net, &edges), early, "{ahead} ahead");
+        assert_purges_arrive(&mut net, &edges);
     }
 }
 
