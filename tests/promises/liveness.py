@@ -42,7 +42,7 @@ def acknowledged_in_time(history: History, in_split: bool) -> Finding:
     finding, reach = Finding(), history.reach
     unverified = [fault for fault in history.faults if fault.kind == "unverified"]
     for purge in history.purges.values():
-        # `any_majority_serves` demands that these are refused.
+        # `refuses` and `any_majority_serves` demand that these are refused.
         if any(fault.earliest <= purge.sent <= fault.latest for fault in unverified):
             continue
         # A wait hides the time of the acknowledgement.
@@ -67,8 +67,22 @@ def accepts_in_split(history: History) -> Finding:
     return acknowledged_in_time(history, in_split=True)
 
 
+def met_a_bare_majority(history: History, purge: Purge) -> bool:
+    """Until its answer came or was due, its intake was one of a rebooted bare majority, which takes no token."""
+    return any(
+        purge.intake in fault.nodes
+        and fault.start <= purge.sent
+        and min(purge.end, purge.sent + REFUSAL_S) <= fault.end
+        for fault in history.faults
+        if fault.kind == "unverified"
+    )
+
+
 def refuses(history: History) -> Finding:
-    """A running intake that lacks a majority, or loses it while it holds a request, says 503 and is not silent."""
+    """A running intake that lacks a majority, or loses it while it holds a request, says 503 and is not silent.
+
+    So does one of a rebooted bare majority.
+    """
     finding, reach, slowest_s = Finding(), history.reach, 0.0
     for purge in filter(is_plain, history.purges.values()):
         span = purge.intake, purge.sent, purge.sent + REFUSAL_S
@@ -78,7 +92,8 @@ def refuses(history: History) -> Finding:
         # The command tries again by itself, and hides each status.
         if purge.acknowledged or purge.dialect.startswith("larkspur"):
             continue
-        if reach.connected.throughout(*span) or not reach.running.throughout(*span):
+        may_accept = reach.connected.throughout(*span) and not met_a_bare_majority(history, purge)
+        if may_accept or not reach.running.throughout(*span):
             continue
         finding.judge(purge.status == 503 and purge.end - purge.sent <= REFUSAL_S, purge)
         slowest_s = max(slowest_s, purge.end - purge.sent)

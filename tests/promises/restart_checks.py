@@ -3,9 +3,9 @@
 import math
 
 from history import STALENESS_BOUND_S, Finding, History
-from liveness import allowing
+from liveness import allowing, is_plain
 from reach import RESTART_S
-from record import Fault, Phase, Read, Search
+from record import NO_REPLY, Fault, Phase, Read, Search
 
 # Hits count only from the staleness bound on, and the first after a sweep is a check.
 SERVICE_AGAIN_S = 20
@@ -27,6 +27,19 @@ def any_majority_serves(history: History) -> Finding:
     for wait in (fault for fault in history.faults if fault.kind == "unverified"):
         at = min((purge.end for purge in history.acknowledged if purge.sent >= wait.start), default=math.inf)
         finding.judge(0 <= at - wait.end <= SERVICE_AGAIN_S, f"the intakes took a purge at {at:.1f}", wait)
+        # A busy machine can cause some silence, so only `refuses` judges each. The command hides its statuses.
+        answered = [
+            purge
+            for purge in filter(is_plain, history.purges.values())
+            if purge.intake in wait.nodes
+            and wait.start <= purge.sent
+            and purge.end <= wait.end
+            and purge.status != NO_REPLY
+            and not purge.dialect.startswith("larkspur")
+        ]
+        finding.judge(bool(answered), "no purge was answered meanwhile", wait)
+        for purge in answered:
+            finding.judge(purge.status == 503, purge, wait)
     finding.note = f"the slowest took {slowest_s:.1f} s"
     return finding
 

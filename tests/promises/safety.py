@@ -88,6 +88,35 @@ def is_cut_off(history: History, edge: str, read: Read, until: float) -> bool:
     return history.reach.had_no_news(edge, read.start - lease_s, until)
 
 
+def is_confirmed_fallback(read: Read) -> bool:
+    """A fallback gets this detail only if the edge is confirmed by then, and no purge has struck the copy."""
+    return read.cache_status.endswith("; detail=stale-if-error")
+
+
+def may_have_held(history: History, read: Read) -> bool:
+    """Another read at the edge got this copy or fetched it. One that had no reply may have left any copy."""
+    fetch = history.fetches.get(read.fetch)
+    return fetch is not None and any(
+        other.fetch == fetch.number or other.number == fetch.read or other.status == NO_REPLY
+        for other in history.reads
+        if (other.edge, other.url) == (read.edge, read.url) and other is not read and other.start <= read.end
+    )
+
+
+def may_have_begun_unconfirmed(history: History, read: Read) -> bool:
+    """A hit past the bound shows that an absence is over. A short bound can lapse in any fault."""
+    since = read.start - STALENESS_BOUND_S
+    has_own_bound = bool(history.commands["bound", read.url.partition(".")[0]])
+    return (
+        any(
+            left <= read.end and read.start <= history.first_hit(read.edge, back + STALENESS_BOUND_S)
+            for left, back in history.reach.connected.absences(read.edge)
+        )
+        or any(each.at <= read.end and since <= each.at + each.late_s for each in history.all(Stall))
+        or (has_own_bound and any(it.earliest <= read.end and since <= it.latest for it in history.faults))
+    )
+
+
 def unsure_never_serves(history: History) -> Finding:
     """An edge that is unconfirmed, by the faults or by its own word, gives only what it fetched since the read came."""
     finding, refusals = Finding(), 0
@@ -96,7 +125,7 @@ def unsure_never_serves(history: History) -> Finding:
         if read.status == NO_REPLY or not unsure:
             continue
         # A read that waits until the split has healed may be answered under a new confirmation.
-        says_confirmed = read.hit or read.cache_status.endswith("; detail=stale-if-error")
+        says_confirmed = read.hit or (is_confirmed_fallback(read) and may_have_held(history, read))
         if says_confirmed and history.reach.healed(read.edge, read.start, read.end):
             continue
         # A shield that is confirmed may answer for it, and the other checks judge that answer.
@@ -198,7 +227,7 @@ def no_over_purge(history: History) -> Finding:
     finding, outlived = Finding(), 0
     checks: set[tuple[str, int, int]] = set()
     # A sweep's check brings a new body, which counts as the one that it replaces.
-    first_body: dict[int, int] = {}
+    first_body: dict[tuple[str, int], int] = {}
     sweeps = possible_sweeps(history)
     for read in history.answered:
         if "unconfirmed" in read.cache_status or "collapsed" in read.cache_status:
@@ -207,8 +236,11 @@ def no_over_purge(history: History) -> Finding:
         fetch = held and history.fetches.get(held.fetch)
         if not held or not fetch or history.restarted(read.edge, fetch.asked, read.end):
             continue
-        # A fallback gets this detail only if no purge has struck it. The edge may have been unconfirmed when it asked.
-        if read.cache_status.endswith("; detail=stale-if-error") and read.fetch == held.fetch:
+        if (
+            is_confirmed_fallback(read)
+            and read.fetch == held.fetch
+            and may_have_begun_unconfirmed(history, read)
+        ):
             continue
         purges = history.purges_of[read.url]
         outlived += read.hit and "unconfirmed" in held.cache_status and bool(purges)
@@ -242,10 +274,10 @@ def no_over_purge(history: History) -> Finding:
                 for number, (issued, due) in enumerate(sweeps, -len(sweeps))
                 if issued <= read.end and fetch.asked <= history.first_hit(read.edge, due)
             ]
-            body = first_body.get(held.body_fetch, held.body_fetch)
+            body = first_body.get((read.edge, held.body_fetch), held.body_fetch)
             unused = {(read.edge, body, cause) for cause in causes} - checks
             if any(cause < 0 for _, _, cause in unused):
-                first_body[read.body_fetch] = body
+                first_body[read.edge, read.body_fetch] = body
             checks.update(sorted(unused)[:1])
             excused = bool(unused)
         if not excused and any(

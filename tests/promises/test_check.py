@@ -93,6 +93,7 @@ class Story:
             "held back": Purge(110, "a", "greedy", {}, 100.1, 100.9, 200, filler=30_000),
             "past a leave": Purge(111, "a", "site", {}, 121, 121.5, 200, waited=True),
             "its receipt": Receipt(111, "a", 121.5, 200, DONE),
+            "bare majority": Purge(116, "a", "site", {}, 210.1, 210.2, 503),
             "after the cut": Purge(112, "a", "site", {}, 215, 215.1, 200),
             "bar": Command(115, "a", "bar", "far", "", 300, 309, 0, True),
             "misuse": Misuse("token list", "edge_key", False, True),
@@ -221,6 +222,9 @@ DOCTORED: list[tuple[check.Check, Story]] = [
     (liveness.accepts_in_split, Story().doctor("majority", status=503)),
     (liveness.refuses, Story().doctor("refused", status=NO_REPLY)),
     (liveness.refuses, Story().doctor("refused", sent=39.9, end=43)),
+    (liveness.refuses, Story().doctor("bare majority", status=NO_REPLY)),
+    (restart_checks.any_majority_serves, Story().doctor("bare majority", status=NO_REPLY)),
+    (restart_checks.any_majority_serves, Story().doctor("bare majority", status=401)),
     (liveness.fast_95_percent, Story().serve_first_copy("witness")),
     (liveness.fast_99_9_percent, Story().serve_first_copy("after receipt")),
     (liveness.not_hiding, Story().doctor("bystander", cache_status="x; fwd=stale; detail=unconfirmed")),
@@ -330,10 +334,53 @@ class CheckerTest(unittest.TestCase):
                 story.doctor(f"again {step}", body_fetch=story.named["fetched"].fetch)
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
-    def test_a_fallback_shows_an_over_purge_only_if_it_says_that_its_copy_was_purged(self) -> None:
-        for detail, violations in [("stale-if-error", 0), ("soft-purged-stale-if-error", 1)]:
-            story = Story().doctor("bystander", cache_status=f"x; fwd=stale; detail={detail}")
-            self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+    def test_a_fallback_is_no_over_purge_only_if_its_read_may_have_begun_unconfirmed(self) -> None:
+        cases: list[tuple[str, Event, int]] = [
+            ("stale-if-error", Stall(28, 2), 0),
+            ("stale-if-error", Fault("pause", 20, 20, 30, 30, ["near"]), 0),
+            ("stale-if-error", Fault("pause", 20, 20, 30, 30, ["far"]), 1),
+            ("stale-if-error", Fault("origin_down", 29, 29, 31, 31), 1),
+            ("stale-if-error", Stall(15, 2), 1),
+            ("stale-if-error", Stall(31, 2), 1),
+            ("soft-purged-stale-if-error", Stall(28, 2), 1),
+        ]
+        for detail, event, violations in cases:
+            with self.subTest(detail=detail, event=event):
+                story = Story().doctor("bystander", cache_status=f"x; fwd=stale; detail={detail}")
+                story.events.append(event)
+                self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
+    def test_a_cut_off_edge_may_fall_back_only_after_the_heal_and_on_its_own_copy(self) -> None:
+        for end, holder, violations in [(60.5, "far", 0), (59.5, "far", 1), (60.5, "near", 1)]:
+            with self.subTest(end=end, holder=holder):
+                story = Story()
+                fetch = story.named[f"warm {holder} {LOGO}"].fetch
+                story.doctor(
+                    "cut off", end=end, fetch=fetch, cache_status="x; fwd=stale; detail=stale-if-error"
+                )
+                self.assertEqual(len(safety.unsure_never_serves(story.history()).violations), violations)
+
+    def test_a_revocation_may_outwait_serve_stale_only_soon_after_a_server_was_out_of_touch(self) -> None:
+        for paused, end, violations in [(290, 327.7, 0), (290, 327.8, 1), (100, 311.1, 1)]:
+            with self.subTest(paused=paused, end=end):
+                story = Story().doctor("bar", end=end).with_fault("pause", paused, paused + 5, nodes=["near"])
+                story.events = [
+                    it for it in story.events if not isinstance(it, Fault) or it.kind != "power_cut"
+                ]
+                story.events.append(Command(900, "a", "stale", "old", "15", 2, 3, 0, True))
+                finding = trust_checks.revoking_takes_the_bound(story.history())
+                self.assertEqual(len(finding.violations), violations)
+
+    def test_a_body_that_two_edges_share_excuses_no_further_check(self) -> None:
+        story, checked = Story(), "fwd=stale; detail=soft-purged; stored"
+        for edge in ("far", "near"):
+            story.read(f"{edge} on the old lease", edge, LOGO, 207.5, "hit")
+            story.read(f"fetched {edge}", edge, HOME, 208, "fwd=uri-miss; stored")
+        # The two sweeps excuse two of the far edge's three checks.
+        for step, edge in enumerate(["far", "near", "far", "far"], 1):
+            story.read(f"again {step}", edge, HOME, 208 + step / 10, checked)
+            story.doctor(f"again {step}", body_fetch=story.named["again 1"].fetch)
+        self.assertEqual(len(safety.no_over_purge(story.history()).violations), 1)
 
     def test_mixed_faults_excuse_a_sweep_only_if_a_restarted_intake_may_have_lacked_a_majority(self) -> None:
         split = Fault("partition", 150, 150, 156, 156, sides=[["c"], ["a", "b"]])

@@ -4,6 +4,11 @@ from history import STALENESS_BOUND_S, Finding, History
 from liveness import bystanders_are_hits
 from record import NO_REPLY, Command, Misuse
 
+# An intake outwaits serve-stale by a tenth and by this much more.
+HARMLESS_FREEZE_S = 0.25
+# A silent process is waited for until its renewal is overdue (86 s) and its grace is over (17 s), in steps of 8 s.
+AWAITED_S = 130
+
 
 def revoked_edge_has_no_hits(history: History) -> Finding:
     """From the command's return, the edge refuses a read, or gives only what it has fetched since it came."""
@@ -35,11 +40,29 @@ def revoking_costs_no_hit(history: History) -> Finding:
     return bystanders_are_hits(history, reads)
 
 
+def longest_grace_s(history: History, command: Command) -> float:
+    """What a revocation must outwait if a server has lately been out of touch, restarted or given new keys."""
+    own = {
+        it.earliest
+        for it in history.faults
+        if it.kind == "revoked" and it.earliest <= command.sent <= it.start
+    }
+    absences = (each for edge in history.reach.edges for each in history.reach.connected.absences(edge))
+    if not any(
+        left not in own and left <= command.end and command.sent <= back + AWAITED_S
+        for left, back in absences
+    ):
+        return 0
+    settings = [int(it.value) for it in history.all(Command) if it.kind == "stale" and it.sent <= command.end]
+    return 1.1 * max(settings) + HARMLESS_FREEZE_S if any(settings) else 0
+
+
 def revoking_takes_the_bound(history: History) -> Finding:
-    """The command returns within the bound, whoever is cut off. Saving the change has its 1 s too."""
+    """The command returns within the bound and serve-stale, whoever is cut off. Saving the change has its 1 s too."""
     finding, slowest_s = Finding(), 0.0
     for command in (each for each in history.all(Command) if each.kind == "bar"):
         slowest_s = max(slowest_s, command.end - command.sent)
-        finding.judge(command.confirmed and command.end - command.sent <= 1 + STALENESS_BOUND_S, command)
+        limit_s = 1 + STALENESS_BOUND_S + longest_grace_s(history, command)
+        finding.judge(command.confirmed and command.end - command.sent <= limit_s, command)
     finding.note = f"the slowest took {slowest_s:.2f} s"
     return finding
