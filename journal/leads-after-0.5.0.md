@@ -1,0 +1,67 @@
+# Leads after 0.5.0
+
+The models that tested and fixed 0.5.0 left these leads on lost data and wrong answers. None was followed up, and later fixes may have closed some.
+Bugs that were shown are in the [known issues](../docs/known-issues.md).
+
+## Seen, mostly once, with no script
+
+Purges that miss, or purge too much:
+
+- `BAN /` with `xkey: a` and `Connection: xkey` purges everything when the edge or Varnish relays it.
+- Partial tag patterns (`_17(,|$)`, `,product`, `/api/books/`) pass as whole tags. `PURGEKEYS` reads `X-Cache-Tags: post(1)` as `post1`.
+- `ab` misses `X-LiteSpeed-Tag: public:ab`, and `pageId_8` misses `TYPO3-Pid: 7, 8`.
+- A URL misses if it ends in a curly quote or, through the command, in a no-break space.
+- The edge relays `PURGE /a?x=1&#038;y=2` only up to the `#`.
+- A CSV with no heading, a quote, and `;` in each URL is split there. An unquoted `/Paris, France` loses its space.
+- With `www_alias` and only the bare host listed, `www.` stays old in Varnish and nginx.
+- Varnish reads one host of `X-Forwarded-Host`, and nginx three. In Varnish no purge reaches `Host: NAME:000080`.
+- After `X-Accel-Redirect: /a%2Fb` in nginx, only a purge of `/a/b` works.
+- Client SDKs alter keys, which then miss: a backslash in a tag (npm), `#` in a tag (npm and PyPI), a bare `%` beside an escape (PyPI).
+
+Wrong pages:
+
+- With `slice.so` and a global `compress.so`, gzip readers get only the first slice, as a 200. It was not tried without the plugin.
+- Varnish can end a broken-off chunked body as if it were whole: 74 of 6,000 alone, 494 of 6,000 with the module, and 649 of 4,310 behind a shield.
+- One gzip read at Varnish had an unknown body. The harness may be to blame.
+
+Lost data and false reports:
+
+- Backups omit stopped tokens. After a restore such a token cannot be revoked, and works again when its line returns.
+- `give-up` with one empty and one lagging disk revives a revoked token without an approval.
+- A power cut to both keepers of the history loses about 30 s of it. SQLite runs with `synchronous = NORMAL`.
+- nginx loses copies from the 40 s before a power cut. Plain nginx was not compared.
+- An upgrade from 0.4.0 with one of three intakes dead freezes the publishers, and so revocations.
+- The history reports gaps that are not there after an intake's clean replacement, or before an added one starts.
+
+## From reading
+
+- Turning `serve_stale_s` off may get 200 while a cut-off server still serves stale.
+- A repeated `PUT /v1/table` loses `bars_edges`. One try showed no harm.
+- `push --force` of a backup over a later edit drops its `rerouted_publisher` lines.
+- After `give-up` has lost changes, a command in the site folder writes the older table over the newer backup.
+- An intake may take part of a first file that has no `revision` and is copied slowly.
+- New keys may undo a drain, which goes by the enrolled name. `node drain --city` drains only one of two spellings.
+- A short-lived 404 with no `Vary` makes Varnish drop all variants.
+- With `checkpoint = ""`, an upgrade forgets 0.5.0's `gate.listeners`.
+
+## Left by the fixes
+
+- A cache that loses its module, serves, and is paused between two of the agent's looks (1 to 5 s) counts as down.
+- Beside a 0.5.0 module with over 16 sockets, an unguarded program that shares a named address goes unseen.
+- A cut-off cache on its agent's former gate may serve stale after `done`.
+- A lingering 0.4.0 edge may ask a former origin after `done`.
+- nginx does not check a reply that `proxy_next_upstream` discards. Without `proxy_cache`, it does not check a consumed reply against `larkspur_url`.
+- If a Traffic Server's very first `ts.fetch` follows the head of a compressed or shield-bypassed reply, that reply has had validators.
+- A former publisher's ID gets a receipt with no keys once the record has expired or is out of reach.
+- A scoped token gets 403 for a listed URL that has its host as a folder. Writing the dots as `%2E` avoids it.
+- The simulator's cache still gets 304s while unconfirmed, and the model checker has no rule for validators or shields' labels.
+
+## Not tried by the testers of the fixes
+
+| Part | Cases |
+|---|---|
+| Intakes | Losing one during a burst of history; restores with cut-off edges; changes of intakes with lost disks; clock steps in a running process; frozen machines |
+| Built-in edge | Tags that a 304 adds, across a restart; further disk faults after a `POST`; shield and child of different releases; labels during a rekey |
+| Traffic Server | Lua transforms; real ESI templates; tags of followed redirects |
+| Varnish and nginx | Labelled VCL; Unix sockets; FastCGI; nginx's `USR2`; 0.4.0's copies after 64 reboots |
+| Clients | The real Cloudflare and Wagtail clients; the command's sheets |
