@@ -8,6 +8,7 @@ mod connections;
 mod credentials;
 mod forwarding;
 mod in_flight;
+mod known_issues;
 mod matching;
 mod memory;
 mod origins;
