@@ -95,6 +95,7 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [stolen-edge](stolen-edge.md) | Give each edge its own keys, and let the intakes revoke it. | |
+| [signed-frames](signed-frames.md) | Sign each run of frames, beside the frames, so that no server can forge a purge. | |
 | [replacing-the-intake-key](replacing-the-intake-key.md) | Replace the intake key in three steps, with no lease lost. | |
 | [demands-name-frames](demands-name-frames.md) | A child names its frames by their hashes, so no liar can make a shield meet a demand falsely. | |
 | [true-frames](true-frames.md) | Each frame names the hash of the one before, so no relay can pass off a false one. | |
@@ -209,6 +210,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [a-checker-that-hides-nothing](a-checker-that-hides-nothing.md) | Close the checkers' blind spots, each with a planted fault. | |
 | [review-of-changed-tests](review-of-changed-tests.md) | Review each test that changed after 0.2.0 for lost strictness. | |
 | [review-of-tests-for-0.5.0](review-of-tests-for-0.5.0.md) | Which changed fault tests are as strict, which are weaker, and whether each new assumption is one. | |
+| [review-of-tests-after-0.5.0](review-of-tests-after-0.5.0.md) | The same for the fixes that followed that release. | |
 | [model-check-table](model-check-table.md) | Search the table's real rules, with a sketch of the quorum. | |
 | [mutation-testing](mutation-testing.md) | Find untested rules by mutating the code. | |
 | [checking-clocks-and-the-table](checking-clocks-and-the-table.md) | Read a clock that is never slewed, and test bad clocks and changes to the table. | |

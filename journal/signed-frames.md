@@ -20,7 +20,14 @@ A frame with no evidence waits in a quarantine, which a later frame or a vouch c
 
 Signing takes 10 µs and checking 44 µs, as medians of 3,000 on a busy machine. The simulator charges both. A signature takes 66 bytes, which doubles a datagram of one small frame.
 
-COST
+`docs/performance.md` has the medians on 120 real servers. Every run's p95 / p99.9, in ms:
+
+| | 0.5.0 | With signatures |
+|---|---|---|
+| `lossy` | 122.7 / 141.4, 122.3 / 141.5, 122.5 / 141.3 | 123.7 / 143.1, 123.7 / 143.4, 124.7 / 144.4 |
+| `burst` | 119.2 / 135.2, 119.2 / 135.4, 119.7 / 136.4 | 122.9 / 149.1, 127.0 / 165.6, 126.0 / 177.6 |
+
+Two of the three bursts failed `fast`, at three and two servers. The 127 processes shared 32 cores, which were 83% busy, so that is the likely cause. I did not trace it.
 
 ## Thin links
 

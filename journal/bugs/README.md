@@ -6,6 +6,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
 - [A 304 that was not kept passed for the reader's own fetch](a-304-that-was-not-kept-passed-for-a-fetch.md)
+- [A Traffic Server that was down under its manager held every receipt](a-dead-cache-under-its-manager-held-every-receipt.md)
 - [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)
 - [A URL that was added after `try_shield` did not purge the shield](add-url-after-try-shield.md)
 - [A Varnish child lost its grace when the origin was down](a-varnish-child-lost-its-grace.md)
@@ -14,11 +15,17 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A Varnish shield passed half a page on as whole](a-varnish-shield-passed-half-a-page-as-whole.md)
 - [A Varnish shield's label lacked the tags from before a restart](a-label-lacked-tags-from-before-a-restart.md)
 - [A Varnish that went back to the older module was called frozen](a-rolled-back-module-was-called-frozen.md)
+- [A `BAN` with no `^` left pages that it matched](a-ban-with-no-anchor.md)
+- [A `POST` invalidated nothing if its HTTP/2 reader had left](post-of-a-departed-reader.md)
 - [A `PURGE` at nginx waited a minute for a frozen intake](nginx-purge-hangs-on-a-frozen-intake.md)
+- [A `PURGE` with tags ignored its path](a-path-beside-tags-was-ignored.md)
 - [A background fetch that the include did not foresee held every receipt](a-background-fetch-went-unstamped.md)
 - [A backup from before a revocation made the token work again](older-backup-revives-a-token.md)
 - [A backup passed for the folder if the intake died just after a change](backup-over-an-unmarked-change.md)
 - [A backup that came after the restore revived a token](late-backup-revived-a-token.md)
+- [A bad line got later lines refused](a-bad-line-got-later-ones-refused.md)
+- [A bare majority with a booted snapshot took a revoked token](a-bare-majority-took-a-revoked-token.md)
+- [A batch ignored `If-Match`](batch-ignores-if-match.md)
 - [A brief process left its predecessor in the register](a-brief-process-left-a-ghost.md)
 - [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
 - [A built-in shield hid from the origin that its child does ESI](a-shield-hid-that-its-child-does-esi.md)
@@ -26,17 +33,21 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A cache could not tell whether its backend was one](one-cache-behind-another.md)
 - [A cache did not follow its agent to a new tmpfs](a-gate-on-a-new-tmpfs.md)
 - [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
+- [A check that some seeds skipped](a-check-that-half-the-seeds-skipped.md)
 - [A child gave one reader's page to all who waited](waiting-readers-shared-a-personal-page.md)
 - [A child kept a raw template](a-child-kept-a-raw-template.md)
 - [A child's own `Surrogate-Capability` gave its shield's readers the template](a-childs-capability-poisoned-its-shield.md)
 - [A city with an intake is slow on two megabits](an-intake-on-two-megabits.md)
+- [A cluster was ready before its origin leases](ready-before-its-origin-lease.md)
 - [A command took a recovering intake for one that was not running](recovering-intake-taken-for-absent.md)
 - [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
-- [A copy outlived a publisher that the cache never heard of](a-publisher-that-came-and-went.md)
+- [A copy from 0.4.0 ignored purges after 64 reboots](an-upgraded-copy-ignored-purges-after-64-reboots.md)
 - [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
+- [A copy outlived a publisher that the cache never heard of](a-publisher-that-came-and-went.md)
 - [A crash of the intakes lost a new edge's name](a-crash-lost-a-new-edges-name.md)
 - [A cut copy of the file kept the whole one out](a-cut-copy-spoilt-the-whole-one.md)
 - [A cut-off edge served the former origin's page after `done`](cut-off-edge-asks-former-origin.md)
+- [A damaged request passed for a finished one](a-damaged-request-passed-for-a-finished-one.md)
 - [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
 - [A deleted gate was not made again](a-deleted-gate.md)
 - [A failed command was made when a hung disk returned](a-failed-command-was-made-later.md)
@@ -44,20 +55,16 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A file that was cut short revoked nothing](broken-file-revoked-nothing.md)
 - [A file that was cut short was taken for whole](cut-file-taken-for-whole.md)
 - [A flood's refusals held up other publishers over HTTP/2](refusals-held-up-other-publishers.md)
+- [A folder whose name ends in a comma emptied the host](a-comma-emptied-the-host.md)
 - [A foreign folder replaced the table](a-foreign-folder-replaced-the-table.md)
 - [A former customer's token purged the site of the next one with its ID](reused-id-keeps-a-former-token.md)
 - [A frame above a dead intake's hole purged again every minute](stray-frame-applied-every-minute.md)
-- [A new intake counted a returning server twice](a-returning-server-was-counted-twice.md)
-- [A request that an intake had never read passed for a finished one](a-missing-request-passed-for-a-finished-one.md)
-- [A step of the wall clock gave readers 503](a-step-of-the-clock-gave-503.md)
-- [A third intake's slow clock dated purges late](a-third-clock-dated-purges-late.md)
-- [An intake of 0.4.0 denies the IDs of an upgraded one](an-old-intake-denies-new-ids.md)
-- [Forged frames outlived their liar](forged-frames-outlived-their-liar.md)
 - [A frame of unknown age was taken for a new one](unknown-age-taken-for-new.md)
 - [A frame that was fetched again was dated anew](a-cleared-frame-was-dated-anew.md)
 - [A frozen Varnish or nginx was shown as serving](frozen-cache-shown-as-serving.md)
 - [A full disk counted as up, and hoarded purges](a-full-disk-counted-as-up.md)
 - [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
+- [A full queue hid a dead cache from a new agent](a-full-queue-hid-a-dead-cache-from-a-new-agent.md)
 - [A graceful stop began the wait for old leases again](a-stop-began-the-wait-again.md)
 - [A header that VCL withholds came on a shield's 304](a-withheld-header-came-on-a-304.md)
 - [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
@@ -75,84 +82,119 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A late edit for a former customer reached the next one with its ID](late-edit-after-a-hand-over-in-one-version.md)
 - [A late goodbye ended its process's successor](a-late-goodbye-ended-a-successor.md)
 - [A late grant ended a lease](a-late-grant-ended-a-lease.md)
+- [A late hard purge left a grace](a-late-hard-purge-left-a-grace.md)
 - [A late hard purge of a tag left a fetch in flight a grace](a-late-purge-of-a-tag-left-a-grace.md)
 - [A late report led a restore back into the lost network](a-late-report-undid-a-restore.md)
-- [A lost gate dropped bodies that no purge matched](a-boot-without-a-checkpoint.md)
+- [A late rule brought back a purged page in Traffic Server](a-late-rule-reopened-traffic-servers-fallback.md)
 - [A log reader that stopped hung every node](a-log-that-nobody-reads.md)
 - [A log that was damaged before it had joined a network was refused for good](damaged-blank-log-taken-for-foreign.md)
+- [A lost gate dropped bodies that no purge matched](a-boot-without-a-checkpoint.md)
+- [A lower cap on the log lost a second purge](a-lower-cap-lost-a-second-purge.md)
 - [A machine that woke from a freeze trusted its old lease](frozen-intake-takes-a-revoked-token.md)
+- [A manager's socket hid that Traffic Server had lost its plugin](a-managers-socket-hid-a-missing-plugin.md)
 - [A master copy that went to alternating intakes held back its revocations](master-copy-at-alternating-intakes.md)
+- [A mended label held every receipt](a-mended-label-held-every-receipt.md)
+- [A module of 0.5.0 with many workers held every receipt](an-old-module-with-many-workers-held-receipts.md)
 - [A moved folder was a copy for good](moved-folder-stayed-a-copy.md)
+- [A moved host was served stale from its former owner](moved-host-is-served-stale.md)
 - [A name that did not resolve blocked an era](unresolved-name-blocks-an-era.md)
+- [A narrow token read the reason of a wider purge](a-narrow-token-read-a-reason.md)
 - [A network of one intake acknowledged on one disk, unasked](one-intake-acknowledges.md)
 - [A new agent ended the wait for a cache that had moved](a-new-agent-ended-a-hold.md)
+- [A new agent took a paused, unguarded cache for a dead one](a-new-agent-took-a-paused-cache-for-a-dead-one.md)
+- [A new intake counted a returning server twice](a-returning-server-was-counted-twice.md)
 - [A new or returning node took a replaced packet key for 2 s](late-node-keeps-a-revoked-key.md)
+- [A new publisher got a former one's receipts](a-former-publishers-receipts.md)
 - [A new publisher read the history of a former one with its ID](reused-id-reads-former-history.md)
 - [A note from `vcl_recv` gave all readers one reader's header](a-note-from-vcl-recv-gave-all-one-readers-header.md)
 - [A page lived up to a second too long through a built-in shield](a-second-more-through-a-shield.md)
+- [A page that Traffic Server had joined kept one part's validators](a-joined-page-kept-one-parts-validators.md)
+- [A page that a transform had joined came back after a reboot](a-joined-page-came-back-after-a-reboot.md)
+- [A page that was renamed in front of a guarded cache outlived its purge](a-renamed-page-outlived-its-purge.md)
+- [A passed-over hard purge was forgotten in a restart](a-passed-over-purge-was-forgotten.md)
 - [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
 - [A pending drop hit a bystander](pending-drop-hit-a-bystander.md)
 - [A prefix was read apart, and emptied a site](a-prefix-was-read-apart.md)
 - [A prefix with another wildcard was still read apart](other-wildcards-were-read-apart.md)
 - [A publisher below its share got 429 in a flood](a-light-publisher-refused-in-a-flood.md)
+- [A publisher could claim `undefined` as a token](publisher-claims-a-guessable-token.md)
 - [A publisher whose origin hung could not purge at its site](a-hung-origin-blocked-purges-at-the-site.md)
 - [A purge made Varnish go back to an object that it had replaced](a-purge-uncovered-an-older-object.md)
 - [A purge sent readers back to an older copy](a-purge-uncovered-an-older-copy.md)
+- [A push left an administrator whose line had been taken out](master-copy-leaves-an-operator.md)
+- [A push waited for another publisher's change of origin](push-waits-for-anothers-origin.md)
 - [A read that outlasted a restore left an old page as a hit](a-read-outlasted-a-restore.md)
+- [A receipt stayed at `first` though the second purge had come](a-receipt-stayed-at-first.md)
+- [A redirect's tag missed a target that Traffic Server had already](a-redirects-tag-missed-its-cached-target.md)
+- [A refresh in `vcl_hit` looped behind a shield](a-refresh-in-vcl-hit-looped-behind-a-shield.md)
 - [A refused file of another network revoked an edge](foreign-file-revoked-an-edge.md)
 - [A refused purge can be undone at a child](a-refused-purge-can-be-undone-at-a-child.md)
 - [A refused purge emptied every cache](a-refused-purge-emptied-every-cache.md)
 - [A region that came back through a far city waited on itself](catch-up-through-a-far-city.md)
+- [A relay overruled its config's `Accept-Encoding`](a-relay-overruled-its-configs-accept-encoding.md)
+- [A relay's rule hid tags from the cache in front](a-relays-rule-hid-tags-from-the-cache-in-front.md)
 - [A reload onto another port ended a hold](a-reload-to-another-port-ended-a-hold.md)
 - [A removed intake waited for one keeper](a-leaver-waited-for-one-keeper.md)
 - [A removed intake whose disk had failed never exited](removed-intake-with-a-failed-disk.md)
+- [A repeated removal was called in force while an edge asked the former origin](repeated-removal-is-in-force-too-early.md)
+- [A repeated request that had changed nothing undid a later change](needless-request-undoes-a-later-change.md)
 - [A report's pooled figures were better than its own rows](a-report-flattered-itself.md)
+- [A request that an intake had never read passed for a finished one](a-missing-request-passed-for-a-finished-one.md)
 - [A restarted child went back to an older page through its shield](a-restarted-child-went-back.md)
 - [A restarted edge passed for a newcomer](a-restarted-edge-passed-for-a-newcomer.md)
+- [A restarted intake said `both` within a grace](a-restarted-intake-said-both-within-a-grace.md)
 - [A restarted intake said `done` beside an unguarded cache](restarted-intake-said-done-beside-an-unguarded-cache.md)
 - [A restarted intake's receipts left out cut-off servers](restarted-intake-omits-silent-servers.md)
 - [A restore forgot an edge that was cut off](a-restore-forgot-a-cut-off-edge.md)
 - [A restore forgot every revocation](restore-forgets-revocations.md)
 - [A restore stranded the history of an added intake](a-restore-stranded-history.md)
 - [A restore used positions again](a-restore-used-positions-again.md)
+- [A restore with a shorter `origin_lease_s` called a change of origin done too early](restore-shortens-the-origin-lease.md)
 - [A resumed download killed an nginx worker](nginx-worker-dies-on-a-renewed-412.md)
 - [A revalidation gave one reader's cookie to another](a-cookie-crossed-a-304.md)
 - [A revocation cut off edges that reached the intakes only through others](packet-key-on-a-detour.md)
 - [A revocation in a master copy was lost](master-copy-revokes-nothing.md)
 - [A revoked edge asked a former origin](a-revoked-edge-asked-a-former-origin.md)
 - [A revoked edge was told that it was free](a-revoked-edge-was-told-that-it-was-free.md)
+- [A revoked server's cache went on serving stale](revoked-cache-serves-stale.md)
+- [A revoked shield still fed its children](revoked-shield-feeds-its-children.md)
 - [A rolling restart held every receipt for 9 s](rolling-restart-holds-receipts.md)
 - [A search left out a former owner's purge of everything](history-omitted-a-former-owners-purge.md)
+- [A second purge waited for other publishers'](a-second-purge-waited-for-other-publishers.md)
 - [A second start hid a loss, and so did `--trust-disks`](a-second-start-hid-a-loss.md)
 - [A server with the same port on another address was taken for a dead cache](a-neighbour-was-taken-for-a-dead-cache.md)
 - [A shared copy was held only to the bound of the publisher that filled it](a-shared-copy-ignored-the-readers-bound.md)
+- [A sheet of prefixes was purged as single URLs](a-sheet-of-prefixes-purged-urls.md)
 - [A sheet's row with its URL in the wrong column was skipped](a-url-in-the-wrong-column.md)
 - [A shield asked in another version of HTTP than its child](a-shield-asked-in-another-version.md)
 - [A shield gave a waiting child the copy that the awaited purge had killed](a-waiting-child-got-a-purged-copy.md)
 - [A shield mixed what an nginx child kept apart by cache zone](a-shield-mixed-a-childs-zones.md)
 - [A shield mixed what its child kept apart](a-shield-mixed-what-its-child-kept-apart.md)
 - [A shield stored what its child withheld](a-shield-stored-what-its-child-withheld.md)
+- [A shield went on serving a child's former backend](shield-serves-a-former-backend.md)
 - [A shield's 304 had another reader's cookie](a-shields-304-had-anothers-cookie.md)
 - [A shield's `vcl_deliver` hid `Vary` from its children](a-shields-vcl-deliver-hid-vary.md)
 - [A shield's copy passed for the reader's own fetch](a-shields-copy-passed-for-a-fetch.md)
-- [An error for two readers cost an unconfirmed Varnish its copy](an-error-hid-a-copy.md)
-- [A very long backlog could never be proven](a-long-backlog-was-never-proven.md)
-- [Far servers lost their margin](far-servers-lost-their-margin.md)
-- [A check that some seeds skipped](a-check-that-half-the-seeds-skipped.md)
-- [What a record under faults still shows](what-the-record-still-shows.md)
-- [A late hard purge left a grace](a-late-hard-purge-left-a-grace.md)
-- [A cluster was ready before its origin leases](ready-before-its-origin-lease.md)
-- [A stopped intake set its edge's estimates back](a-stopped-grantor-set-estimates-back.md)
-- [Lies passed for a fork](lies-passed-for-a-fork.md)
-- [Faults that short asks showed](faults-that-short-asks-showed.md)
-- [Healthy origins were throttled](healthy-origins-were-throttled.md)
 - [A signed admin request could be sent to another path](a-signature-without-its-path.md)
+- [A site's own header passed as harmless](a-sites-header-passed-as-harmless.md)
 - [A slow page was fetched twice through a shield](a-slow-page-was-fetched-twice.md)
 - [A slow start set the streams' clocks back](a-slow-start-set-the-clocks-back.md)
+- [A stale fallback stored a member's page for every guest](a-stale-fallback-stored-a-members-page-for-guests.md)
+- [A stale fallback used up a restart that the VCL counted](a-stale-fallback-used-up-a-restart.md)
+- [A stale range went out as the whole file](a-stale-range-went-out-as-the-whole-file.md)
 - [A start looked up every dropped host, for each change that it replayed](a-start-looked-up-every-dropped-host.md)
+- [A step of the intakes' wall clocks made a hard purge act as a soft one](a-step-of-wall-clocks-softened-a-hard-purge.md)
+- [A step of the wall clock gave readers 503](a-step-of-the-clock-gave-503.md)
 - [A stolen edge can purge for a publisher that has a `purge_from`](stolen-edge-purges-for-a-publisher.md)
+- [A stolen server emptied every cache](a-stolen-server-emptied-every-cache.md)
+- [A stolen server holds up receipts](a-stolen-server-holds-up-receipts.md)
+- [A stopped grantor set its edges' estimates back](a-stopped-grantor-set-estimates-back.md)
+- [A sweep stood in for the first purge only](a-sweep-stood-in-for-the-first-purge-only.md)
+- [A third intake's slow clock dated purges late](a-third-clock-dated-purges-late.md)
+- [A token outlived its maker's revocation while its publisher's line was out](child-of-a-stopped-token-comes-back.md)
 - [A token that was taken out by hand still works, if another intake's copy added it](a-token-taken-out-at-another-intake.md)
 - [A ttl from VCL was lived once in each tier](a-ttl-from-vcl-added-up-over-two-tiers.md)
+- [A very long backlog could never be proven](a-long-backlog-was-never-proven.md)
 - [A wall clock that was wrong by more than the retention deleted history](history-loses-purge-under-a-wrong-clock.md)
 - [A woken feeder made dead edges count as `applied`](woken-feeder-revives-dead-edges.md)
 - [A woken intake said that dead edges had applied a purge](woken-intake-counts-dead-edges.md)
@@ -176,11 +218,15 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An edit for a former customer reached the next one with its ID](late-edit-reaches-the-next-customer.md)
 - [An edit of the file was made twice, or never](file-edit-made-twice-or-never.md)
 - [An edit that had been taken back took effect at the heal](withdrawn-edit-lands-at-the-heal.md)
+- [An empty batch did not wait for changes of origin](empty-batch-skips-origins.md)
 - [An empty intake never recovered on a detour](empty-intake-on-a-detour.md)
 - [An empty register made a majority](an-empty-register-made-a-majority.md)
 - [An era and the packet key waited for each other](an-era-and-the-packet-key-waited-for-each-other.md)
+- [An error for two readers cost an unconfirmed Varnish its copy](an-error-hid-a-copy.md)
 - [An error in the arguments quoted a whole token](a-token-in-a-usage-error.md)
 - [An error quoted a token in the log and the unsigned status](a-token-in-an-error.md)
+- [An expired copy uncovered an older variant in Varnish](an-expired-copy-uncovered-an-older-variant.md)
+- [An intake of 0.4.0 denies the IDs of an upgraded one](an-old-intake-denies-new-ids.md)
 - [An intake refuses purges after a heal in a burst](refusals-after-a-heal-in-a-burst.md)
 - [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
 - [An intake that returned from a split said `done` too soon](a-returning-intake-said-done.md)
@@ -188,6 +234,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An intake trusted an old register, and distrusted a good one](an-intake-trusted-an-old-register.md)
 - [An intake whose disk hung said that it was ready](hung-disk-stays-ready.md)
 - [An intake whose disk hung was shown as up](a-hung-disk-was-shown-as-up.md)
+- [An intake's former data folder passed for a sound disk](a-former-folder-passed-for-a-sound-disk.md)
+- [An invalidated page came back after the journal's disk had refused writes](invalidated-page-outlives-a-read-only-disk.md)
 - [An nginx child corrupted a `slice` download when its shield failed](nginx-child-corrupts-a-sliced-download.md)
 - [An nginx child sent a slow `POST` twice](nginx-child-sends-a-post-twice.md)
 - [An nginx child served expired pages when only its shield was dead](nginx-child-serves-stale-for-a-dead-shield.md)
@@ -196,18 +244,23 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An nginx child's uncached reads filled its Varnish shield](uncached-reads-filled-a-varnish-shield.md)
 - [An nginx shield labelled what it had made for one reader as a shared copy](an-nginx-shield-vouched-for-a-tailored-page.md)
 - [An nginx shield mixed the variants that its built-in child keeps apart](a-shield-mixed-implied-variants.md)
+- [An old folder was noticed only the first time](an-old-folder-was-noticed-only-once.md)
 - [An old goodbye ended the wait for a running edge](an-old-goodbye-ended-a-wait.md)
 - [An older file was applied, and so was a refused one after a restart](older-or-refused-file-applied.md)
 - [An operator did not find a removed publisher's purge by its ID](a-removed-publishers-id-was-not-found.md)
 - [An origin that had been undone came back](an-undone-origin-came-back.md)
 - [An origin's headers could abort an edge, or take 1.4 GB of it](headers-that-grow.md)
+- [An unchanged `ETag` defeated a hard purge on a cut-off server](etag-defeats-a-missed-hard-purge.md)
 - [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
+- [An unguarded cache was forgotten when its agent stopped](an-unguarded-cache-was-forgotten-when-its-agent-stopped.md)
+- [An unguarded cache was forgotten when its agent was cut off](an-unguarded-cache-was-forgotten-in-a-split.md)
 - [An untouched file was called an older copy after an upgrade](an-untouched-file-was-called-older.md)
 - [An upgrade kept copies that the earlier release had misread](an-upgrade-kept-misread-copies.md)
 - [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
 - [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
 - [Behind a Varnish shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-varnish.md)
 - [Behind an nginx shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-nginx.md)
+- [Beside a second cache, a reload without the module went unseen](a-reload-without-the-module-went-unseen.md)
 - [Beside a stopped intake, the file passed for the table](the-file-passed-for-the-table.md)
 - [Catch-up collapsed behind a deep queue](catch-up-behind-a-deep-queue.md)
 - [Catch-up crawled where a link's delay varies](catch-up-when-delay-varies.md)
@@ -215,6 +268,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Catch-up read one epoch in two round trips](one-epoch-at-a-time.md)
 - [Catch-up shared a full link with copies of everything](catch-up-shared-its-link-with-copies.md)
 - [Changes to a large publisher swelled the table until it could not be copied](history-swells-the-table.md)
+- [Checks that rested on chance](checks-that-rested-on-chance.md)
 - [Children kept a page past its lifetime at their Varnish shield](children-outlived-their-varnish-shields-copy.md)
 - [Children of an nginx shield mixed what `Vary` keeps apart](an-nginx-shield-went-by-half-of-vary.md)
 - [Children shared a personal page that their shield had composed](children-shared-a-page-that-their-shield-composed.md)
@@ -224,26 +278,45 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Counts stood in for servers, and publishers for hosts](counts-stood-in-for-servers.md)
 - [Eras that came late or never](eras-that-never-came.md)
 - [Every read cost the origin a whole download](a-download-for-every-read.md)
+- [Far servers lost their margin](far-servers-lost-their-margin.md)
+- [Faults that short asks showed](faults-that-short-asks-showed.md)
+- [Folders that were all known to be old revived a revoked token](folders-known-to-be-old-revived-a-token.md)
+- [Forged frames outlived their liar](forged-frames-outlived-their-liar.md)
+- [Former intakes took their purges with them](former-intakes-took-their-purges-with-them.md)
 - [Former voters founded an era](former-voters-founded-an-era.md)
 - [Header names that collide could abort an edge](colliding-header-names-aborted-an-edge.md)
 - [Headers that VCL appends to piled up over 304s](headers-piled-up-over-304s.md)
+- [Healthy origins were throttled](healthy-origins-were-throttled.md)
 - [Idle connections to an intake kept their largest replies](idle-connections-kept-their-replies.md)
+- [In a network that was once restored, the way back from a mistaken start needed no approval](the-way-back-skipped-its-approval.md)
 - [In an upgrade from 0.2.0, a cache that had yet to restart held every receipt](an-upgrade-held-every-receipt.md)
+- [In nginx, a default query escaped the purge of its path](a-default-query-escaped-the-purge-of-its-path.md)
+- [In nginx, a fragment outlived the purge of its rewritten page](a-fragment-outlived-the-purge-of-its-rewritten-page.md)
+- [In nginx, a redirect from the cache behind escaped purges](a-redirect-from-the-cache-behind-escaped-purges.md)
+- [In nginx, a subrequest to the cache behind dropped the reader](a-subrequest-to-the-cache-behind-dropped-the-reader.md)
+- [In nginx, an unrelated `set` made a purge drop queries](an-unrelated-set-made-a-purge-drop-queries.md)
 - [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
 - [Intakes with slow disks said that they were ready](slow-disks-stay-ready.md)
+- [Letter case decided Greek, Turkish and German tags](letter-case-decided-some-tags.md)
 - [Long reply heads stayed in every connection's memory](long-reply-heads-stayed-in-memory.md)
 - [Lost changes raised no alarm once the restored table had passed the edges' version](lost-changes-behind-a-higher-version.md)
 - [Lost logs and tables passed for new ones](lost-files-passed-for-new.md)
 - [Members waited for seeders that never came](members-waited-for-seeders-that-never-came.md)
 - [No edge joined a restore on new addresses from a backup older than a `node revoke`](moved-restore-with-an-earlier-key.md)
+- [No purge reached a Varnish behind a default nginx](no-purge-reached-varnish-behind-a-default-nginx.md)
 - [No purge reached a fragment whose page's host was rewritten](a-fragment-lost-its-publisher.md)
 - [On a small edge with many threads, a scan evicted the hot pages](a-scan-evicted-hot-pages.md)
 - [One 503 from the origin cost an unconfirmed Varnish its copy](an-error-replaced-an-unconfirmed-object.md)
+- [One cache's many sockets hid that another had lost its module](many-sockets-hid-an-unguarded-cache.md)
+- [One client's unfinished uploads had every miss refused](unfinished-uploads-lock-out-misses.md)
+- [One client's unread replies had every HTTP/2 request refused](unread-replies-lock-out-http2.md)
 - [One failed fetch failed other accounts, and a broken body destroyed the fallback](failures-that-spread.md)
 - [One flipped bit made the history name another URL](history-lists-a-flipped-bit.md)
+- [One lie and a slow catch-up passed for a fork](lies-passed-for-a-fork.md)
 - [One line that no node could read back stopped the network for good](unreadable-change-stops-the-network.md)
 - [One of two caches on an agent froze unseen](one-of-two-caches-froze-unseen.md)
 - [One publisher's hung origin stopped an edge from serving the others](a-hung-origin-stalled-the-edge.md)
+- [One reader's `Connection` header decided what a child stored](connection-header-poisons-a-child.md)
 - [One reader's `Surrogate-Capability` gave all the template](a-readers-capability-poisoned-a-cache.md)
 - [One request with 57 header lines held every receipt](one-request-held-every-receipt.md)
 - [One shed request deleted an unconfirmed nginx's copy](nginx-deletes-a-copy-for-a-shed-request.md)
@@ -262,16 +335,23 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Replacing intakes one at a time lost history](history-lost-in-a-rolling-replacement.md)
 - [Requests of 10,000 keys escaped the total limit](full-requests-escaped-the-total.md)
 - [Restarted edges never joined a restored network whose clock was behind](restarted-edge-stranded-by-a-clock.md)
+- [Restarts began a dead intake's wait again](a-dead-intakes-wait-began-again.md)
 - [Restores that never came up](restores-that-never-came-up.md)
 - [Revoking an edge named İzmir-1 ended backups](revoked-name-breaks-pull.md)
 - [Skips of epochs did not add up](skips-did-not-add-up.md)
 - [Slow revalidations took an edge far past `memory_mib`](revalidations-held-evicted-bodies.md)
 - [Sound servers are slow behind starved feeders](starved-feeders-slow-sound-servers.md)
 - [Tags in a trailer never purged a child's copy](tags-in-a-trailer.md)
+- [Tags in a trailer were lost](tags-in-a-trailer-were-lost.md)
 - [Tags that VCL removed above the include were lost](tags-removed-above-the-include.md)
+- [Tests that could pass or fail by chance](tests-that-could-pass-or-fail-by-chance.md)
+- [The agent forgot a cache that was down when another started](a-cache-that-was-down-was-forgotten.md)
 - [The census counted a server beside its successor](census-counts-a-server-twice.md)
 - [The checker held a child to a change that no purge had named](the-checker-held-a-child-to-an-unpurged-change.md)
-- [The figures of 0.2.0](../figures-of-0.2.0.md)
+- [The command cut a URL at its own host's name](a-url-was-cut-at-its-own-host.md)
+- [The edge made a 304 of a new private page](edge-makes-304-of-a-private-page.md)
+- [The first publishers file founded a second network, with its revoked tokens](the-first-file-founded-a-second-network.md)
+- [The health check passed in front of an unguarded cache](the-health-check-passed-in-front-of-an-unguarded-cache.md)
 - [The history named the wrong city once an index was reused](history-names-the-wrong-city.md)
 - [The history said `complete` while it lacked purges](history-says-complete-and-lacks-purges.md)
 - [The history said `done` while an edge could ask a former origin](history-says-done-beside-a-former-origin.md)
@@ -279,13 +359,28 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The history was left with one copy](history-left-with-one-copy.md)
 - [The lab's `saved` asked for too few disks](saved-counted-too-few-voters.md)
 - [The live page counted a joining intake as a voter](the-page-counted-a-joiner-as-a-voter.md)
+- [The loss of an intake cost the history half of a burst](history-lost-half-of-a-burst.md)
 - [The manual's line for ESI at children gave readers the raw template](the-manuals-line-for-esi-gave-raw-templates.md)
+- [The plugin broke a request that `s3_auth` had signed](the-plugin-broke-a-signed-request.md)
 - [The status page drew wrong conclusions from silence](status-page-guesses-at-silence.md)
+- [The way back from a mistaken start kept changes of origin done](way-back-keeps-origins-done.md)
 - [Three near spellings of mended requests still got 200 and missed](three-near-spellings-that-missed.md)
 - [Through a shield, every download of a changed file ended early](shield-keeps-a-sliced-download-broken.md)
+- [Traffic Server fell back on a page that was purged while its origin hung](traffic-server-fell-back-on-a-page-purged-in-mid-fetch.md)
+- [Traffic Server joined slices of two versions](traffic-server-joined-slices-of-two-versions.md)
+- [Traffic Server measured a range by the purged copy](traffic-server-measured-a-range-by-the-purged-copy.md)
+- [Traffic Server resumed a download of a purged file](traffic-server-resumed-a-purged-download.md)
+- [Traffic Server transformed a page twice behind a shield](traffic-server-transformed-a-page-twice.md)
+- [Traffic Server's children shared nothing at their shield](traffic-servers-children-shared-nothing.md)
+- [Traffic Server's parser hid a URL from its purge](traffic-servers-parser-hid-a-url-from-its-purge.md)
+- [Traffic Server's rules edited a request twice after its shield failed](traffic-servers-rules-edited-a-request-twice.md)
 - [Trying `proxy_no_cache` early replaced a location's `$1`](an-early-trial-replaced-nginxs-captures.md)
+- [Two Traffic Servers refused an nginx behind them](two-traffic-servers-refused-an-nginx-behind-them.md)
 - [Two URLs on one line were purged as one](two-urls-read-as-one.md)
+- [Two URLs with a port in one string purged neither](two-urls-with-a-port.md)
+- [Two agents shared one record of listeners](two-agents-shared-a-record-of-listeners.md)
 - [Two clocks that raced in turn ended a wait early](two-clocks-that-race-in-turn.md)
+- [Two empty disks of three revived a revoked token](most-disks-were-bad-and-tokens-worked.md)
 - [Two joined lines with no scheme, on two hosts, purged neither page](joined-lines-on-two-hosts.md)
 - [Two of Fastly's forms got 200 and missed their page](two-more-requests-that-missed.md)
 - [Two restores never came up once an intake had been moved](restores-after-a-move.md)
@@ -293,12 +388,16 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Untidy lists still lost keys](more-rows-of-lists-were-dropped.md)
 - [Uploads to a hung origin had other publishers' hits refused](hung-uploads-refused-others-hits.md)
 - [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
+- [Waiting readers asked a former origin after the change was done](waiting-readers-ask-a-former-origin.md)
+- [What a record under faults still shows](what-the-record-still-shows.md)
 - [What a restore still got wrong](what-a-restore-still-got-wrong.md)
 - [What the fixes since 0.3.0 cost in speed](what-the-fixes-cost.md)
 - [With `proxy_cache_lock`, an nginx child's readers took turns for a page that it might not keep](a-locked-nginx-child-queued-its-readers.md)
+- [With no checkpoint, a reboot lost the caches' addresses](with-no-checkpoint-a-reboot-lost-the-caches-addresses.md)
 - [With one fast wall clock, a reused ID read the former customer's history](reused-id-reads-history-under-skew.md)
 - [With the manual's shield lines, an nginx child gave one site's pages to another's readers](an-nginx-child-mixed-its-sites.md)
 - [`.+` in a URL was read as text](dot-plus-was-read-as-text.md)
+- [`/*?lang=de` emptied the host](a-top-level-pattern-with-a-query.md)
 - [`BAN` on another publisher's site emptied the token's own](a-ban-on-anothers-site.md)
 - [`CHANGES LOST` was wrong both ways after an era](changes-lost-and-eras.md)
 - [`X-TYPO3-Pid` and `X-Cache-Groups` were misread](tag-headers-with-an-x.md)
@@ -308,13 +407,17 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [`explain` counted edges, and did not name them](explain-counted-edges.md)
 - [`explain` missed copies and edges](explain-missed-copies-and-edges.md)
 - [`explain` missed the copies that a shield keeps for its children](explain-missed-childrens-copies.md)
+- [`explain` showed tags to a token that may not purge them](explain-showed-tags-outside-the-scope.md)
 - [`explain` swapped its two main verdicts](explain-swaps-its-verdicts.md)
 - [`forget` failed, and took effect](forget-failed-and-took-effect.md)
+- [`intakes remove` was refused because of one silent second](a-removal-was-refused-for-one-silent-second.md)
 - [`larkspur forget` came too soon, or too late](forget-came-too-soon-or-too-late.md)
 - [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
 - [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
 - [`larkspur status` exited 0 for a dead intake](status-falls-through-to-an-edge.md)
 - [`larkspur up` could fail to restart a cluster](up-lost-a-race-for-the-table.md)
+- [`larkspur_url` gave 502 in front of a cache](larkspur-url-gave-502-before-a-cache.md)
+- [`larkspur_url` with a scheme named no page](larkspur-url-with-a-scheme-named-no-page.md)
 - [`publisher push` and `add` said "in force everywhere" while an edge asked the former origin](push-did-not-wait-for-an-origin.md)
 - [`status` could exit 0 before the others had said what they hold](status-exits-0-after-a-change-of-keepers.md)
 - [`status` exited 0 before the history's copy had caught up](status-exited-0-before-the-history-caught-up.md)

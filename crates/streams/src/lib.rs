@@ -140,9 +140,11 @@ impl Streams {
     /// Puts a frame in quarantine, unless another is known to belong in its place.
     pub fn suspect(&mut self, now: Time, tip: Tip, suspect: Suspect) {
         let proof = &mut self.streams[usize::from(suspect.frame.stream)].proof;
-        match proof.wants(tip.position) {
-            true => proof.notice_lies(now, 1),
-            false => self.quarantine.insert(now, tip, suspect),
+        if proof.wants(tip.position) {
+            proof.notice_lies(now, 1);
+        } else if !self.quarantine.insert(now, tip, suspect) {
+            // Its peers drop the signatures. A wary edge reads the logs instead, which sign every chunk.
+            proof.grow_wary(now);
         }
     }
 

@@ -208,7 +208,7 @@ impl Proof {
     }
 
     /// Drops the frames beyond the last vouch that a wary edge would not have taken.
-    fn grow_wary(&mut self, now: Time) {
+    pub(super) fn grow_wary(&mut self, now: Time) {
         if !self.is_wary(now) {
             let (vouched, limit) = (self.vouched, self.vouched.0.saturating_add(MAX_UNSETTLED as u64));
             self.forget(.., |span, _| span.through > vouched && (span.len() > 1 || span.through.0 > limit));

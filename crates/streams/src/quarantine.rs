@@ -36,14 +36,17 @@ pub struct Quarantine {
 }
 
 impl Quarantine {
-    pub fn insert(&mut self, now: Time, tip: Tip, suspect: Suspect) {
+    /// Returns false if older frames had to make room.
+    pub fn insert(&mut self, now: Time, tip: Tip, suspect: Suspect) -> bool {
         let name = (suspect.frame.stream, tip);
         if !self.suspects.contains_key(&name) {
             self.payload_bytes += suspect.frame.payload.len();
             self.suspects.insert(name, suspect);
             self.order.push_back((now, name));
-            self.trim(now);
         }
+        let fits = self.bytes() <= MAX_BYTES;
+        self.trim(now);
+        fits
     }
 
     pub fn at(&self, stream: u8, position: Position) -> impl Iterator<Item = (&Frame, Link)> {

@@ -1,12 +1,14 @@
 //! A relay that drops the intakes' signatures, as one of release 0.5.0 does, costs its receivers only time.
 
 use std::cell::RefCell;
+use std::ops::RangeFrom;
 use std::rc::Rc;
 use std::time::Duration;
 
 use larkspur_push::batch::{Batches, whole_frames};
 use larkspur_wire::{Body, Message, Outbox};
 
+use crate::catch_up::pieces_during;
 use crate::network::{Net, NodeId, Packet, kind, ms, secs};
 
 /// What is on its way to one edge.
@@ -15,10 +17,16 @@ struct Stripper(Rc<RefCell<Vec<Packet>>>);
 impl Stripper {
     /// The push is lost altogether, so the edge pulls every frame or reads it from a chunk.
     fn before(edge: NodeId, net: &mut Net) -> Self {
+        Self::between(0.., edge, net)
+    }
+
+    fn between(senders: RangeFrom<NodeId>, edge: NodeId, net: &mut Net) -> Self {
         let packets = Rc::new(RefCell::new(Vec::new()));
         let held = packets.clone();
         net.drop_if(move |packet| {
-            let is_held = packet.to == edge && (packet.carries_frames() || packet.is_catch_up());
+            let is_held = packet.to == edge
+                && senders.contains(&packet.from)
+                && (packet.carries_frames() || packet.is_catch_up());
             held.borrow_mut().extend((is_held && packet.kind() != kind::PUSH).then(|| packet.clone()));
             is_held
         });
@@ -76,4 +84,23 @@ fn an_edge_catches_up_from_chunks_that_have_no_signatures() {
     assert!(net.is_serving(member) && purges.iter().all(|&purge| net.has_applied(member, purge)));
     assert!(net.status(member).counters.frames_caught_up > 5000);
     assert_eq!(net[member].host.last_resorts(), []);
+}
+
+/// The backlog is five times what the quarantine holds.
+#[test]
+fn an_edge_turns_to_the_logs_if_its_peers_chunks_have_no_signatures() {
+    let mut net = Net::new(3);
+    let [peers @ .., member] = net.add_city::<4>("north");
+    net.checks_promises = false;
+    net.isolate(&[member]);
+    for _ in 0..1600 {
+        net.submit(0, 1280);
+        net.run(ms(6));
+    }
+    net.heal();
+    let stripper = Stripper::between(3.., member, &mut net);
+    let pieces = pieces_during(&mut net, |net| stripper.run(net, secs(5)));
+    assert!(net.is_serving(member));
+    let from_peers: usize = peers.iter().filter_map(|&peer| pieces.get(&(peer, member))).sum();
+    assert!(from_peers < 16_000, "its peers sent more than the whole backlog: {pieces:?}");
 }
