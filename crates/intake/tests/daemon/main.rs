@@ -5,6 +5,7 @@ mod bad_input;
 mod fixture;
 mod frozen;
 mod http2;
+mod known_issues;
 mod late_commands;
 mod lifecycle;
 mod meaning;

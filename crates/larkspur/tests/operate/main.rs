@@ -6,6 +6,7 @@ mod common;
 mod history;
 mod intake_key;
 mod intakes;
+mod known_issues;
 mod machines;
 #[path = "../../../protocol/tests/network/mod.rs"]
 mod network;

@@ -1,0 +1,45 @@
+//! Open bugs of one intake. Each test asserts the right behaviour, so a fix only removes its mark.
+
+use serde_json::json;
+
+use crate::fixture::{Fixture, eventually};
+
+#[test]
+#[should_panic(expected = "a publisher can make tokens until it has 100")]
+fn known_issue_a_publisher_with_thousands_of_hosts_cannot_make_a_token() {
+    let mut intake = Fixture::start();
+    let make_token =
+        |intake: &Fixture| intake.call("POST /v1/publishers/p0/tokens", &[&intake.bearer(0)], "{}");
+    assert_eq!(make_token(&intake).status, 200);
+    intake.publishers[0].hosts.extend((0..5000).map(|n| format!("shop{n}.example")));
+    intake.push_publishers();
+    make_token(&intake).expect(200, "token");
+}
+
+#[test]
+#[should_panic(expected = "the purge of everything is hidden")]
+fn known_issue_the_history_hides_a_purge_of_everything_between_two_other_lines() {
+    let intake = Fixture::start();
+    let call = |start: &str, body: &str| intake.call(start, &[&intake.bearer(0)], body).expect(200, "");
+    let lines = [json!({"tags": ["a"]}), json!({"all": true}), json!({"tags": ["b"]})];
+    call("POST /v1/purges/lines", &lines.map(|line| format!("{line}\n")).concat());
+    let list = || call("GET /v1/purges?since=1h", "").json();
+    eventually("the lines are listed", || list()["purges"][0].is_object());
+    let listing = list();
+    let purges = listing["purges"].as_array().unwrap();
+    assert!(
+        purges.iter().any(|purge| purge["understood"]["all"] == true),
+        "the purge of everything is hidden: {listing}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the refusal is in the audit record")]
+fn known_issue_a_refused_change_of_intakes_is_in_the_audit_record() {
+    let intake = Fixture::start();
+    let bearer = format!("Authorization: Bearer {}", intake.local_token());
+    let call = |start: &str| intake.call(start, &[&bearer], "");
+    call("DELETE /v1/intakes/atlantis").expect(409, "no intake in");
+    let audit = call("GET /v1/audit").expect(200, "entries").text;
+    assert!(!audit.contains("atlantis"), "the refusal is in the audit record: {audit}");
+}

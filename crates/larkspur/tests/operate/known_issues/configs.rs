@@ -1,0 +1,66 @@
+//! Configs that commands write or judge wrongly.
+
+use std::fs;
+
+use crate::common::client;
+use crate::machines::Machines;
+use crate::site::Site;
+
+#[test]
+#[should_panic(expected = "check passes it")]
+fn known_issue_check_passes_a_missing_origin_ca() {
+    let site = Site::init();
+    site.edit("edge-lima-1.toml", "[edge]\n", "[edge]\norigin_ca = \"missing.pem\"\n");
+    assert!(site.refused("edge --config edge-lima-1.toml").contains("missing.pem"));
+    let said = site.run("check --config edge-lima-1.toml");
+    assert!(!said.status.success(), "check passes it: {said:?}");
+    assert!(String::from_utf8_lossy(&said.stderr).contains("missing.pem"), "{said:?}");
+}
+
+#[test]
+#[should_panic(expected = "[[intakes]] must list this intake")]
+fn known_issue_an_added_intake_refuses_a_removed_ones_address() {
+    let site = Site::init();
+    // It is Chicago's config, changed as the guide says for an intake that is added on the same machine.
+    let config = fs::read_to_string(site.path().join("intake-chicago.toml")).unwrap();
+    let config = config.replacen(r#"city = "chicago""#, r#"city = "oslo""#, 1);
+    fs::write(site.path().join("intake-oslo.toml"), format!("index = 3\n{config}")).unwrap();
+    assert!(site.ok("check --config intake-oslo.toml").starts_with("ok: intake in oslo"));
+}
+
+#[test]
+#[should_panic(expected = "no intake confirmed the purge")]
+fn known_issue_an_edge_that_joined_with_a_private_authority_passes_no_purge_on() {
+    let mut machines = Machines::prepare();
+    let (root, london) = (machines.site.path().to_owned(), machines.site.ip(0));
+    let issued = rcgen::generate_simple_self_signed([london.clone()]).unwrap();
+    fs::write(root.join("intake-london/certificate.pem"), issued.cert.pem()).unwrap();
+    fs::write(root.join("intake-london/key.pem"), issued.signing_key.serialize_pem()).unwrap();
+    let path = root.join("intake-london/intake-london.toml");
+    let tls = "\n[intake.tls]\ncertificate = 'certificate.pem'\nkey = 'key.pem'\n";
+    fs::write(&path, fs::read_to_string(&path).unwrap() + tls).unwrap();
+    machines.restart(&[0, 1, 2]);
+
+    let site = &machines.site;
+    fs::write(root.join("token"), machines.run(1, "operator add --role join")).unwrap();
+    let access =
+        format!("--intake https://{london}:7402 --ca intake-london/certificate.pem --token-file token");
+    site.ok(&format!("node join {access} --city oslo --dir edge-oslo"));
+    // The config is for a machine of its own.
+    let path = root.join("edge-oslo/edge.toml");
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    let listen = format!("{}:8080", site.ip(4));
+    config.insert("address".into(), format!("{}:7410", site.ip(4)).into());
+    config.insert("admin".into(), site.admin(4).into());
+    let role = config["edge"].as_table_mut().unwrap();
+    role.insert("listen".into(), listen.as_str().into());
+    role.insert("data".into(), "data".into());
+    fs::write(path, config.to_string()).unwrap();
+    let _edge = site.start("edge-oslo/edge");
+    site.await_status(4, |status| status["ready"] == true);
+
+    let purge = client().request("PURGE".parse().unwrap(), format!("http://{listen}/"));
+    let reply = purge.header("host", "a.example").bearer_auth(&machines.tokens[0]).send().unwrap();
+    let (status, text) = (reply.status(), reply.text().unwrap());
+    assert_eq!(status, 200, "{text}");
+}

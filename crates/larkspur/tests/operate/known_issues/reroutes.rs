@@ -1,0 +1,83 @@
+//! A change of origin waits for a lease that no edge holds any longer.
+
+use std::fs;
+
+use larkspur_harness::Signal;
+
+use crate::common::eventually;
+use crate::machines::{EDGE, Machines};
+use crate::reroutes::stop_edge;
+use crate::site::NODES;
+
+/// The edge takes its first readers once its origin lease is on a majority of disks.
+fn start_edge(machines: &mut Machines) {
+    machines.restart(&[EDGE]);
+    eventually("the edge serves", || machines.read("b.example").is_ok());
+}
+
+fn start_intakes() -> Machines {
+    let mut machines = Machines::prepare();
+    machines.restart(&[0, 1, 2]);
+    machines
+}
+
+#[track_caller]
+fn run_until_done(machines: &Machines, line: &str) {
+    eventually(line, || machines.site.run(line).status.success());
+}
+
+/// The time limit begins only when nothing but origin leases is left to wait for.
+#[track_caller]
+fn assert_reroute_is_done(machines: &Machines) {
+    let reroute = machines.on(0, "publisher set a --origin http://127.0.0.1:9");
+    run_until_done(machines, &format!("{reroute} --no-wait"));
+    machines.site.await_status(0, |status| {
+        status["intake"]["table_done"] == status["intake"]["node"]["table_version"]
+    });
+    let said = machines.site.run(&format!("{reroute} --timeout-s 12"));
+    assert!(said.status.success(), "the change of origin hangs: {said:?}");
+}
+
+#[test]
+#[should_panic(expected = "the change of origin hangs")]
+fn known_issue_a_goodbye_that_one_intake_missed_hangs_a_change_of_origin() {
+    let mut machines = start_intakes();
+    // Without Chicago, London must know every lease for this change to be done, and must store the edge's.
+    machines.daemons[2] = None;
+    run_until_done(&machines, &machines.on(0, "publisher set a --origin http://127.0.0.1:1"));
+    start_edge(&mut machines);
+    machines.restart(&[2]);
+
+    machines.daemons[0] = None;
+    stop_edge(&mut machines, Signal::TERM);
+    machines.restart(&[0]);
+    machines.daemons[2] = None;
+    assert_reroute_is_done(&machines);
+}
+
+#[test]
+#[should_panic(expected = "the change of origin hangs")]
+fn known_issue_new_keys_for_a_running_edge_hang_a_change_of_origin() {
+    let mut machines = start_intakes();
+    start_edge(&mut machines);
+    let site = &machines.site;
+    site.ok("node enrol lima-2");
+    let secrets = site.path().join(NODES[EDGE]).join("lima-1.secrets.toml");
+    fs::rename(site.path().join("lima-2.secrets.toml"), secrets).unwrap();
+    site.await_status(EDGE, |status| status["enrolled_as"] == "lima-2");
+    assert_reroute_is_done(&machines);
+}
+
+#[test]
+#[should_panic(expected = "the change of origin hangs")]
+fn known_issue_a_crashed_edge_at_a_new_address_hangs_a_change_of_origin() {
+    let mut machines = start_intakes();
+    start_edge(&mut machines);
+    stop_edge(&mut machines, Signal::KILL);
+    let (site, name) = (&machines.site, format!("{0}/{0}", NODES[EDGE]));
+    site.edit(&format!("{name}.toml"), &site.admin(EDGE), &site.admin(4));
+    site.edit(&format!("{name}.toml"), &site.ip(EDGE), &site.ip(4));
+    let _edge = site.start(&name);
+    site.await_status(4, |status| status["ready"] == true);
+    assert_reroute_is_done(&machines);
+}
