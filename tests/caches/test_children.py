@@ -364,6 +364,31 @@ class Varnish(Children):
             sub vcl_backend_fetch {{ larkspur.try_shield(shield, same_as = "{same_as}"); }}"""
         return sites.varnish(replace(sites.beside(self.cluster), origin_port=backend), vcl)
 
+    def test_a_director_keeps_its_turns_whether_the_shield_answers_refuses_or_is_dead(self) -> None:
+        other = self.enterContext(serving(OriginServer(("127.0.0.1", 0), OtherSite))).server_port
+        for shield in self.shield, free_port():
+            vcl = f"""import directors; backend shield {{ .host = "127.0.0.1:{shield}"; }}
+                backend other {{ .host = "127.0.0.1:{other}"; }}
+                sub vcl_init {{
+                    new origins = directors.round_robin();
+                    origins.add_backend(origin); origins.add_backend(other);
+                }}
+                sub vcl_recv {{ set req.backend_hint = origins.backend(); }}
+                sub vcl_backend_fetch {{ larkspur.try_shield(shield, origins.backend()); }}"""
+            with sites.varnish(sites.beside(self.cluster), vcl) as child:
+                bodies = [child.get(f"{self.path}/{page}").body for page in range(6)]
+            self.assertEqual(sorted(bodies), [b"1"] * 3 + [b"another site"] * 3)
+
+    def test_a_host_header_does_not_make_another_server_the_origin(self) -> None:
+        port = self.cluster.origin_port
+        self.enterContext(serving(OriginServer(("127.0.0.2", port), OtherSite)))
+        vcl = f"""backend shield {{ .host = "127.0.0.1:{self.shield}"; }}
+            backend moved {{ .host = "127.0.0.2:{port}"; .host_header = "127.0.0.1"; }}
+            sub vcl_recv {{ set req.backend_hint = moved; }}
+            sub vcl_backend_fetch {{ larkspur.try_shield(shield, moved); }}"""
+        with sites.varnish(sites.beside(self.cluster), vcl) as child:
+            self.assertEqual(child.get(self.path).body, b"another site")
+
     def test_the_shield_can_stand_in_for_a_director(self) -> None:
         vcl = f"""import directors; backend shield {{ .host = "127.0.0.1:{self.shield}"; }}
             sub vcl_init {{ new origins = directors.round_robin(); origins.add_backend(origin); }}

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use larkspur_policy::{DEFAULT_GATE, SharedGate};
 use larkspur_tier::vcl::VclInputs;
 
+use crate::backend::HostHeaders;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, some, text};
 use crate::watch;
@@ -15,6 +16,7 @@ pub struct VclSettings {
     pub gate: Arc<SharedGate>,
     pub lookups: Arc<watch::Lookups>,
     pub reading: VclInputs,
+    pub host_headers: HostHeaders,
     pub default_backend: Ptr<VCL_BACKEND>,
     pub intakes: Vec<VCL_BACKEND>,
 }
@@ -51,10 +53,12 @@ extern "C" fn vmod_event(ctx: Ctx, mut vcl: Vcl, event: vcl_event_e) -> i32 {
     if event == VCL_EVENT_LOAD {
         let compiled = vcl.compiled();
         let sources = unsafe { std::slice::from_raw_parts(compiled.srcbody, compiled.nsrc as usize) };
+        let sources = Vec::from_iter(sources.iter().copied().map(text));
         let settings = Box::new(VclSettings {
             gate: SharedGate::new(DEFAULT_GATE.into()).into(),
             lookups: Arc::default(),
-            reading: VclInputs::of(&Vec::from_iter(sources.iter().copied().map(text))),
+            reading: VclInputs::of(&sources),
+            host_headers: HostHeaders::of(&sources),
             default_backend: Ptr(compiled.default_director),
             intakes: Vec::new(),
         });

@@ -6,6 +6,7 @@ use std::ptr::null;
 
 use larkspur_policy::{OldCopy, Refill, Spelling, Usable};
 
+use crate::backend::PickedBackend;
 use crate::config::{Vcl, VclSettings};
 use crate::handover::Handover;
 use crate::http::{ASKED, DEMAND, IF_MODIFIED_SINCE, IF_NONE_MATCH, VarnishHeaderName, X_VARNISH};
@@ -34,6 +35,8 @@ pub struct BackendTask {
     hinted: VCL_BACKEND,
     pub origin: VCL_BACKEND,
     pub shield: VCL_BACKEND,
+    /// What `origin` stood for in the demand, until the origin has been asked once.
+    pub picked: Option<PickedBackend>,
     /// For how long the shield had held its reply, until the object has been backdated by that.
     pub held_s: f64,
     /// The old object, while Varnish is not to know that the reply would replace it.
@@ -98,6 +101,7 @@ impl BackendTask {
             hinted,
             origin: null(),
             shield: null(),
+            picked: None,
             held_s: 0.0,
             spared: None,
         })

@@ -4,7 +4,7 @@ use std::ffi::c_char;
 
 use larkspur_policy::{StoragePlan, Wishes};
 
-use crate::backend::server_names;
+use crate::backend::{PickedBackend, server_names};
 use crate::config::Vcl;
 use crate::fetch::{BackendTask, Leg};
 use crate::http::{DEMAND, HOST, VARY, split};
@@ -28,6 +28,11 @@ extern "C" fn vmod_try_shield(
     let Some(task) = BackendTask::of(ctx, VCL_MET_BACKEND_FETCH) else { return };
     let (bo, request, reading) = (task.bo, Ptr(ctx.http_bereq), &vcl.settings().reading);
     let origin = if origin.is_null() { *vcl.settings().default_backend } else { origin };
+    if let Some(picked) = task.picked.as_ref().and_then(PickedBackend::get)
+        && ctx.backend() == task.origin
+    {
+        return ctx.set_backend(picked);
+    }
     // With no `Host`, the shield's backend would supply its own.
     let can_stand_in = task.shield.is_null() && can_retry(bo) && ctx.backend() == origin && request.has(HOST);
     if !can_stand_in || reading.goes_by_reader || reading.remembers_misses {
@@ -41,7 +46,11 @@ extern "C" fn vmod_try_shield(
         return task.refill.pass_over_shield();
     }
     match text(same_as) {
-        b"" => task.refill.name_backends(server_names(ctx, origin).iter().map(String::as_bytes)),
+        b"" => {
+            let picked = task.picked.insert(PickedBackend::of(ctx, origin));
+            let names = server_names(ctx, picked, &vcl.settings().host_headers);
+            task.refill.name_backends(names.iter().map(String::as_bytes));
+        }
         url => task.refill.name_backends([url]),
     }
     if !task.write_demand() {
@@ -82,6 +91,10 @@ impl BackendTask {
 #[unsafe(no_mangle)]
 extern "C" fn vmod_shield_failed(ctx: Ctx) -> VCL_BOOL {
     let Some(task) = BackendTask::of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR) else { return 0 };
+    // The operator's own retry asks the director again.
+    if task.leg == Leg::AtOrigin && task.picked.take().is_some_and(|it| it.get() == Some(ctx.backend())) {
+        ctx.set_backend(task.origin);
+    }
     task.leg = match task.leg {
         // VCL has chosen another backend since.
         Leg::AtShield if ctx.backend() != task.shield => Leg::AtOrigin,
