@@ -1,7 +1,7 @@
 //! This edge as a shield alters nothing. The origin gets a child's request, and the child gets the origin's reply and a label.
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use http::header::{AGE, DATE, EXPIRES, TE, TRAILER};
@@ -81,10 +81,24 @@ impl AdmittedChild {
 
     /// Refuses a child that would itself ask another server, since that may have another site.
     pub fn check_origin(&self, origin: &url::Url) -> Result<(), ErrorReply> {
+        static REFUSALS: AtomicU64 = AtomicU64::new(0);
         let backends = &self.demand.terms().backends;
         let is_same = backends.is_empty() || backends.contains(&backend_key(origin.as_str().as_bytes()));
-        let message = "the edge's backend is not the origin in the table of publishers";
-        is_same.then_some(()).ok_or(ErrorReply(StatusCode::CONFLICT, message))
+        if is_same {
+            return Ok(());
+        }
+        let refusals = REFUSALS.fetch_add(1, Ordering::Relaxed) + 1;
+        if refusals.is_power_of_two() {
+            tracing::warn!(
+                %origin,
+                refusals,
+                "refused a child whose backend is not this origin: if it is the same site, give the child `same_as`"
+            );
+        }
+        Err(ErrorReply(
+            StatusCode::CONFLICT,
+            "the edge's backend is not the origin in the table of publishers",
+        ))
     }
 
     /// Whether the body can serve this child, if need be after a 304.

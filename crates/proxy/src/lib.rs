@@ -33,9 +33,9 @@ mod rules;
 mod settings;
 mod shares;
 mod shields;
+mod slow_readers;
 mod state;
 mod throttles;
-mod uploads;
 mod waiting;
 
 pub use daemon::run;

@@ -92,7 +92,7 @@ impl Proxy {
         self.readers.resize(self.shares.readers / divisor);
         self.readers.set_exhausted(room == 0);
         self.waiting.resize(self.shares.readers / divisor);
-        self.uploads.resize(self.shares.readers / divisor);
+        self.slow_readers.resize(self.shares.readers / divisor);
         self.origins.resize(self.shares.fetches / divisor);
     }
 }

@@ -1,5 +1,6 @@
 //! A read that no fresh copy can serve: it joins a fetch or begins one, and does as the gate says.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ enum MissStep {
 struct Miss {
     proxy: Arc<Proxy>,
     read: Arc<ReaderRequest>,
+    peer: SocketAddr,
     reader: WaitingReader,
     came: Time,
     /// Set when the reader first has to wait.
@@ -50,11 +52,20 @@ struct Miss {
 }
 
 /// `None` if the request must be routed again, since its origin may have changed while it waited.
-pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>) -> Option<Response> {
+pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAddr) -> Option<Response> {
     let came = proxy.clock.now();
     let reader = proxy.gate.reader(came);
-    let mut miss =
-        Miss { proxy, read, reader, came, reason: None, place: None, variant: None, saw_failure: false };
+    let mut miss = Miss {
+        proxy,
+        read,
+        peer,
+        reader,
+        came,
+        reason: None,
+        place: None,
+        variant: None,
+        saw_failure: false,
+    };
     let mut recalled = miss.proxy.recall(&miss.read).await;
     if let Some(response) = recalled.as_ref().and_then(|resource| miss.hit_from_disk(resource)) {
         return Some(response);
@@ -261,6 +272,11 @@ impl Miss {
     }
 
     fn take_own(&mut self, outcome: &FlightOutcome, own: Option<Response>) -> Option<Response> {
+        let own = own.map(|own| match outcome {
+            // A shared body is fetched at the origin's pace.
+            FlightOutcome::Shared { .. } => own,
+            _ => own.map(|body| self.proxy.slow_readers.watch_reply(self.peer, &self.read, body)),
+        });
         match *outcome {
             FlightOutcome::Failed { failure, .. } => Some(self.fail(failure)),
             // A purge that has overtaken the reply will reach the child too, whose own rules then decide.

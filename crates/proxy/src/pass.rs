@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt};
@@ -21,7 +22,6 @@ use crate::origin::OriginFailure;
 use crate::read::ReaderRequest;
 use crate::reply::{self, ErrorReply, Response};
 use crate::rules::fields;
-use crate::uploads::Upload;
 
 pub async fn answer(
     proxy: Arc<Proxy>,
@@ -32,9 +32,22 @@ pub async fn answer(
     if read.method.is_safe() {
         return forward(proxy, read, body, peer).await;
     }
+    if !proxy.slow_readers.may_outlive(peer, &read) {
+        proxy.metrics.forwarded(Reason::Bypass).inc();
+        return fail(OriginFailure::Overloaded);
+    }
+    let departure = CancellationToken::new();
+    let _present = departure.clone().drop_guard();
     // The origin may change the page after this reader has hung up, so the request has a task of its own.
-    let outcome = tokio::spawn(forward(proxy, read, body, peer)).await;
-    outcome.unwrap_or_else(|_| fail(OriginFailure::BadReply))
+    let outcome = tokio::spawn(async move {
+        let mut response = pin!(forward(Arc::clone(&proxy), Arc::clone(&read), body, peer));
+        if let Some(response) = departure.run_until_cancelled(&mut response).await {
+            return response;
+        }
+        let _counted = proxy.slow_readers.depart(peer, &read);
+        response.await
+    });
+    outcome.await.unwrap_or_else(|_| fail(OriginFailure::BadReply))
 }
 
 async fn forward(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming, peer: SocketAddr) -> Response {
@@ -59,8 +72,7 @@ async fn forward(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming, pe
         // An origin may answer first, and leave the upload unread.
         let place = Arc::clone(&place);
         let chunks = body.into_data_stream().map_err(io::Error::other).inspect_ok(move |_| _ = &place);
-        let upload = Upload { peer, held_bytes: read.held_bytes, eviction: eviction.clone() };
-        ProxyBody::Stream(proxy.uploads.watch(upload, chunks.boxed()))
+        ProxyBody::Stream(proxy.slow_readers.watch_upload(peer, &read, chunks.boxed(), eviction.clone()))
     };
     proxy.metrics.fetches.inc();
     match proxy.origins.send(&read, read.method.clone(), headers, body, || proxy.is_current(&read)).await {
@@ -72,7 +84,8 @@ async fn forward(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming, pe
             if fields::take_hidden(&mut reply.headers).keys().any(|name| Tag::is_header(name.as_str())) {
                 reply.headers.insert(HIDDEN_TAGS_HEADER, HeaderValue::from_static("hidden"));
             }
-            let response = reply::assemble(reply.status, reply.headers, ProxyBody::Stream(reply.body));
+            let body = proxy.slow_readers.watch_reply(peer, &read, ProxyBody::Stream(reply.body));
+            let response = reply::assemble(reply.status, reply.headers, body);
             reply::label(response, Forward::new(Reason::Bypass, Some(reply.status.into())))
         }
         Err(_) if eviction.is_cancelled() => fail(OriginFailure::Overloaded),

@@ -101,10 +101,13 @@ impl Proxy {
             };
             let answer = match child {
                 Some(_) => {
-                    Box::pin(acknowledge_after(ACKNOWLEDGE_DELAY, miss::answer(Arc::clone(&self), read)))
-                        .await
+                    Box::pin(acknowledge_after(
+                        ACKNOWLEDGE_DELAY,
+                        miss::answer(Arc::clone(&self), read, address),
+                    ))
+                    .await
                 }
-                None => Box::pin(miss::answer(Arc::clone(&self), read)).await,
+                None => Box::pin(miss::answer(Arc::clone(&self), read, address)).await,
             };
             if let Some(response) = answer {
                 break response;

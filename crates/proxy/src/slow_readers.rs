@@ -1,62 +1,171 @@
-//! Uploads that wait for their readers. A reader chooses the publisher and the pace, so the publishers' shares do not
-//! bound these. Together they may hold a third of the room for requests, which leaves some for every publisher's misses.
+//! Requests to origins that a reader keeps open: unfinished uploads, unread replies, and requests that it has left. A
+//! reader chooses the publisher and the pace, so the publishers' shares do not bound these. One client may hold less than
+//! half of the room for requests in these ways, which leaves some for every publisher's misses.
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use larkspur_service::CancellationToken;
 use larkspur_service::http::{Stall, Stalls};
+use larkspur_service::pool::{FairPool, PoolShare};
+use larkspur_types::Fingerprint;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::body::Chunks;
+use crate::body::{Chunks, ProxyBody};
+use crate::read::ReaderRequest;
 
-pub struct SlowUploads {
+/// A body that ends within this time is never turned away for lack of room.
+const GRACE: Duration = Duration::from_millis(250);
+/// Requests whose readers have left share one part in this many of the room.
+const DEPARTED_PARTS: usize = 6;
+
+pub struct SlowReaders {
     stalls: Stalls,
-    readers_bytes: AtomicUsize,
-    most_uploads: usize,
+    /// These never give way, since their replies may have to invalidate pages.
+    departed: Stalls,
+    departed_by_publisher: FairPool<Fingerprint>,
+    room_bytes: AtomicUsize,
+    max_fetches: usize,
 }
 
-/// One request's part in [`SlowUploads`].
-pub struct Upload {
-    pub peer: SocketAddr,
-    pub held_bytes: usize,
-    /// Fires if it has had to give way.
-    pub eviction: CancellationToken,
+struct Upload {
+    readers: Arc<SlowReaders>,
+    peer: SocketAddr,
+    weight: usize,
+    eviction: CancellationToken,
+    body: Chunks,
+    /// From its first wait to its end, so that a running upload is never taken for a new one.
+    stall: Option<Stall>,
+    grace_ends: Option<Instant>,
 }
 
-impl SlowUploads {
-    pub fn new(readers_bytes: usize, max_fetches: usize) -> Arc<Self> {
-        let most_uploads = max_fetches.div_ceil(3).max(1);
-        Arc::new(Self { stalls: Stalls::default(), readers_bytes: readers_bytes.into(), most_uploads })
+impl SlowReaders {
+    pub fn new(room_bytes: usize, max_fetches: usize) -> Arc<Self> {
+        Arc::new(Self {
+            stalls: Stalls::default(),
+            departed: Stalls::default(),
+            departed_by_publisher: FairPool::new(room_bytes / DEPARTED_PARTS),
+            room_bytes: room_bytes.into(),
+            max_fetches: max_fetches.max(1),
+        })
     }
 
-    pub fn resize(&self, readers_bytes: usize) {
-        self.readers_bytes.store(readers_bytes, Relaxed);
+    pub fn resize(&self, room_bytes: usize) {
+        self.room_bytes.store(room_bytes, Relaxed);
+        self.departed_by_publisher.resize(room_bytes / DEPARTED_PARTS);
     }
 
-    /// The same body, which breaks off if it has to give way.
-    pub fn watch(self: &Arc<Self>, upload: Upload, body: Chunks) -> Chunks {
-        let next = |(uploads, upload, mut body): (Arc<Self>, Upload, Chunks)| async move {
-            let mut chunk = body.try_next().now_or_never();
-            if chunk.is_none() {
-                let _stall = uploads.stall(&upload);
-                chunk = upload.eviction.run_until_cancelled(body.try_next()).await;
-            }
-            let chunk = chunk.ok_or_else(|| io::Error::other("the upload has given way to others"))??;
-            Ok(chunk.map(|chunk| (chunk, (uploads, upload, body))))
+    /// Whether this client may begin a request that would go on without it.
+    pub fn may_outlive(&self, peer: SocketAddr, read: &ReaderRequest) -> bool {
+        !self.departed.has_client(peer)
+            || self.departed_by_publisher.open(read.publisher.everything()).has_room(0)
+    }
+
+    /// Counts a request whose reader has left, until the result is dropped.
+    pub fn depart(&self, peer: SocketAddr, read: &ReaderRequest) -> (Stall, PoolShare<Fingerprint>) {
+        let mut share = self.departed_by_publisher.open(read.publisher.everything());
+        share.overdraw(self.weight(read));
+        (self.departed.enter(peer, share.amount(), CancellationToken::new()), share)
+    }
+
+    /// The same body. If it has to give way, it breaks off and `eviction` fires.
+    pub fn watch_upload(
+        self: &Arc<Self>,
+        peer: SocketAddr,
+        read: &ReaderRequest,
+        body: Chunks,
+        eviction: CancellationToken,
+    ) -> Chunks {
+        let (readers, weight) = (Arc::clone(self), self.weight(read));
+        let upload = Upload { readers, peer, weight, eviction, body, stall: None, grace_ends: None };
+        let next = |mut upload: Upload| async move {
+            let chunk = upload.eviction.clone().run_until_cancelled(upload.next()).await;
+            Ok(chunk.ok_or_else(gave_way)??.map(|chunk| (chunk, upload)))
         };
-        stream::try_unfold((Arc::clone(self), upload, body), next).boxed()
+        stream::try_unfold(upload, next).boxed()
     }
 
-    fn stall(&self, upload: &Upload) -> Stall {
-        let most_bytes = self.readers_bytes.load(Relaxed) / 3;
-        // Each also holds one of the requests to origins. With this least weight, one limit covers both.
-        let weight = upload.held_bytes.max(most_bytes / self.most_uploads);
-        let stall = self.stalls.enter(upload.peer, weight, upload.eviction.clone());
-        self.stalls.trim(most_bytes);
+    /// The same body, which comes straight from an origin. It breaks off if it has to give way.
+    pub fn watch_reply(
+        self: &Arc<Self>,
+        peer: SocketAddr,
+        read: &ReaderRequest,
+        body: ProxyBody,
+    ) -> ProxyBody {
+        struct ReplySource {
+            chunks: Chunks,
+            awaits_origin: bool,
+        }
+        let ProxyBody::Stream(chunks) = body else { return body };
+        let source = Arc::new(Mutex::new(ReplySource { chunks, awaits_origin: false }));
+        let (readers, weight, watched) = (Arc::clone(self), self.weight(read), Arc::downgrade(&source));
+        let end = CancellationToken::new();
+        let ends_with_body = end.clone().drop_guard();
+        // Nothing polls a body that is not being read, so another task must let go of the origin.
+        tokio::spawn(async move {
+            while end.run_until_cancelled(sleep(GRACE)).await.is_some() {
+                if watched.upgrade().is_some_and(|source| !source.lock().awaits_origin) {
+                    let stall = readers.stall(peer, weight, end.clone());
+                    readers.turn_away_if_full(&stall);
+                    end.cancelled().await;
+                }
+            }
+            if let Some(source) = watched.upgrade() {
+                source.lock().chunks = stream::repeat_with(|| Err(gave_way())).boxed();
+            }
+        });
+        ProxyBody::stream(stream::poll_fn(move |context| {
+            let (mut source, _kept) = (source.lock(), &ends_with_body);
+            let next = source.chunks.poll_next_unpin(context);
+            source.awaits_origin = next.is_pending();
+            next
+        }))
+    }
+
+    /// Each also holds one of the requests to origins. With this least weight, one limit covers both.
+    fn weight(&self, read: &ReaderRequest) -> usize {
+        read.held_bytes.max(self.room_bytes.load(Relaxed) / self.max_fetches)
+    }
+
+    fn stall(&self, peer: SocketAddr, weight: usize, eviction: CancellationToken) -> Stall {
+        let stall = self.stalls.enter(peer, weight, eviction);
+        stall.displace_greedy(self.room_bytes.load(Relaxed) / 3);
         stall
     }
+
+    /// A crowd of modest clients may fill a publisher's share, which is half, but not the whole room.
+    fn turn_away_if_full(&self, stall: &Stall) {
+        let room_bytes = self.room_bytes.load(Relaxed);
+        stall.give_way_beyond(room_bytes / 3, room_bytes / 4 * 3);
+    }
+}
+
+impl Upload {
+    async fn next(&mut self) -> io::Result<Option<bytes::Bytes>> {
+        if self.stall.is_none() {
+            if let Some(chunk) = self.body.try_next().now_or_never() {
+                return chunk;
+            }
+            self.stall = Some(self.readers.stall(self.peer, self.weight, self.eviction.clone()));
+            self.grace_ends = Some(Instant::now() + GRACE);
+        }
+        if let Some((stall, grace_ends)) = self.stall.as_ref().zip(self.grace_ends) {
+            if let Ok(chunk) = timeout_at(grace_ends, self.body.try_next()).await {
+                return chunk;
+            }
+            self.grace_ends = None;
+            self.readers.turn_away_if_full(stall);
+        }
+        self.body.try_next().await
+    }
+}
+
+fn gave_way() -> io::Error {
+    io::Error::other("a slow reader has given way to others")
 }

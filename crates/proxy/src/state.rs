@@ -23,8 +23,8 @@ use crate::origin::OriginClient;
 use crate::read::ReaderRequest;
 use crate::shares::Shares;
 use crate::shields::Shields;
+use crate::slow_readers::SlowReaders;
 use crate::throttles::Throttles;
-use crate::uploads::SlowUploads;
 use crate::waiting::Waiting;
 
 /// The cache and its HTTP side. Whoever holds a clone of the gate feeds it purges and confirmations.
@@ -37,7 +37,7 @@ pub struct Proxy {
     pub(crate) shares: Shares,
     pub(crate) readers: Arc<ConnectionBudget>,
     pub(crate) waiting: Waiting,
-    pub(crate) uploads: Arc<SlowUploads>,
+    pub(crate) slow_readers: Arc<SlowReaders>,
     pub(crate) flights: Flights,
     pub(crate) origins: Arc<OriginClient>,
     pub(crate) throttles: Throttles,
@@ -73,7 +73,7 @@ impl Proxy {
             shares,
             readers: ConnectionBudget::new(shares.reader_files, shares.readers),
             waiting: Waiting::new(shares),
-            uploads: SlowUploads::new(shares.readers, settings.max_fetches.min(shares.fetch_files)),
+            slow_readers: SlowReaders::new(shares.readers, settings.max_fetches.min(shares.fetch_files)),
             freezes: FreezeWatch::new(clock.clone()),
             flights: Flights::default(),
             shields: Shields::new(&settings.shields, &origins),

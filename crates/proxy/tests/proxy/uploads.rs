@@ -1,4 +1,4 @@
-//! Readers who leave a `POST` unfinished, or do not wait for its reply.
+//! Readers who leave a `POST` unfinished, or do not take a reply.
 
 use std::time::Duration;
 
@@ -51,5 +51,50 @@ async fn one_connections_unfinished_uploads_leave_room_for_misses_and_for_anothe
         }
         asked.reply(200, "", "saved").await;
         assert_eq!(reply.await.unwrap().status(), 200);
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_leaves_many_posts_is_refused_more_and_misses_go_on() {
+    let rig = Rig::with(EdgeSettings { max_fetches: 60, ..EdgeSettings::default() }).await;
+    let (mut reader, mut left) = (plain_http2(&rig).await, Vec::new());
+    let refusal = loop {
+        let post = Request::post("http://p0.example/").body(()).unwrap();
+        let (reply, mut stream) = reader.send_request(post, true).unwrap();
+        tokio::select! {
+            asked = rig.asked() => left.push(asked),
+            refusal = reply => break refusal.unwrap(),
+        }
+        stream.send_reset(h2::Reason::CANCEL);
+    };
+    assert_eq!(refusal.status(), 503);
+    assert!(left.len() < 30, "they hold the publisher's whole share");
+    rig.miss("/", FRESH, "page").await;
+}
+
+#[tokio::test]
+async fn one_connections_unread_replies_give_up_their_fetches() {
+    for method in ["GET", "POST"] {
+        let rig = Rig::with(EdgeSettings { max_fetches: 30, ..EdgeSettings::default() }).await;
+        let socket = tokio::net::TcpStream::connect(rig.edge).await.unwrap();
+        let handshake =
+            h2::client::Builder::new().initial_window_size(1).handshake::<_, bytes::Bytes>(socket);
+        let (mut greedy, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        let (mut unread, mut closures) = (Vec::new(), tokio::task::JoinSet::new());
+        for page in 0..15 {
+            let request = Request::builder().method(method).uri(format!("http://p0.example/{page}"));
+            let (reply, _) = greedy.send_request(request.body(()).unwrap(), true).unwrap();
+            let mut asked = rig.asked().await;
+            asked.start(200, "Cache-Control: private").await;
+            asked.write(&"x".repeat(64 << 10)).await;
+            unread.push(reply.await.unwrap());
+            closures.spawn(async move { asked.stream.read_line(&mut String::new()).await });
+        }
+        // A third of the fetches may stay.
+        for _ in 0..5 {
+            timeout(Duration::from_secs(20), closures.join_next()).await.expect("a fetch is given up");
+        }
+        rig.miss("/", FRESH, "page").await;
     }
 }

@@ -13,6 +13,8 @@ use tokio_util::sync::CancellationToken;
 
 /// Nobody gives way to one who holds nearly as much, so ordinary readers on a full server do not end each other's replies.
 const MARGIN_BYTES: usize = 512 << 10;
+/// An ordinary reader has no more slow transfers than this at once.
+const MODEST_WAITS: usize = 6;
 
 /// Clones share the record.
 #[derive(Clone, Default)]
@@ -79,7 +81,19 @@ fn client_of(peer: SocketAddr) -> IpAddr {
     }
 }
 
+/// The most that an ordinary reader holds in waits of this size.
+fn modest_bytes(each_bytes: usize) -> usize {
+    MODEST_WAITS * each_bytes.max(MARGIN_BYTES)
+}
+
 impl StallLedger {
+    /// Whether this wait is one of many on its connection, or its address holds far more than the rival's.
+    fn is_greedy(&self, key: StallKey, rival: SocketAddr) -> bool {
+        let (client, modest) = (client_of(key.0), modest_bytes(self.stalls[&key].bytes));
+        self.connections[&client].of(key.0) > modest
+            || self.clients.of(client) > 2 * self.clients.of(client_of(rival)) + modest
+    }
+
     fn change(&mut self, peer: SocketAddr, change: impl Fn(usize) -> usize) {
         let client = client_of(peer);
         self.clients.change(client, &change);
@@ -139,12 +153,9 @@ impl Stalls {
         Stall { stalls: self.clone(), key, bytes }
     }
 
-    /// Evicts the heaviest until the rest hold no more than this.
-    pub fn trim(&self, most_bytes: usize) {
-        let mut ledger = self.0.lock();
-        while let Some(key) = ledger.heaviest().filter(|_| ledger.bytes > most_bytes) {
-            ledger.evict(key);
-        }
+    /// Whether any wait is for this peer's address.
+    pub fn has_client(&self, peer: SocketAddr) -> bool {
+        self.0.lock().clients.of(client_of(peer)) > 0
     }
 
     /// Evicts those who hold far more than `peer`, or else than a new connection of their own would. Returns whether
@@ -163,6 +174,26 @@ impl Stalls {
 }
 
 impl Stall {
+    /// Evicts the heaviest while all hold more than this, but spares ordinary readers and this one's equals.
+    pub fn displace_greedy(&self, most_bytes: usize) {
+        let mut ledger = self.stalls.0.lock();
+        while ledger.bytes > most_bytes
+            && let Some(key) = ledger.heaviest().filter(|&key| ledger.is_greedy(key, self.key.0))
+        {
+            ledger.evict(key);
+        }
+    }
+
+    /// Evicts this wait if the others hold more than the limit. An ordinary reader has the second limit.
+    pub fn give_way_beyond(&self, most_bytes: usize, most_bytes_if_modest: usize) {
+        let mut ledger = self.stalls.0.lock();
+        let is_modest = ledger.clients.of(client_of(self.key.0)) <= modest_bytes(self.bytes);
+        let limit = if is_modest { most_bytes_if_modest } else { most_bytes };
+        if ledger.stalls.contains_key(&self.key) && ledger.bytes - self.bytes > limit {
+            ledger.evict(self.key);
+        }
+    }
+
     /// Call it after an eviction, before freeing part of the memory. That part would otherwise count as room twice.
     pub(super) fn give_back(&mut self, bytes: usize) {
         let bytes = bytes.min(self.bytes);
@@ -197,12 +228,32 @@ mod tests {
         let stalls = Stalls::default();
         let waits =
             [("192.0.2.1:1", 6), ("[2001:db8::1]:1", 3), ("[2001:db8::2]:1", 2), ("[2001:db8::2]:1", 2)]
-                .map(|(peer, kib)| enter(&stalls, peer, kib));
-        stalls.trim(12 << 10);
+                .map(|(peer, mib)| enter(&stalls, peer, mib << 10));
+        assert!(stalls.make_room(None, 1 << 20));
         assert_eq!(waits.each_ref().map(|wait| wait.1.is_cancelled()), [false, false, true, false]);
         drop(waits);
         let ledger = stalls.0.lock();
         assert_eq!((ledger.bytes, ledger.leaving_bytes, ledger.connections.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn among_equals_the_newcomer_gives_way_and_a_heavy_address_gives_way_to_a_light_one() {
+        let arrive = |stalls: &Stalls, peer: &str| {
+            let wait = enter(stalls, peer, 1024);
+            wait.0.displace_greedy(10 << 20);
+            wait.0.give_way_beyond(10 << 20, 20 << 20);
+            wait
+        };
+        let running = |waits: &[(Stall, CancellationToken)]| {
+            Vec::from_iter((0..waits.len()).filter(|&at| !waits[at].1.is_cancelled()))
+        };
+        let (many, one) = (Stalls::default(), Stalls::default());
+        let crowd = Vec::from_iter((1..30).map(|host| arrive(&many, &format!("192.0.2.{host}:1"))));
+        assert_eq!(running(&crowd), Vec::from_iter(0..21));
+        let balanced = Vec::from_iter((1..30).map(|port| arrive(&one, &format!("192.0.2.1:{port}"))));
+        assert_eq!(running(&balanced), Vec::from_iter(0..11));
+        assert!(!arrive(&one, "192.0.2.2:1").1.is_cancelled());
+        assert_eq!(running(&balanced).len(), 9);
     }
 
     #[test]
