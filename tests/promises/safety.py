@@ -438,6 +438,18 @@ def longest_queued_s(history: History, purge: Purge, edge: str, thin_link: Fault
     return max(0, min(thin_link.latest, through) - max(thin_link.earliest, purge.sent))
 
 
+def was_held_back(history: History, read: Read) -> bool:
+    """An edge spares an origin that has just been down, and gives its own copy with no request."""
+    return (
+        is_confirmed_fallback(read)
+        and any(
+            fault.kind == "origin_down" and fault.start < read.end and read.start < fault.end + 5
+            for fault in history.faults
+        )
+        and may_have_held(history, read)
+    )
+
+
 def right_page(history: History) -> Finding:
     """The body is the page that was asked for, as the origin gave it, and Cache-Status tells the truth."""
     finding = Finding()
@@ -450,7 +462,7 @@ def right_page(history: History) -> Finding:
         # A shield that was given up on may still fetch for the read, but not the copy that it got.
         gave_up = "after-error" in read.cache_status and bool(history.shields_of[read.edge])
         is_own_copy = not fetched or (gave_up and bool(fetch and fetch.read != read.number))
-        truthful = is_own_copy if read.hit else fetched or shared
+        truthful = is_own_copy if read.hit else fetched or shared or was_held_back(history, read)
         finding.judge(genuine and truthful, read, fetch)
     return finding
 

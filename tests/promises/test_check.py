@@ -581,6 +581,14 @@ class CheckerTest(unittest.TestCase):
                     story.doctor("newer copy", fetch=999)
                 self.assertEqual(len(safety.right_page(story.history()).violations), violations)
 
+    def test_a_fallback_needs_no_fetch_only_just_after_the_origin_was_down(self) -> None:
+        for detail, ago_s, violations in ("stale-if-error", 2, 0), ("stale-if-error", 6, 1), ("other", 2, 1):
+            with self.subTest(detail=detail, ago_s=ago_s):
+                story = Story().doctor("bystander", cache_status=f"x; fwd=stale; detail={detail}")
+                end = story.named["bystander"].start - ago_s
+                story.events.append(Fault("origin_down", end - 1, end - 1, end, end))
+                self.assertEqual(len(safety.right_page(story.history()).violations), violations)
+
     def test_a_wait_for_a_receipt_need_not_be_refused_if_it_can_have_been_saved(self) -> None:
         for sent, waited, violations in [(39.5, True, 0), (39.5, False, 1), (45, True, 1)]:
             story = Story().doctor("refused", status=NO_REPLY, sent=sent, end=50, waited=waited)
