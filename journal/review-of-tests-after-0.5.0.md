@@ -90,3 +90,5 @@ These are the remedies in the Python tests. The changed checker judged the seven
 | 30 s for `node revoke` | Not taken. Those two took over 31 s, so 30 s leaves no room under load. It keeps 47 s, and the timed check judges the wait. |
 | `running` | Not yet. With the change, no suite that was run to its end met a cache that ignored SIGTERM, but not all were. |
 | nginx's HTTP/2, `SweptVarnish`, and another program on a cache's former port | Not done. |
+
+Later, `unordered_at_start_us` took the tighter formula, after the looser one had failed the checker's own test. The scripted network exempts only catch-up messages with at most four signatures. Hostile chunks have true, absent and false signatures, and the test that stray frames die out is back, with signed frames. The excuse for [a held-back read](bugs/checker-blamed-a-held-back-read.md) was read by a second model, which found it no wider than the documented behaviour.

@@ -50,6 +50,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A damaged request passed for a finished one](a-damaged-request-passed-for-a-finished-one.md)
 - [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
 - [A deleted gate was not made again](a-deleted-gate.md)
+- [A drain is in force before `/readyz` fails](drain-is-in-force-before-readyz-fails.md)
+- [A dropped host empties the cache of the wildcard's owner](dropped-host-empties-wildcard-owners-cache.md)
 - [A failed command was made when a hung disk returned](a-failed-command-was-made-later.md)
 - [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
 - [A file that was cut short revoked nothing](broken-file-revoked-nothing.md)
@@ -94,12 +96,14 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A manager's socket hid that Traffic Server had lost its plugin](a-managers-socket-hid-a-missing-plugin.md)
 - [A master copy that went to alternating intakes held back its revocations](master-copy-at-alternating-intakes.md)
 - [A mended label held every receipt](a-mended-label-held-every-receipt.md)
+- [A missed server refuses its file after a rekey](missed-server-refuses-its-file-after-rekey.md)
 - [A module of 0.5.0 with many workers held every receipt](an-old-module-with-many-workers-held-receipts.md)
 - [A moved folder was a copy for good](moved-folder-stayed-a-copy.md)
 - [A moved host was served stale from its former owner](moved-host-is-served-stale.md)
 - [A name that did not resolve blocked an era](unresolved-name-blocks-an-era.md)
 - [A narrow token read the reason of a wider purge](a-narrow-token-read-a-reason.md)
 - [A network of one intake acknowledged on one disk, unasked](one-intake-acknowledges.md)
+- [A new `no-cache` page still becomes a 304](no-cache-page-still-becomes-304.md)
 - [A new agent ended the wait for a cache that had moved](a-new-agent-ended-a-hold.md)
 - [A new agent took a paused, unguarded cache for a dead one](a-new-agent-took-a-paused-cache-for-a-dead-one.md)
 - [A new intake counted a returning server twice](a-returning-server-was-counted-twice.md)
@@ -134,6 +138,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A relay overruled its config's `Accept-Encoding`](a-relay-overruled-its-configs-accept-encoding.md)
 - [A relay's rule hid tags from the cache in front](a-relays-rule-hid-tags-from-the-cache-in-front.md)
 - [A reload onto another port ended a hold](a-reload-to-another-port-ended-a-hold.md)
+- [A removed intake takes its successor's place](removed-intake-takes-its-successors-place.md)
 - [A removed intake waited for one keeper](a-leaver-waited-for-one-keeper.md)
 - [A removed intake whose disk had failed never exited](removed-intake-with-a-failed-disk.md)
 - [A repeated removal was called in force while an edge asked the former origin](repeated-removal-is-in-force-too-early.md)
@@ -170,6 +175,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A shield gave a waiting child the copy that the awaited purge had killed](a-waiting-child-got-a-purged-copy.md)
 - [A shield mixed what an nginx child kept apart by cache zone](a-shield-mixed-a-childs-zones.md)
 - [A shield mixed what its child kept apart](a-shield-mixed-what-its-child-kept-apart.md)
+- [A shield sent a director's load to one backend](shield-took-a-directors-turns.md)
 - [A shield stored what its child withheld](a-shield-stored-what-its-child-withheld.md)
 - [A shield went on serving a child's former backend](shield-serves-a-former-backend.md)
 - [A shield's 304 had another reader's cookie](a-shields-304-had-anothers-cookie.md)
@@ -188,6 +194,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A stolen edge can purge for a publisher that has a `purge_from`](stolen-edge-purges-for-a-publisher.md)
 - [A stolen server emptied every cache](a-stolen-server-emptied-every-cache.md)
 - [A stolen server holds up receipts](a-stolen-server-holds-up-receipts.md)
+- [A stopped cache holds up receipts of hard purges](stopped-cache-holds-hard-purge-receipts.md)
 - [A stopped grantor set its edges' estimates back](a-stopped-grantor-set-estimates-back.md)
 - [A sweep stood in for the first purge only](a-sweep-stood-in-for-the-first-purge-only.md)
 - [A third intake's slow clock dated purges late](a-third-clock-dated-purges-late.md)
@@ -206,6 +213,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [After a restore, the history mixed up two networks' purges at one position](history-mixes-two-networks.md)
 - [After an upgrade, a newcomer stands in for an edge that is cut off](a-newcomer-stood-in-after-an-upgrade.md)
 - [Amid an upgrade, a command blamed the secrets](an-upgrade-blamed-the-secrets.md)
+- [An added intake refuses a removed one's address](added-intake-refuses-a-removed-ones-address.md)
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
 - [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
 - [An edge could lose its authorities for good, and never read `origin_ca` again](authorities-for-origins.md)
@@ -262,6 +270,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Behind an nginx shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-nginx.md)
 - [Beside a second cache, a reload without the module went unseen](a-reload-without-the-module-went-unseen.md)
 - [Beside a stopped intake, the file passed for the table](the-file-passed-for-the-table.md)
+- [Cancelled `POST`s had every miss refused](cancelled-posts-lock-out-misses.md)
 - [Catch-up collapsed behind a deep queue](catch-up-behind-a-deep-queue.md)
 - [Catch-up crawled where a link's delay varies](catch-up-when-delay-varies.md)
 - [Catch-up lingered on a confirmed edge](catch-up-lingers-after-a-burst.md)
@@ -302,9 +311,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Lost changes raised no alarm once the restored table had passed the edges' version](lost-changes-behind-a-higher-version.md)
 - [Lost logs and tables passed for new ones](lost-files-passed-for-new.md)
 - [Members waited for seeders that never came](members-waited-for-seeders-that-never-came.md)
+- [New uploads broke off running ones](new-uploads-broke-off-running-ones.md)
 - [No edge joined a restore on new addresses from a backup older than a `node revoke`](moved-restore-with-an-earlier-key.md)
 - [No purge reached a Varnish behind a default nginx](no-purge-reached-varnish-behind-a-default-nginx.md)
 - [No purge reached a fragment whose page's host was rewritten](a-fragment-lost-its-publisher.md)
+- [Old peers slowed an upgraded server's catch-up](old-peers-slowed-an-upgraded-servers-catch-up.md)
 - [On a small edge with many threads, a scan evicted the hot pages](a-scan-evicted-hot-pages.md)
 - [One 503 from the origin cost an unconfirmed Varnish its copy](an-error-replaced-an-unconfirmed-object.md)
 - [One cache's many sockets hid that another had lost its module](many-sockets-hid-an-unguarded-cache.md)
@@ -347,6 +358,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Tests that could pass or fail by chance](tests-that-could-pass-or-fail-by-chance.md)
 - [The agent forgot a cache that was down when another started](a-cache-that-was-down-was-forgotten.md)
 - [The census counted a server beside its successor](census-counts-a-server-twice.md)
+- [The checker blamed a read that was held back](checker-blamed-a-held-back-read.md)
 - [The checker held a child to a change that no purge had named](the-checker-held-a-child-to-an-unpurged-change.md)
 - [The command cut a URL at its own host's name](a-url-was-cut-at-its-own-host.md)
 - [The edge made a 304 of a new private page](edge-makes-304-of-a-private-page.md)
@@ -363,6 +375,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The manual's line for ESI at children gave readers the raw template](the-manuals-line-for-esi-gave-raw-templates.md)
 - [The plugin broke a request that `s3_auth` had signed](the-plugin-broke-a-signed-request.md)
 - [The status page drew wrong conclusions from silence](status-page-guesses-at-silence.md)
+- [The third replaced intake never recovers](third-replaced-intake-never-recovers.md)
 - [The way back from a mistaken start kept changes of origin done](way-back-keeps-origins-done.md)
 - [Three near spellings of mended requests still got 200 and missed](three-near-spellings-that-missed.md)
 - [Through a shield, every download of a changed file ended early](shield-keeps-a-sliced-download-broken.md)
@@ -385,9 +398,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Two of Fastly's forms got 200 and missed their page](two-more-requests-that-missed.md)
 - [Two restores never came up once an intake had been moved](restores-after-a-move.md)
 - [Two things that only a Varnish shield does miss some of its child's readers](lines-that-only-a-varnish-shield-has.md)
+- [Unread private replies had every miss refused](unread-private-replies-lock-out-misses.md)
 - [Untidy lists still lost keys](more-rows-of-lists-were-dropped.md)
 - [Uploads to a hung origin had other publishers' hits refused](hung-uploads-refused-others-hits.md)
 - [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
+- [Varnish's `.host_header` kept a former backend behind the shield](host-header-named-a-former-backend.md)
 - [Waiting readers asked a former origin after the change was done](waiting-readers-ask-a-former-origin.md)
 - [What a record under faults still shows](what-the-record-still-shows.md)
 - [What a restore still got wrong](what-a-restore-still-got-wrong.md)

@@ -196,9 +196,9 @@ impl Schedule {
             let own = self.standing[server].absences().find(|absence| absence.contains(&at_us));
             let heard_us = own.map_or(at_us, |absence| absence.end);
             let silence = self.standing[intake].absences().find(|it| it.start <= heard_us && at_us < it.end);
-            let since_us = silence.map_or(arrived_us, |silence| silence.start.min(arrived_us));
+            let silent_us = silence.map_or(0, |silence| at_us.saturating_sub(silence.start));
             (silence.is_some() || self.restarts_within(intake, &(arrived_us..heard_us)))
-                .then_some(heard_us - since_us)
+                .then_some(heard_us.saturating_sub(arrived_us).max(silent_us))
         };
         starts_us.filter_map(unordered_us).fold(0, Micros::max)
     }
