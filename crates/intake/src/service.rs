@@ -146,7 +146,9 @@ impl Service {
         let (publisher, token) = table.token(&TokenHash::of(text)).ok_or(ApiError::WrongToken)?;
         // Under release 0.5.0 a publisher could claim any word, such as one that another's client sends by mistake.
         if token.parent.is_some() && !has_token_form(text) {
-            return Err(ApiError::WrongToken);
+            let message = "the token is not valid: a publisher chose its text, and such tokens no longer work. Make \
+                           another with `larkspur token add` or POST /v1/publishers/ID/tokens, and revoke this one";
+            return Err(ApiError::Other(http::StatusCode::UNAUTHORIZED, "unauthorized", message.into()));
         }
         if has_expired(token) {
             return Err(ApiError::ExpiredToken);

@@ -45,20 +45,31 @@ impl Publishers {
             let holders = FxHashMap::from_iter(holders.map(|holder| (&holder.id, holder)));
             let working = holders.values().flat_map(|it| it.families(|token| family.contains(&token.hash)));
             let stopped = self.former_publishers.iter().flat_map(|it| nested_in(&it.stopped_tokens, &family));
+            let stopped = stopped.filter(|(maker, hash)| !self.knows_better(maker, hash)).map(|it| it.1);
             let found = Vec::from_iter(working.map(|token| token.hash).chain(stopped));
             family.extend(found);
         }
         family
     }
+
+    /// Whether a list of stopped tokens has nothing to add about a token that works again. A record that also has the
+    /// supposed maker names the real parents, and a maker that is already revoked took its descendants along then.
+    fn knows_better(&self, maker: &TokenHash, token: &TokenHash) -> bool {
+        self.by_token_hash(token).is_some_and(|it| it.token(maker).is_some() || self.is_revoked(maker))
+    }
 }
 
-fn nested_in(list: &[TokenHash], makers: &BTreeSet<TokenHash>) -> impl Iterator<Item = TokenHash> {
+/// Pairs of a maker and a token that the list has under it.
+fn nested_in(
+    list: &[TokenHash],
+    makers: &BTreeSet<TokenHash>,
+) -> impl Iterator<Item = (TokenHash, TokenHash)> {
     let mut open = None;
-    list.iter().copied().filter(move |&hash| {
+    list.iter().copied().filter_map(move |hash| {
         open = match open {
             Some(maker) => (maker != hash).then_some(maker),
             None => makers.contains(&hash).then_some(hash),
         };
-        open.is_some()
+        open.map(|maker| (maker, hash))
     })
 }

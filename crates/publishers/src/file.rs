@@ -39,6 +39,9 @@ struct RemovedLine {
     removed_publisher: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     reused_at_ms: Option<u64>,
+    /// A restored table could not revoke them otherwise, and they would return with their publisher's line.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    stopped_tokens: Vec<TokenHash>,
 }
 
 /// See [`Publishers::may_have_had`].
@@ -127,6 +130,7 @@ impl PublishersFile {
         let removed = table.former_publishers.sorted().into_iter().map(|former| RemovedLine {
             removed_publisher: former.id.clone(),
             reused_at_ms: Some(former.reused_at_ms).filter(|&ms| ms > 0),
+            stopped_tokens: former.stopped_tokens.clone(),
         });
         let hosts = (table.former_hosts.sorted().into_iter())
             .map(|former| FormerHostLine { former_host: former.name.clone(), owners: former.owners.clone() });
@@ -236,9 +240,10 @@ impl Parser {
                 table.note_grace(&publisher, FormerGrace { version: table.version(), seconds });
             }
             _ if fields.contains_key("removed_publisher") => {
-                let RemovedLine { removed_publisher: id, reused_at_ms } = read(fields.into())?;
+                let RemovedLine { removed_publisher: id, reused_at_ms, stopped_tokens } =
+                    read(fields.into())?;
                 let reused_at_ms = reused_at_ms.unwrap_or(0);
-                table.note_former_publisher(FormerPublisher { id, reused_at_ms, stopped_tokens: Vec::new() });
+                table.note_former_publisher(FormerPublisher { id, reused_at_ms, stopped_tokens });
             }
             _ if fields.contains_key("operator_token") => {
                 let operator: OperatorToken = read(fields.into())?;

@@ -40,7 +40,11 @@ impl Publishers {
             let Some(was) = old.by_id(id) else { continue };
             if new.as_ref().is_none_or(|new| {
                 new.serve_stale_s < was.serve_stale_s
-                    || (&new.hosts, &new.origin) != (&was.hosts, &was.origin)
+                    || new.origin != was.origin
+                    || was
+                        .hosts
+                        .iter()
+                        .any(|host| self.listed(host).is_none_or(|site| site.publisher.id != *id))
             }) {
                 self.note_grace(
                     id,

@@ -29,6 +29,11 @@ const HARMLESS: &[&str] = &[
     "x-forwarded-port", "x-forwarded-prefix", "x-forwarded-proto", "x-forwarded-protocol", "x-forwarded-scheme",
     "x-forwarded-server", "x-forwarded-ssl", "x-nginx-proxy", "x-original-forwarded-for", "x-original-host",
     "x-queue-start", "x-real-ip", "x-request-start", "x-scheme", "x-unique-id", "x-url-scheme", "x-varnish",
+    // Gateways, about the caller and its connection
+    "x-amzn-apigateway-api-id", "x-amzn-requestid", "x-anonymous-consumer", "x-client-port", "x-consumer-username",
+    "x-forwarded-access-token", "x-forwarded-email", "x-forwarded-groups", "x-forwarded-preferred-username",
+    "x-forwarded-user", "x-original-for", "x-original-proto", "x-ssl-cipher", "x-ssl-protocol",
+    "x-vercel-deployment-url", "x-vercel-forwarded-for", "x-vercel-proxied-for",
     // Clouds
     "akamai-origin-hop", "cf-connecting-ip", "cf-connecting-ipv6", "cf-ew-via", "cf-ray", "cf-visitor", "cf-worker",
     "cloudfront-forwarded-proto", "fastly-client", "fastly-client-ip", "fastly-ff", "fastly-orig-accept-encoding",
@@ -51,6 +56,7 @@ const HARMLESS_FAMILIES: &[&str] = &[
     "ot-tracer-", "sec-ch-", "sec-fetch-", "ssl-client-", "sw8-", "uberctx-", "x-amzn-mtls-", "x-amzn-oidc-",
     "x-amzn-tls-", "x-b3-", "x-blackfire-", "x-datadog-", "x-envoy-", "x-goog-authenticated-", "x-goog-iap-",
     "x-honeycomb-", "x-instana-", "x-newrelic-", "x-ssl-client-", "x-stainless-", "x-vercel-ip-",
+    "x-auth-request-", "x-forwarded-tls",
 ];
 
 /// In these a gateway repeats the request's own target. With any other value, they name another page.
@@ -71,7 +77,10 @@ pub fn refuse_unknown(
 ) -> Result<(), ApiError> {
     refuse(head, |name| {
         let is_in_family = || HARMLESS_FAMILIES.iter().any(|start| name.starts_with(start)) && !selects(name);
-        let is_echo = || ECHOES.contains(&name) && head.headers.get_all(name).iter().all(|it| it == target);
+        let is_echo = || {
+            ECHOES.contains(&name)
+                && head.headers.get_all(name).iter().all(|it| repeats_target(head, target, it.as_bytes()))
+        };
         !(is_used(name) || HARMLESS.contains(&name) || is_in_family() || is_echo())
     })
 }
@@ -79,6 +88,14 @@ pub fn refuse_unknown(
 /// For the APIs that have a fixed place for keys. Their callers' gateways may add any other header.
 pub fn refuse_selectors(head: &RequestHead, used: &[&str]) -> Result<(), ApiError> {
     refuse(head, |name| selects(name) && !used.contains(&name) && !HARMLESS.contains(&name))
+}
+
+/// Whether the value is the request's own target, alone or as a whole URL.
+fn repeats_target(head: &RequestHead, target: &[u8], value: &[u8]) -> bool {
+    value.strip_suffix(target).is_some_and(|start| {
+        let host = start.strip_prefix(b"https://").or(start.strip_prefix(b"http://"));
+        start.is_empty() || host.is_some_and(|host| head.headers.get("host").is_some_and(|own| own == host))
+    })
 }
 
 fn selects(name: &str) -> bool {

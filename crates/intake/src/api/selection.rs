@@ -14,6 +14,8 @@ use crate::order::PurgeOrder;
 use crate::settings::MAX_BODY_BYTES;
 
 const PATTERN_BYTES_PER_PURGE: usize = 32;
+/// Where Drupal's Varnish purger sends a `BAN` of tags.
+const DRUPAL_TAGS_PATH: &[u8] = b"/tags";
 
 /// What a header's value is.
 #[derive(Clone, Copy, PartialEq)]
@@ -82,9 +84,12 @@ pub fn read(
             }
         }
     }
+    let has = |wanted| values(head, wanted).next().is_some();
+    let has_tags = wants_tags || has(Selector::Tags) || has(Selector::TagPattern) || has(Selector::Typo3Page);
+    // Tags may be sent to any name, such as a Varnish server's. A path beside them is then on any of the hosts.
+    let host = host.filter(|host| !has_tags || publishers.is_owner(publisher, host));
     // Tags carry no host, so nothing later would show that they were meant for another publisher's site.
     let hosts = hosts(head, publisher, publishers, host)?;
-    let has = |wanted| values(head, wanted).next().is_some();
     if let Some(value) = values(head, Selector::Everything).find(|value| !says_yes(value)) {
         let message = format!(
             "a header that purges everything has the value {}; send 1, or leave it out",
@@ -97,17 +102,17 @@ pub fn read(
     }
     let patterns: Vec<_> = values(head, Selector::PathPattern).collect();
     let is_root = matches!(target, b"" | b"/");
-    let has_tags = wants_tags || has(Selector::Tags) || has(Selector::TagPattern) || has(Selector::Typo3Page);
     let mixed =
         || ApiError::BadRequest("send tags and a path pattern in separate requests, the tags to /".into());
     if has_tags {
+        let is_placeholder = is_root || head.method == "BAN" && target == DRUPAL_TAGS_PATH;
         // In a `BAN`, the other headers can only narrow the tags down. Elsewhere nobody can tell.
-        if head.method != "BAN" && !patterns.is_empty() || is_regex && !is_root {
+        if head.method != "BAN" && !patterns.is_empty() || is_regex && !is_placeholder {
             return Err(mixed());
         }
         order = with_tags(head, order)?;
-        // Any other target may be a page or only where purges are sent, so it is purged too.
-        if is_root || order.size() == 0 {
+        // Unless the method says tags, any other target may be a page, so it is purged too.
+        if is_placeholder || wants_tags || order.size() == 0 {
             return Ok(order);
         }
     } else if let Some(types) =
@@ -122,7 +127,8 @@ pub fn read(
     if head.method == "BAN" && is_root && patterns.is_empty() && !has(Selector::HostPattern) {
         return Ok(order.with_everything(true));
     }
-    if has(Selector::HostPattern) {
+    // A purge of one page looks its host up by name, and matches no pattern.
+    if has(Selector::HostPattern) && (is_regex || !patterns.is_empty()) {
         refuse_further_hosts(head, publisher, &hosts)?;
     }
     // Beside a pattern in a header, `/` is only a placeholder.

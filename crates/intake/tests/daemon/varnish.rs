@@ -260,3 +260,27 @@ fn a_long_path_on_many_hosts_is_refused_before_it_is_spelled_out() {
     let head = format!("PURGE /{}\nX-Host: {}", "a".repeat(10_000), hosts.join("|"));
     intake.wire().send(addressed(&intake, &head)).reply().expect(400, "split the request");
 }
+
+#[test]
+fn tags_may_be_sent_to_a_path_and_to_any_name() {
+    let intake = Fixture::start();
+    for head in ["BAN /tags\nCache-Tags: a", "PURGEKEYS /purge\nxkey-purge: a"] {
+        intake.assert_purges(&addressed(&intake, head), &["tag:a"]);
+    }
+    let to_varnish = request("PURGE /a", &["Host: varnish.internal", "xkey: a", &intake.bearer(0)], "");
+    intake.assert_purges(&to_varnish, &["tag:a", "url:p0.example/a", "url:bücher.example/a"]);
+}
+
+#[test]
+fn a_gateway_may_describe_the_caller_and_repeat_the_url() {
+    let mut intake = Fixture::start();
+    intake.publishers[0].hosts.push("www.p0.example".into());
+    intake.push_publishers();
+    for url in ["https://p0.example/b/a", "https://www.p0.example/a"] {
+        let other = addressed(&intake, &format!("PURGE /a\nX-Original-URL: {url}"));
+        intake.wire().send(other).reply().expect(400, "x-original-url");
+    }
+    let head = "PURGE /a\nX-Host: p0.example\nX-Original-URL: https://p0.example/a\nX-Forwarded-User: cms\n\
+        X-Auth-Request-User: cms\nX-Forwarded-TlsVersion: 1.3";
+    intake.assert_purges(&addressed(&intake, head), &["url:p0.example/a"]);
+}

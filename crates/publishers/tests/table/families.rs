@@ -81,3 +81,28 @@ fn no_token_outlives_its_maker_by_dropping_its_parent() {
         assert!(network.intake.by_token(b"child").is_none());
     }
 }
+
+#[test]
+fn a_stopped_token_can_be_revoked_after_a_restore() {
+    let backup = Network::suspended().pull();
+    assert!(backup.is_unedited());
+    let mut network = Network::founded_on(&backup);
+    network.reload();
+    network.run(&[revoke("child")]).unwrap();
+    network.push(&network.file_with(Some(record(&TOKENS))), true).unwrap();
+    assert_eq!(network.revoked(), "child grandchild");
+    assert!(network.intake.by_token(b"child").is_none() && network.intake.by_token(b"a").is_some());
+}
+
+#[test]
+fn a_renamed_publishers_record_says_who_made_each_token() {
+    // A chain is stored just as release 0.5.0 stored unrelated tokens.
+    let mut network = Network::with(&["b"]);
+    network.run(&[Operation::Add(record(&[("a", ""), ("child", "a"), ("other", "child")]))]).unwrap();
+    let renamed = Publisher { id: "c".into(), ..record(&[("a", ""), ("child", "a"), ("other", "")]) };
+    network.push(&network.file_with(Some(renamed)), false).unwrap();
+    for _ in 0..2 {
+        network.run(&[revoke("a")]).unwrap();
+        assert_eq!(network.revoked(), "a child");
+    }
+}

@@ -36,3 +36,9 @@ fn a_host_takes_its_former_owners_setting_along() {
     assert_eq!(moved(through_c), [(3, 60)]);
     assert_eq!(moved(vec![remove("a"), set_hosts("b", &["y.example"])]), []);
 }
+
+#[test]
+fn gaining_a_host_that_nobody_had_ends_no_grace() {
+    let gain = set_hosts("a", &["new.example", "a.example"]);
+    assert_eq!(former_graces("a", [serve_stale("a", 60), gain]), []);
+}

@@ -30,7 +30,8 @@ pub async fn change(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Resu
         && operations.iter().any(|it| matches!(it, Operation::AddToken { id, .. } if *id == own.id))
     {
         let text = format!(
-            "only an operator can add a token by its hash: use POST /v1/publishers/{}/tokens",
+            "only an operator can add a token by its hash: use POST /v1/publishers/{}/tokens. If `larkspur token add` \
+             says this, upgrade the command",
             own.id
         );
         return Err(ApiError::Other(StatusCode::FORBIDDEN, CHOSEN_TOKEN, text));
