@@ -67,6 +67,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A full disk counted as up, and hoarded purges](a-full-disk-counted-as-up.md)
 - [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
 - [A full queue hid a dead cache from a new agent](a-full-queue-hid-a-dead-cache-from-a-new-agent.md)
+- [A gateway's headers got purges refused](a-gateways-headers-got-purges-refused.md)
 - [A graceful stop began the wait for old leases again](a-stop-began-the-wait-again.md)
 - [A header that VCL withholds came on a shield's 304](a-withheld-header-came-on-a-304.md)
 - [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
@@ -152,6 +153,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A restarted intake's receipts left out cut-off servers](restarted-intake-omits-silent-servers.md)
 - [A restore forgot an edge that was cut off](a-restore-forgot-a-cut-off-edge.md)
 - [A restore forgot every revocation](restore-forgets-revocations.md)
+- [A restore forgot stopped tokens](a-restore-forgot-stopped-tokens.md)
 - [A restore stranded the history of an added intake](a-restore-stranded-history.md)
 - [A restore used positions again](a-restore-used-positions-again.md)
 - [A restore with a shorter `origin_lease_s` called a change of origin done too early](restore-shortens-the-origin-lease.md)
@@ -159,6 +161,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A revalidation gave one reader's cookie to another](a-cookie-crossed-a-304.md)
 - [A revocation cut off edges that reached the intakes only through others](packet-key-on-a-detour.md)
 - [A revocation in a master copy was lost](master-copy-revokes-nothing.md)
+- [A revocation took unrelated tokens after an upgrade](a-revocation-took-unrelated-tokens-after-an-upgrade.md)
 - [A revoked edge asked a former origin](a-revoked-edge-asked-a-former-origin.md)
 - [A revoked edge was told that it was free](a-revoked-edge-was-told-that-it-was-free.md)
 - [A revoked server's cache went on serving stale](revoked-cache-serves-stale.md)
@@ -206,6 +209,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A woken feeder made dead edges count as `applied`](woken-feeder-revives-dead-edges.md)
 - [A woken intake said that dead edges had applied a purge](woken-intake-counts-dead-edges.md)
 - [A wrong clock made a hard purge act as a soft one](a-wrong-clock-softened-a-hard-purge.md)
+- [Adding a host waited out serve-stale](adding-a-host-waited-out-serve-stale.md)
 - [After a backup, a generated file undid commands, or was refused for good](a-generated-file-undid-commands.md)
 - [After a new intake key](after-a-new-intake-key.md)
 - [After a removal and the way back, an empty intake never returned](empty-intake-after-the-way-back.md)
@@ -354,6 +358,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Sound servers are slow behind starved feeders](starved-feeders-slow-sound-servers.md)
 - [Tags in a trailer never purged a child's copy](tags-in-a-trailer.md)
 - [Tags in a trailer were lost](tags-in-a-trailer-were-lost.md)
+- [Tags sent to a path were refused](tags-sent-to-a-path-were-refused.md)
 - [Tags that VCL removed above the include were lost](tags-removed-above-the-include.md)
 - [Tests that could pass or fail by chance](tests-that-could-pass-or-fail-by-chance.md)
 - [The agent forgot a cache that was down when another started](a-cache-that-was-down-was-forgotten.md)
