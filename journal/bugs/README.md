@@ -186,12 +186,14 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A shield's copy passed for the reader's own fetch](a-shields-copy-passed-for-a-fetch.md)
 - [A signed admin request could be sent to another path](a-signature-without-its-path.md)
 - [A site's own header passed as harmless](a-sites-header-passed-as-harmless.md)
+- [A slow install revived a token](a-slow-install-revived-a-token.md)
 - [A slow page was fetched twice through a shield](a-slow-page-was-fetched-twice.md)
 - [A slow start set the streams' clocks back](a-slow-start-set-the-clocks-back.md)
 - [A stale fallback stored a member's page for every guest](a-stale-fallback-stored-a-members-page-for-guests.md)
 - [A stale fallback used up a restart that the VCL counted](a-stale-fallback-used-up-a-restart.md)
 - [A stale range went out as the whole file](a-stale-range-went-out-as-the-whole-file.md)
 - [A start looked up every dropped host, for each change that it replayed](a-start-looked-up-every-dropped-host.md)
+- [A starved benchmark of tiers failed](a-starved-benchmark-of-tiers-failed.md)
 - [A step of the intakes' wall clocks made a hard purge act as a soft one](a-step-of-wall-clocks-softened-a-hard-purge.md)
 - [A step of the wall clock gave readers 503](a-step-of-the-clock-gave-503.md)
 - [A stolen edge can purge for a publisher that has a `purge_from`](stolen-edge-purges-for-a-publisher.md)

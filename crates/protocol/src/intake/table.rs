@@ -216,10 +216,12 @@ impl TableDuties {
         let quorum = replication.quorum();
         let demand = quorum.unverified_table_demand(now).filter(|_| !replication.lacks_table());
         self.table_lease.renew(now, demand, replica.installed());
-        // The host needs a confirmation to make the first version, which then reports any loss.
-        let is_begun = replica.installed() > 0;
+        // The host needs a confirmation to make the first version, which then reports any loss. A table that has only
+        // yet to be installed is no such case, since the lease would count once it is.
+        let demand = quorum.table_demand(now);
+        let is_begun = replica.installed().max(quorum.synced_version()).max(demand.map_or(0, |it| it.1)) > 0;
         let once_held = if is_begun { self.rumoured().max(replication.version_once_held()) } else { 0 };
-        let demand = quorum.table_demand(now).map(|(as_of, version)| (as_of, version.max(once_held)));
+        let demand = demand.map(|(as_of, version)| (as_of, version.max(once_held)));
         if self.token_lease.renew(now, demand, replica.installed()) {
             host.confirm_table(self.token_lease.as_of());
         }

@@ -226,6 +226,24 @@ fn a_majority_of_empty_old_or_damaged_disks_reports_a_loss_before_any_token_is_t
 }
 
 #[test]
+fn an_empty_intake_that_is_slow_to_install_the_old_table_takes_no_token_on_it() {
+    for delay in (20..400).step_by(20).map(ms) {
+        let mut net = Net::new(3);
+        save_without_the_third(&mut net);
+        (0..2).for_each(|intake| net[intake].host.disk = Disk::empty(3));
+        (0..3).for_each(|intake| net.restart_process(intake));
+        for _ in 0..10 {
+            net[0].host.table.is_held = true;
+            net.run_while(delay, is_held);
+            net[0].host.table.is_held = false;
+            net.advance();
+        }
+        net.run_while(secs(15), is_held);
+        assert!(net.takes_tokens(0));
+    }
+}
+
+#[test]
 fn a_power_cut_at_any_step_of_that_recovery_does_not_hide_the_loss() {
     for lifetime in (0..120).step_by(8).map(ms) {
         let mut net = Net::new(3);
