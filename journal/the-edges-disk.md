@@ -66,4 +66,5 @@ With the disk off, a hit took 17.3 to 19.4 µs of CPU, and 17.4 to 19.8 before: 
 | A record has its whole key, with the host's owner, origin and generation, under a checksum that is seeded with the file's identity and the record's position. | Damage, torn writes, another page, another edge's file |
 | Each copy has its stamp, which the gate judges on every read. | A purge that came while the copy was on the disk, or the edge was down |
 | When a reply supersedes a copy that could still be served, or the disk cannot say what it has, the edge *revokes* that URL's records with a purge in its own gate. | An older version coming back because the newer one's write was dropped, lost or undone |
-| Such purges, and those of a `POST`, are synced to the journal before the reply is sent. | A crash before the gate's next checkpoint |
+| Such purges, and those of a `POST`, are written to the journal before the reply is sent. | A crash before the gate's next checkpoint |
+| Unless a note in shared memory or a clean close vouches for the journal, each earlier record is revalidated. | A power cut, and a journal that failed or hung |

@@ -6,10 +6,14 @@
 
 **Cause.** A failed write was followed by one try to empty the journal on the same disk, whose failure was ignored.
 
-**Fix.** If the journal cannot be emptied, the header of the file of copies is voided. The edge tries both again until one works, and once more when it stops.
+**First attempt.** If the journal could not be emptied, the header of the file of copies was voided. That failed when neither file took a write, which is the usual case, since both are in `data` by default.
 
-**Still open.** If neither file takes a write until the process ends, the next one finds the same bytes as after a crash at the moment of the fault, when the copies must be kept. The edge logs an error as it stops, and purges from intakes still hold. `known_issue_an_older_version_comes_back_if_no_disk_took_writes_until_the_stop` shows it.
+**Fix.** The next process now needs evidence that the journal is complete. In the same boot that is a note in `/dev/shm`, which a failed or hung write withdraws. After a reboot it is a mark that only a clean close writes. Without evidence, every earlier record gets an unknown age, so it is revalidated and never served stale. The journal's header keeps that doubt for later processes.
 
-**Cost.** The next start has an empty cache.
+The same rule catches a `data` folder that is put back in the same boot, and a crash while the journal hangs.
 
-**Test.** `crates/larkspur/tests/disk/read_only.rs`.
+**What no node can tell apart.** An edge stops cleanly, and the machine later reboots. In one history nothing ran in between. In the other an edge ran on disks that took no write from its start to its end, and relayed a `POST`. Both leave the same bytes. Revalidating after every planned reboot would cover it, but copies are promised to outlive those. `purges_hold_after_a_whole_run_on_read_only_disks_and_a_reboot` bounds the harm.
+
+**Cost.** After a power cut each copy is revalidated once, and one with no validator is fetched again. No reader waits for a sync any more.
+
+**Tests.** `read_only.rs` and `power_cuts.rs` in `crates/larkspur/tests/disk`.

@@ -107,6 +107,11 @@ impl Stamp {
         self.began
     }
 
+    /// In the gate's time, which goes on across restarts.
+    pub fn body_began(&self) -> Time {
+        self.fetched.body_began
+    }
+
     pub fn keys(&self) -> impl ExactSizeIterator<Item = Fingerprint> {
         self.keys.iter().copied()
     }

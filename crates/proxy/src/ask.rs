@@ -26,6 +26,8 @@ pub struct OriginRequester<'a> {
     pub proxy: &'a Arc<Proxy>,
     pub read: &'a ReaderRequest,
     pub flight: &'a Flight,
+    /// Whether the reader found a copy, in memory or on the disk.
+    pub had_copy: bool,
 }
 
 /// A whole reply. After a 304 it is the held copy with its headers brought up to date.
@@ -46,20 +48,20 @@ impl OriginRequester<'_> {
 
     /// Sends a child's request once, unchanged. A 304 to it may renew this edge's copy as well.
     pub async fn for_child(self) -> Result<WholeReply, OriginFailure> {
-        let asked_about = || {
+        let asked_about = async || {
             let is_asked = |held: &Arc<Object>| {
                 conditional::asks_about(&self.read.headers, &held.headers, self.usable(held))
             };
-            self.proxy.held(self.read).filter(is_asked)
+            self.copy().await.filter(is_asked)
         };
         // The fetch's date vouches only for a copy that was here before it.
-        let before = asked_about().map(|held| Arc::downgrade(&held.body));
+        let before = asked_about().await.map(|held| Arc::downgrade(&held.body));
         let mut answer = self.as_sent().await?;
         if answer.origin_status == StatusCode::NOT_MODIFIED {
             let is_same =
                 |held: &Arc<Object>| before.is_some_and(|body| body.as_ptr() == Arc::as_ptr(&held.body));
             let headers = answer.reply.headers.clone();
-            if let Some(held) = asked_about().filter(is_same) {
+            if let Some(held) = asked_about().await.filter(is_same) {
                 self.renew(held, &mut answer);
             }
             answer.not_modified = Some(headers);
@@ -74,14 +76,14 @@ impl OriginRequester<'_> {
         for name in [RANGE, IF_RANGE, IF_NONE_MATCH, IF_MODIFIED_SINCE] {
             headers.remove(name);
         }
-        if let Some(question) = self.proxy.held(self.read).and_then(|held| self.question(&held)) {
+        if let Some(question) = self.copy().await.and_then(|held| self.question(&held)) {
             let mut conditional = headers.clone();
             conditional.extend([question.clone()]);
             let mut answer = self.get(conditional).await?;
             if answer.origin_status != StatusCode::NOT_MODIFIED {
                 return Ok(Some(answer));
             }
-            let Some(held) = self.proxy.held(self.read).filter(|held| !held.is_lost()) else {
+            let Some(held) = self.copy().await.filter(|held| !held.is_lost()) else {
                 return Ok(None);
             };
             if self.question(&held) == Some(question) && self.renew(held, &mut answer).is_some() {
@@ -89,6 +91,13 @@ impl OriginRequester<'_> {
             }
         }
         self.get(headers).await.map(Some)
+    }
+
+    /// The copy to revalidate. Under pressure it may be evicted at any time, even just after it is read from the disk.
+    async fn copy(self) -> Option<Arc<Object>> {
+        let recalled = if self.had_copy { self.proxy.recall(self.read).await } else { None };
+        let resource = self.proxy.store.peek(&self.read.key).or(recalled)?;
+        resource.select(&self.read.headers).filter(|held| self.read.allows_body(held)).cloned()
     }
 
     fn usable(self, held: &Object) -> Usable {
@@ -150,7 +159,7 @@ impl OriginRequester<'_> {
     }
 
     async fn ask_origin(self, headers: HeaderMap) -> Result<OriginReply, OriginFailure> {
-        let Self { proxy, read, flight } = self;
+        let Self { proxy, read, flight, .. } = self;
         let request = async {
             proxy.metrics.fetches.inc();
             proxy.origins.send(read, Method::GET, headers, ProxyBody::EMPTY, || proxy.is_current(read)).await
@@ -178,7 +187,7 @@ impl OriginRequester<'_> {
         self,
         headers: HeaderMap,
     ) -> Result<(Result<OriginReply, OriginFailure>, bool), PassedOver> {
-        let Self { proxy, read, flight } = self;
+        let Self { proxy, read, flight, .. } = self;
         let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
         let demand = proxy.keys.read().tier.demand(&proxy.holdings, flight.fetch().began(), || self.terms());
         if !demand.can_be_met() {
@@ -197,7 +206,7 @@ impl OriginRequester<'_> {
     /// Which of a shield's copies will do. This edge needs few terms, since it sends the very URL that it was asked
     /// for, and its cache key holds nothing that the headers do not show.
     fn terms(self) -> CopyTerms {
-        let Self { proxy, read, flight } = self;
+        let Self { proxy, read, flight, .. } = self;
         // A copy that is in doubt only because this edge is unconfirmed is one that a shield can vouch for.
         let is_outdated = |held: &Arc<Object>| {
             held.stamp.check(proxy.clock.now()) != Verdict::Revalidate(Doubt::Unconfirmed)

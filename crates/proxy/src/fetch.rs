@@ -43,6 +43,7 @@ pub struct FetchJob {
     pub listed: Option<FlightKey>,
     /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
     pub as_sent: bool,
+    pub had_copy: bool,
     /// Whether the cache was confirmed when the first reader came. If not, later readers cannot have the reply.
     pub is_confirmed: bool,
 }
@@ -118,7 +119,12 @@ impl FetchJob {
     }
 
     fn asker(&self) -> OriginRequester<'_> {
-        OriginRequester { proxy: &self.proxy, read: &self.read, flight: &self.flight }
+        OriginRequester {
+            proxy: &self.proxy,
+            read: &self.read,
+            flight: &self.flight,
+            had_copy: self.had_copy,
+        }
     }
 
     fn failed(&self, failure: OriginFailure) -> FlightOutcome {

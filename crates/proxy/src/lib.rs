@@ -35,6 +35,7 @@ mod shares;
 mod shields;
 mod slow_readers;
 mod state;
+mod throttle_table;
 mod throttles;
 mod waiting;
 

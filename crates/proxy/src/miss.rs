@@ -49,6 +49,8 @@ struct Miss {
     variant: Option<Variant>,
     /// The origin has failed one fetch that this reader waited for.
     saw_failure: bool,
+    /// Whether the last look found a copy.
+    has_copy: bool,
 }
 
 /// `None` if the request must be routed again, since its origin may have changed while it waited.
@@ -65,6 +67,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
         place: None,
         variant: None,
         saw_failure: false,
+        has_copy: false,
     };
     let mut recalled = miss.proxy.recall(&miss.read).await;
     if let Some(response) = recalled.as_ref().and_then(|resource| miss.hit_from_disk(resource)) {
@@ -132,6 +135,7 @@ impl Miss {
         let now = proxy.clock.now();
         let resource = proxy.store.peek(&read.key).or(recalled).unwrap_or_default();
         let held = resource.select(&read.headers).filter(|held| read.allows_body(held));
+        self.has_copy = held.is_some();
         if self.place.is_none() {
             self.place = proxy.waiting.admit(&read);
         }
@@ -207,6 +211,7 @@ impl Miss {
             flight: Arc::clone(&flight),
             listed,
             as_sent,
+            had_copy: self.has_copy,
             is_confirmed: self.reader.is_confirmed_for(&flight.fetch()),
         };
         tokio::spawn(job.run(leader));

@@ -120,6 +120,6 @@ async fn invalidate(proxy: &Proxy, read: &ReaderRequest, status: StatusCode, rep
     proxy.gate.apply(keys.iter().map(|&key| Purge::new(key, false)), now);
     if let Some(disk) = &proxy.store.disk {
         keys.iter().for_each(|&key| disk.journal.note(key));
-        disk.journal.synced(|| keys).await;
+        disk.journal.recorded(|| keys).await;
     }
 }

@@ -23,10 +23,13 @@ pub struct Shares {
     pub fetches: usize,
     pub idle_origin_connections: usize,
     pub wide_buffers: usize,
+    pub throttles: usize,
     /// For records that wait to be written, and as much for those being read.
     pub disk_transfers: usize,
     /// With a disk, the gate answers for more copies than memory has.
     pub disk_gate: Quota,
+    /// With no disk, the ledger answers only for the few keys that the index has no room for.
+    pub memory_gate: Quota,
     pub reader_files: usize,
     pub fetch_files: usize,
     pub idle_origin_files: usize,
@@ -53,10 +56,15 @@ impl Shares {
             fetches: process / 2,
             idle_origin_connections: process / 4,
             wide_buffers: process / 8,
+            throttles: process / 16,
             disk_transfers: cache / 8,
             disk_gate: Quota {
                 index_bytes: (process / 8).min(most.index_bytes),
                 ledger_bytes: (process / 4).min(most.ledger_bytes),
+            },
+            memory_gate: Quota {
+                index_bytes: (process / 3).min(most.index_bytes),
+                ledger_bytes: (process / 32).min(most.ledger_bytes),
             },
             reader_files: files / 2,
             fetch_files: origin_files / 4 * 3,

@@ -63,6 +63,9 @@ impl Proxy {
         let Guard { gate, clock, publishers, origin_lease, fingerprinter, holdings, keys, name, draining } =
             guard;
         let shares = Shares::of(settings.memory_mib);
+        if settings.disk_mib == 0 {
+            gate.tables().set_quota(shares.memory_gate);
+        }
         let origins = Arc::new(OriginClient::new(settings, shares, clock.clone())?);
         let metrics = ProxyMetrics::default();
         let disk = DiskCache::open(settings, shares.disk_transfers, &gate, &clock, &metrics.disk)?;
@@ -77,7 +80,7 @@ impl Proxy {
             freezes: FreezeWatch::new(clock.clone()),
             flights: Flights::default(),
             shields: Shields::new(&settings.shields, &origins),
-            throttles: Throttles::new(settings, clock.clone()),
+            throttles: Throttles::new(settings, shares.throttles, clock.clone()),
             keys,
             origins,
             holdings,

@@ -1,8 +1,6 @@
 //! Runs a throttle for each publisher's origin. Two publishers share none, even if they share an origin.
 
-use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,19 +9,19 @@ use http::uri::Authority;
 use larkspur_gate::Fetch;
 use larkspur_runtime::Clock;
 use larkspur_throttle::{Feedback, LEAST_PATIENCE, POLL_INTERVAL, Throttle, Traits, Turn};
-use larkspur_types::{Fingerprint, Time};
+use larkspur_types::Time;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::EdgeSettings;
+use crate::cache::CacheKey;
 use crate::flight::Flight;
 use crate::origin::{OriginFailure, OriginReply};
 use crate::read::ReaderRequest;
 use crate::rules::{fields, freshness};
+use crate::throttle_table::ThrottleTable;
 
-/// What was learned of an origin may be forgotten once it has not been asked for this long.
-const IDLE_TIME: Duration = Duration::from_secs(3600);
 const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct ThrottleWaiter {
@@ -33,27 +31,22 @@ struct ThrottleWaiter {
 }
 
 type SharedThrottle = Arc<Mutex<Throttle<ThrottleWaiter>>>;
-type OriginKey = (Fingerprint, Option<Authority>);
 
 pub struct Throttles {
-    /// Each with the time when it was last used.
-    by_origin: Mutex<HashMap<OriginKey, (SharedThrottle, Time)>>,
-    sweep_at: AtomicUsize,
+    by_origin: ThrottleTable<ThrottleWaiter>,
     hasher: RandomState,
-    timeout: Duration,
     clock: Clock,
 }
 
+fn origin_key(read: &ReaderRequest) -> CacheKey {
+    let authority = read.origin_uri.authority().map_or("", Authority::as_str);
+    [&read.publisher.everything().to_bits().to_le_bytes(), authority.as_bytes()].concat().into()
+}
+
 impl Throttles {
-    pub fn new(settings: &EdgeSettings, clock: Clock) -> Self {
-        let (by_origin, sweep_at, hasher) = Default::default();
-        Self {
-            by_origin,
-            sweep_at,
-            hasher,
-            timeout: Duration::from_millis(settings.origin_timeout_ms),
-            clock,
-        }
+    pub fn new(settings: &EdgeSettings, bytes: usize, clock: Clock) -> Self {
+        let by_origin = ThrottleTable::new(bytes, Duration::from_millis(settings.origin_timeout_ms));
+        Self { by_origin, hasher: RandomState::new(), clock }
     }
 
     /// Starts `request` when it has a turn, if it gets one. If it had to wait, `begin` dates the flight anew.
@@ -64,7 +57,8 @@ impl Throttles {
         begin: impl FnOnce() -> Fetch,
         request: impl Future<Output = Result<OriginReply, OriginFailure>>,
     ) -> Result<OriginReply, OriginFailure> {
-        let throttle = self.of(read);
+        let origin = origin_key(read);
+        let throttle = self.by_origin.get(&origin);
         let turn = match self.ask(&throttle, self.traits(read), flight) {
             Ok(turn) => turn,
             Err(later) => later.await.map_err(|_| OriginFailure::HeldBack)?,
@@ -72,6 +66,7 @@ impl Throttles {
         flight.leave_for_origin(begin);
         let outcome = request.await;
         throttle.lock().settle(self.clock.now(), turn, feedback(&outcome));
+        self.by_origin.reweigh(&origin);
         outcome
     }
 
@@ -79,7 +74,7 @@ impl Throttles {
     pub async fn silence(&self, read: &ReaderRequest, flight: &Flight, since: Time, is_impatient: bool) {
         let since = since.min(flight.fetch().began());
         sleep(since + LEAST_PATIENCE - self.clock.now()).await;
-        let throttle = self.of(read);
+        let throttle = self.by_origin.get(&origin_key(read));
         while !flight.is_at_origin() || !throttle.lock().is_hopeless(self.clock.now(), since, is_impatient) {
             sleep(SILENCE_POLL_INTERVAL).await;
         }
@@ -101,19 +96,6 @@ impl Throttles {
             throttle.enqueue(now, traits, ThrottleWaiter { readers: flight.hold(), turn });
             later
         })
-    }
-
-    fn of(&self, read: &ReaderRequest) -> SharedThrottle {
-        let (mut all, now) = (self.by_origin.lock(), self.clock.now());
-        if all.len() > self.sweep_at.load(Ordering::Relaxed) {
-            all.retain(|_, (_, used)| now - *used < IDLE_TIME);
-            self.sweep_at.store(2 * all.len(), Ordering::Relaxed);
-        }
-        let (throttle, used) = all
-            .entry((read.publisher.everything(), read.origin_uri.authority().cloned()))
-            .or_insert_with(|| (Arc::new(Mutex::new(Throttle::new(self.timeout))), now));
-        *used = now;
-        Arc::clone(throttle)
     }
 
     fn traits(&self, read: &ReaderRequest) -> Traits {

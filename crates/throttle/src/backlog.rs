@@ -35,6 +35,10 @@ impl BacklogLimit {
         !self.limit.is_some_and(is_full) || now - self.reached <= PROBE_GAP || now - last_sent >= PROBE_GAP
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.in_flight == 0
+    }
+
     pub fn sent(&mut self) {
         self.in_flight += 1;
     }

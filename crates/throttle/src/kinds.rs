@@ -25,7 +25,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(25);
 const BROKEN_PAGE_GAP: Duration = Duration::from_millis(50);
 
 /// Hashes of what an origin may refuse a request for, other than its load.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Traits {
     pub page: u64,
     /// The page without its query.
@@ -63,6 +63,10 @@ impl<const N: usize> Tried<N> {
         traits.all().into_iter().all(|key| self.has(key))
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|values| values.capacity() * size_of::<u64>()).sum()
+    }
+
     fn has(&self, (place, value): (usize, u64)) -> bool {
         self.0[place].len() == N || self.0[place].contains(&value)
     }
@@ -93,6 +97,7 @@ pub struct Kinds {
     /// When each broken page may next be asked for.
     broken: RecentMap<u64, Time>,
     last_success: Time,
+    last_refusal: Option<Time>,
 }
 
 impl Kinds {
@@ -122,6 +127,7 @@ impl Kinds {
     /// The request's kind is taken as it is now, so a burst from a new crawler counts only once against others.
     pub fn refused(&mut self, now: Time, traits: Traits, retry_after: Duration) {
         self.pace(now, traits).refused(now);
+        self.last_refusal = Some(now);
         for key in traits.all() {
             let outcomes = self.outcomes.entry(key);
             (outcomes.last_failure, outcomes.streak) = (now, outcomes.streak.saturating_add(1));
@@ -140,6 +146,15 @@ impl Kinds {
         if self.broken.get(traits.page).is_none() {
             *self.broken.entry(traits.page) = now + BROKEN_PAGE_GAP;
         }
+    }
+
+    pub fn has_recovered(&self) -> bool {
+        self.last_refusal.is_none_or(|time| self.last_success - time > DOUBT_TIME)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let paces = self.paces.bytes(Pace::HEAP_BYTES);
+        paces + self.outcomes.bytes(0) + self.pauses.bytes(0) + self.broken.bytes(0)
     }
 
     fn health(&self, now: Time, traits: Traits) -> [KindHealth; Traits::COUNT] {
@@ -187,6 +202,11 @@ impl<K: Copy + Eq + std::hash::Hash, V: Default> RecentMap<K, V> {
             self.older = std::mem::replace(&mut self.newer, kept.into_iter().collect());
         }
         self.newer.entry(key).or_insert_with(|| self.older.remove(&key).unwrap_or_default())
+    }
+
+    /// Each value may own so many further bytes. A hash map keeps an eighth of its slots free, and a byte for each.
+    fn bytes(&self, owned: usize) -> usize {
+        (self.newer.capacity() + self.older.capacity()) * (size_of::<(K, V)>() + 1 + owned) * 8 / 7
     }
 
     fn remove(&mut self, key: K) {

@@ -129,6 +129,17 @@ impl<R> Throttle<R> {
         self.silence.is_hopeless(now, since, is_impatient)
     }
 
+    /// Whether no request waits or is in flight, and the origin has served for a while since it last failed one.
+    pub fn is_at_rest(&self) -> bool {
+        !self.has_waiting() && self.backlog.is_empty() && self.kinds.has_recovered()
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let queue = self.queue.capacity() * size_of::<Queued<R>>();
+        size_of::<Self>() + queue + self.kinds.bytes() + self.silence.bytes() + self.outage.bytes()
+    }
+
     fn next_turn(&self, now: Time, traits: Traits) -> Time {
         let gap = self.silence.probe_gap(now, self.last_sent, traits).max(self.outage.probe_gap(traits));
         let room = if self.backlog.has_room(now, self.last_sent) { now } else { now + POLL_INTERVAL };

@@ -49,6 +49,10 @@ impl Outage {
         if is_held { gap } else { Duration::ZERO }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.refused.bytes()
+    }
+
     fn missing(&self) -> u8 {
         self.needed_run.max(LEAST_RUN).saturating_sub(self.run)
     }

@@ -78,6 +78,8 @@ pub struct Pace {
 }
 
 impl Pace {
+    pub const HEAP_BYTES: usize = REPLIES_KEPT * size_of::<Time>();
+
     pub fn next_turn(&self) -> Time {
         self.last_turn + self.gap
     }

@@ -58,6 +58,10 @@ impl Silence {
         self.slowest = Some((self.slowest.map_or(latency, faded).max(latency), now));
     }
 
+    pub fn bytes(&self) -> usize {
+        self.unanswered.capacity() * size_of::<(u64, Time)>() + self.tried.bytes()
+    }
+
     fn patience(&self) -> Option<Duration> {
         self.slowest.map(|(time, _)| LEAST_PATIENCE.max(time * 2))
     }

@@ -2,6 +2,8 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod memory;
+mod power_cuts;
 mod read_only;
 mod rig;
 
@@ -20,6 +22,8 @@ use crate::common::eventually;
 use crate::rig::Rig;
 
 const COPIES: &str = "disk/larkspur-copies";
+/// A launcher that hides what earlier processes left in shared memory.
+const REBOOTED: &str = r#"exec unshare -rm sh -c 'mount -t tmpfs none /dev/shm && exec "$@"' sh "$@""#;
 
 /// Its disk hangs while the file `hang` exists.
 fn rig_that_can_hang() -> Rig {

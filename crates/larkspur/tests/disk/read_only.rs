@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::rig::Rig;
-use crate::{COPIES, SUPERSEDED, rig_with_preloaded, supersede};
+use crate::{COPIES, REBOOTED, SUPERSEDED, rig_with_preloaded, supersede};
 
 const JOURNAL: &str = "data/disk-journal";
 
@@ -47,10 +47,50 @@ fn no_older_version_comes_back_if_a_disk_takes_writes_again_just_before_the_stop
 }
 
 #[test]
-#[should_panic(expected = "an older version has come back")]
-fn known_issue_an_older_version_comes_back_if_no_disk_took_writes_until_the_stop() {
-    let mut rig = supersede_while_read_only(&[JOURNAL, COPIES], |_| ());
-    repair(&rig, &[JOURNAL, COPIES]);
+fn no_older_version_comes_back_if_no_disk_took_writes_until_a_restart_or_a_reboot() {
+    for reboots in [false, true] {
+        let mut rig = supersede_while_read_only(&[JOURNAL, COPIES], |_| ());
+        repair(&rig, &[JOURNAL, COPIES]);
+        if reboots {
+            rig.launcher = REBOOTED.into();
+        }
+        rig.start();
+        assert_eq!(SUPERSEDED.map(|path| rig.read(path)), [2; 3]);
+    }
+}
+
+/// Returns a stopped edge, whose last run found both disks read-only.
+fn change_pages_in_a_run_on_read_only_disks() -> Rig {
+    let mut rig = Rig::new(4);
+    assert_eq!(["/9/posted", "/9/purged"].map(|path| rig.read(path)), [1, 1]);
+    rig.until_written(2);
+    rig.stop(Signal::TERM);
+    let read_only =
+        r#"exec unshare -rm sh -c 'mount -Br data data && mount -Br disk disk && exec "$@"' sh "$@""#;
+    let usual = std::mem::replace(&mut rig.launcher, read_only.into());
     rig.start();
-    assert_eq!(rig.read("/9/posted"), 2, "an older version has come back");
+    rig.change("/9/posted");
+    rig.change("/9/purged");
+    rig.post(true, "/9/posted");
+    rig.purge("purged-1");
+    assert_eq!(rig.fetches(|| assert_eq!([(); 2].map(|()| rig.read("/9/posted")), [2, 2])), 1);
+    rig.stop(Signal::TERM);
+    rig.launcher = usual;
+    rig
+}
+
+#[test]
+fn an_edge_starts_on_read_only_disks_and_no_older_version_comes_back_once_they_are_repaired() {
+    let mut rig = change_pages_in_a_run_on_read_only_disks();
+    rig.start();
+    assert_eq!(["/9/posted", "/9/purged"].map(|path| rig.read(path)), [2, 2]);
+}
+
+/// Nothing on the machine is left of such a run, as if its disks had been put back.
+#[test]
+fn purges_hold_after_a_whole_run_on_read_only_disks_and_a_reboot() {
+    let mut rig = change_pages_in_a_run_on_read_only_disks();
+    rig.launcher = REBOOTED.into();
+    rig.start();
+    assert_eq!(rig.read("/9/purged"), 2);
 }

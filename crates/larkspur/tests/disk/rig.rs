@@ -24,6 +24,8 @@ pub struct Origin {
     /// In place of a day's lifetime.
     pub cache_control: HashMap<String, &'static str>,
     pub requests: usize,
+    /// How many of those had a validator.
+    pub conditional_requests: usize,
 }
 
 fn body(path: &str, version: u32, language: &str) -> Vec<u8> {
@@ -38,6 +40,7 @@ fn answer(mut stream: &TcpStream, origin: &Mutex<Origin>) -> Option<()> {
     let language = head.iter().find_map(|line| line.strip_prefix("accept-language: ")).unwrap_or_default();
     let mut origin = origin.lock();
     origin.requests += 1;
+    origin.conditional_requests += usize::from(head.iter().any(|line| line.starts_with("if-none-match")));
     let version = origin.versions.get(path).copied().unwrap_or(1);
     let control = origin.cache_control.get(path).copied().unwrap_or("max-age=86400");
     drop(origin);
@@ -63,6 +66,11 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(disk_mib: u32) -> Self {
+        Self::with_options(disk_mib, &[])
+    }
+
+    /// The options are for `larkspur up`.
+    pub fn with_options(disk_mib: u32, options: &[&str]) -> Self {
         let (listener, origin) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::default());
         let (url, served) = (format!("http://{}", listener.local_addr().unwrap()), Arc::clone(&origin));
         thread::spawn(move || {
@@ -73,7 +81,7 @@ impl Rig {
         let world = tempfile::tempdir().unwrap();
         fs::write(world.path().join("cities.csv"), CITIES).unwrap();
         let args = ["--world", world.path().to_str().unwrap(), "--shield", "london", "--origin", &url];
-        let testbed = Testbed::start(LARKSPUR, &args).unwrap();
+        let testbed = Testbed::start(LARKSPUR, &[&args, options].concat()).unwrap();
         let (manifest, launcher) = (testbed.manifest().unwrap(), r#"exec "$@""#.into());
         let mut rig = Self { origin, launcher, process: None, client: client(), manifest, testbed };
         rig.testbed
@@ -147,6 +155,33 @@ impl Rig {
         self.read_as(true, "en", path).0
     }
 
+    /// Sends a request, and leaves the reply unread.
+    pub fn begin_download(&self, path: &str) -> TcpStream {
+        let mut reader = TcpStream::connect(self.edge(true).1.trim_start_matches("http://")).unwrap();
+        reader
+            .write_all(
+                format!("GET {path} HTTP/1.1\r\nHost: p0.example\r\nAccept-Language: en\r\n\r\n").as_bytes(),
+            )
+            .unwrap();
+        reader
+    }
+
+    pub fn status_at(&self, host: &str, path: &str) -> u16 {
+        let reply =
+            self.client.get(format!("{}{path}", self.edge(true).1)).header("host", host).send().unwrap();
+        let status = reply.status().as_u16();
+        reply.bytes().unwrap();
+        status
+    }
+
+    /// The kernel's record of the most that the shield has had resident.
+    pub fn peak_mib(&self) -> usize {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", self.process.as_ref().unwrap().id())).unwrap();
+        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse::<usize>().unwrap()
+            >> 10
+    }
+
     pub fn fetches(&self, reads: impl FnOnce()) -> usize {
         let before = self.origin.lock().requests;
         reads();
@@ -194,6 +229,10 @@ impl Rig {
         self.call(|intake| {
             self.client.post(format!("{intake}/v1/purges{wait}")).json(&json!({"tags": [tag]}))
         });
+    }
+
+    pub fn purge_many(&self, tags: &[String]) {
+        self.call(|intake| self.client.post(format!("{intake}/v1/purges")).json(&json!({"tags": tags})));
     }
 
     /// What `explain` finds on the shield.

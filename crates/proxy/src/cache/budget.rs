@@ -47,14 +47,29 @@ impl MemoryBudget {
         WholeBody::new(bytes, || Some(self.lingering.open(publisher)))
     }
 
-    /// Gives the publisher's readers a moment to let go of evicted bodies. `None` if there is still no room for another.
-    pub async fn until_room_to_lend(&self, publisher: Fingerprint, size: usize) -> Option<()> {
-        let mut polls = 0..LENDING_POLLS;
-        while size > SMALL_BYTES && !self.lingering.open(publisher).has_room(size) {
+    /// Reserves room for a body that is about to be read from the disk, and may be evicted while its reader holds it.
+    /// The publisher's readers get a moment to let go of other bodies. `None` if there is still no room.
+    pub async fn lend(&self, publisher: Fingerprint, size: usize) -> Option<BodyLoan> {
+        if size <= SMALL_BYTES {
+            return Some(BodyLoan::default());
+        }
+        let (mut share, mut polls) = (self.lingering.open(publisher), 0..LENDING_POLLS);
+        while !(share.has_room(size) && share.grow(size)) {
             polls.next()?;
             tokio::time::sleep(LENDING_POLL).await;
         }
-        Some(())
+        Some(BodyLoan(Some(share)))
+    }
+}
+
+/// See [`MemoryBudget::lend`]. A small body needs no share.
+#[derive(Default)]
+pub struct BodyLoan(Option<PoolShare<Fingerprint>>);
+
+impl BodyLoan {
+    /// False once evictions have overdrawn the pool, or it has shrunk.
+    pub fn is_covered(&self) -> bool {
+        self.0.as_ref().is_none_or(|share| share.has_room(0))
     }
 }
 

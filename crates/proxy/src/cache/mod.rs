@@ -7,8 +7,8 @@ mod object;
 mod resource;
 mod store;
 
-pub use budget::{MemoryBudget, PartialBody, WholeBody};
-pub use fifo::CacheKey;
+pub use budget::{BodyLoan, MemoryBudget, PartialBody, WholeBody};
+pub use fifo::{CacheKey, Fifo};
 pub use fill::{Fill, Filled};
 pub use object::Object;
 pub use resource::{Objects, Resource, Unshared};

@@ -7,9 +7,12 @@ mod journal;
 mod recall;
 mod record;
 mod ring;
+mod witness;
 
 use std::collections::HashMap;
+use std::fs::remove_file;
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -31,8 +34,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::journal::{PATIENCE, PurgeJournal, SYNC_INTERVAL};
 use self::record::DiskRecord;
 use self::ring::{DiskRing, MayBlock};
+use self::witness::JournalWitness;
 use crate::EdgeSettings;
-use crate::cache::{CacheKey, MemoryBudget, Objects, Resource};
+use crate::cache::{BodyLoan, CacheKey, MemoryBudget, Objects, Resource};
 use crate::rules::partition::Partition;
 
 /// How long the edge waits for the disk when it starts and stops.
@@ -72,6 +76,15 @@ pub struct DiskCounts {
     pub errors: Counter,
 }
 
+#[derive(Default)]
+struct DiskAnswer {
+    record: Option<DiskRecord>,
+    /// The ring will soon overwrite the record.
+    is_near_its_end: bool,
+    /// Keep it until the store counts the record.
+    _loan: BodyLoan,
+}
+
 /// Set to `None` if the disk could not say what it has.
 type Recalled = SetOnce<Option<Arc<Resource>>>;
 
@@ -97,6 +110,16 @@ fn unless_hung<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 
     outcome.recv_timeout(START_PATIENCE).unwrap_or(Err(ErrorKind::TimedOut.into()))
 }
 
+/// Keeps a later process from trusting the records, since nothing is noted while the edge runs without its disk.
+fn forsake(journal: &Path, copies: &Path) -> Result<()> {
+    let is_gone = |path| remove_file(path).is_ok() || matches!(Path::try_exists(path), Ok(false));
+    if !is_gone(journal) && remove_file(copies).is_err() {
+        let failure = || format!("cannot remove {}, or write to /dev/shm", journal.display());
+        JournalWitness::create(journal).with_context(failure)?;
+    }
+    Ok(())
+}
+
 impl DiskCache {
     /// `None` if there is to be no disk, or it has failed. A wrong setting is an error.
     pub fn open(
@@ -109,13 +132,7 @@ impl DiskCache {
         let Some(data) = &settings.data else { return Ok(None) };
         let (path, journal_path) =
             (settings.disk.as_ref().unwrap_or(data).join("larkspur-copies"), data.join("disk-journal"));
-        // Nothing is noted while the edge runs without its disk, so the records could not be trusted afterwards.
-        let without = || match std::fs::remove_file(&journal_path) {
-            Err(error) if journal_path.exists() => {
-                Err(error).context(format!("cannot remove {}", journal_path.display()))
-            }
-            _ => Ok(None),
-        };
+        let without = || forsake(&journal_path, &path).map(|()| None);
         if settings.disk_mib == 0 {
             return without();
         }
@@ -164,6 +181,7 @@ impl DiskCache {
         let sync = move || {
             loop {
                 thread::sleep(SYNC_INTERVAL);
+                syncer.journal.sync();
                 syncer.counted(syncer.ring.sync());
             }
         };
@@ -174,11 +192,14 @@ impl DiskCache {
 
     /// Finishes the writes that are queued.
     pub fn close(self: Arc<Self>) {
-        _ = unless_hung(move || {
-            self.journal.close(&self.ring);
+        let closed = unless_hung(move || {
+            let closed = self.journal.close(&self.ring);
             drop(self.read_threads.block_on(self.write_room.acquire_many(self.room)));
-            self.ring.sync()
+            self.ring.sync().and(closed)
         });
+        if let Err(error) = closed {
+            tracing::warn!(%error, "cannot close the disk, which may cost fetches after the next start");
+        }
     }
 
     fn counted<T>(&self, outcome: io::Result<T>) -> Option<T> {
@@ -250,23 +271,25 @@ impl DiskCache {
         self.counted(outcome)
     }
 
-    /// Reads the live record under this name, if `is_wanted` accepts the name that it was written under. The flag says
-    /// that the ring will soon overwrite it. The outer `None` means that the disk could not tell.
+    /// Reads the live record under this name, if `is_wanted` accepts the name that it was written under. `None` if the
+    /// disk could not tell.
     async fn read(
         &self,
         name: &[u8],
         is_wanted: impl Fn(&[u8]) -> bool,
         budget: &MemoryBudget,
         publisher: Fingerprint,
-    ) -> Option<(Option<DiskRecord>, bool)> {
+    ) -> Option<DiskAnswer> {
         let hash = self.key_of(name).to_bits();
         let entry = match self.ring.find(hash, MayBlock::No) {
             Ok(entry) => entry,
             Err(_) => self.on_read_thread(move |ring| ring.find(hash, MayBlock::Yes)).await?,
         };
-        let Some(entry) = entry else { return Some((None, false)) };
-        budget.until_room_to_lend(publisher, entry.length as usize).await?;
+        let Some(entry) = entry else { return Some(DiskAnswer::default()) };
+        let loan = budget.lend(publisher, entry.length as usize).await?;
         let _room = (entry.length <= self.room).then(|| self.read_room.acquire_many(entry.length))?.await;
+        // Readers may have taken the room while this read waited for its turn.
+        loan.is_covered().then_some(())?;
         // This thread allocates it, since the allocator gives a thread's memory back only when that thread asks.
         let mut bytes = vec![0; entry.length as usize];
         if entry.length > MAX_INLINE_BYTES || self.ring.read(entry, &mut bytes, MayBlock::No).is_err() {
@@ -275,12 +298,11 @@ impl DiskCache {
                 .await?;
         }
         if !is_wanted(DiskRecord::name_in(&bytes)) {
-            return Some((None, false));
+            return Some(DiskAnswer::default());
         }
-        Some((
-            DiskRecord::decode(bytes, &self.gate, self.clock.now(), |bytes| budget.adopt(publisher, bytes))?,
-            self.ring.is_near_its_end(entry),
-        ))
+        let (now, adopt) = (self.clock.now(), |bytes| budget.adopt(publisher, bytes));
+        let record = DiskRecord::decode(bytes, &self.gate, now, self.journal.doubted_until(), adopt)?;
+        Some(DiskAnswer { record, is_near_its_end: self.ring.is_near_its_end(entry), _loan: loan })
     }
 
     async fn in_time<T>(&self, reading: impl Future<Output = T>) -> Option<T> {

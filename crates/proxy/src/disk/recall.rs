@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::record::DiskRecord;
-use super::{DiskTransfer, Recalled};
+use super::{DiskAnswer, DiskTransfer, Recalled};
 use crate::Proxy;
 use crate::cache::{CacheKey, Objects, Resource};
 use crate::read::{ReaderRequest, origin_uri};
@@ -67,7 +67,7 @@ impl Proxy {
                 )
             };
             let resource = proxy.store.install(&key, || {
-                let (record, is_near_its_end) = found.as_ref().filter(|_| end())?;
+                let DiskAnswer { record, is_near_its_end, .. } = found.as_ref().filter(|_| end())?;
                 let objects = record.as_ref().map(DiskRecord::live_objects).unwrap_or_default();
                 disk.counts.reads.inc_by((!objects.is_empty()).into());
                 let is_saved =
@@ -89,13 +89,13 @@ impl Proxy {
         let reading = disk.in_time(disk.read(&name, is_wanted, &self.budget, keys.everything()));
         let found =
             (!disk.is_stalled.load(Relaxed)).then(|| Handle::current().block_on(reading).flatten())??;
-        Some(found.0?.objects)
+        Some(found.record?.objects)
     }
 
     /// Waits until no crash can bring back a copy that this read's reply has superseded.
     pub(crate) async fn outlast_crash(&self, read: &ReaderRequest) {
         if let Some(disk) = &self.store.disk {
-            disk.journal.synced(|| vec![disk.key_of(&read.disk_name()), read.page()]).await;
+            disk.journal.recorded(|| vec![disk.key_of(&read.disk_name()), read.page()]).await;
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::cache::{Object, Objects, WholeBody};
 use crate::rules::freshness::Freshness;
 use crate::rules::vary::Variant;
 
-/// The age of a copy from the wall clock's future, as RFC 9111 has it for an age that cannot be counted.
+/// RFC 9111's value for an age that cannot be counted. Such a copy is revalidated, and never served stale.
 const UNKNOWN_AGE: Duration = Duration::from_secs(1 << 31);
 
 pub struct DiskRecord {
@@ -100,11 +100,12 @@ impl DiskRecord {
         postcard::from_bytes(bytes).unwrap_or_default()
     }
 
-    /// It gives `Some(None)` if the gate knows the record to be dead.
+    /// It gives `Some(None)` if the gate knows the record to be dead. `doubted_until` is in the gate's time.
     pub fn decode(
         bytes: Vec<u8>,
         gate: &Gate,
         now: Time,
+        doubted_until: Time,
         adopt: impl Fn(Vec<u8>) -> WholeBody,
     ) -> Option<Option<Self>> {
         let whole = adopt(bytes);
@@ -116,6 +117,7 @@ impl DiskRecord {
             return Some(None);
         };
         let on_disk = match stamp.began() {
+            Time::ZERO if stamp.body_began() <= doubted_until => UNKNOWN_AGE,
             Time::ZERO => time_since(description.written, (now, SystemTime::now())),
             _ => now - description.written.0,
         };

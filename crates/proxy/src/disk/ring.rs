@@ -10,7 +10,6 @@ use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::{ReadWriteFlags, preadv2};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
@@ -30,8 +29,6 @@ pub struct DiskRing {
     capacity: u64,
     /// The position of the next record. Positions go on rising from one lap to the next.
     pub head: AtomicU64,
-    /// See [`Self::disown`]. It is locked while the header is written.
-    is_disowned: Mutex<bool>,
 }
 
 /// Where a record lies. The length of a free entry is zero.
@@ -78,7 +75,7 @@ impl DiskRing {
         fadvise(&file, 0, None, Advice::Random)?;
         let saved = file.read_exact_at(&mut header, 0).ok().and_then(|()| unseal(&header, FORMAT));
         let [id, _, head] = saved.filter(|&[_, size, _]| size == bytes).unwrap_or_default();
-        let ring = Self { file, id, buckets, capacity, head: head.into(), is_disowned: false.into() };
+        let ring = Self { file, id, buckets, capacity, head: head.into() };
         if id == 0 { ring.emptied() } else { Ok(ring) }
     }
 
@@ -92,17 +89,8 @@ impl DiskRing {
         Ok(ring)
     }
 
-    /// Has the next process begin the file afresh. This one can go on using it.
-    pub fn disown(&self) -> io::Result<()> {
-        *self.is_disowned.lock() = true;
-        self.write_header()?;
-        self.sync()
-    }
-
     fn write_header(&self) -> io::Result<()> {
-        let is_disowned = self.is_disowned.lock();
-        let id = if *is_disowned { 0 } else { self.id };
-        let words = [id, self.offset_of(0) + self.capacity, self.head.load(Relaxed)];
+        let words = [self.id, self.offset_of(0) + self.capacity, self.head.load(Relaxed)];
         self.file.write_all_at(&seal(words, FORMAT), 0)
     }
 

@@ -103,17 +103,6 @@ async fn known_issue_a_paused_download_stops_the_other_readers_of_a_body_too_lar
     assert_eq!(bytes, MIB << 20);
 }
 
-/// A folder in the journal's place can be neither written nor unlinked, like a file on a read-only disk.
-#[tokio::test]
-#[should_panic(expected = "cannot remove")]
-async fn known_issue_an_edge_does_not_start_if_its_journal_can_be_neither_written_nor_removed() {
-    let data = tempfile::tempdir().unwrap();
-    std::fs::create_dir(data.path().join("disk-journal")).unwrap();
-    let rig = Rig::with(EdgeSettings { data: Some(data.path().into()), disk_mib: 1, ..patient() }).await;
-    rig.miss("/", FRESH, "page").await;
-    rig.hit("/").await;
-}
-
 #[tokio::test]
 #[should_panic(expected = "the edge has used up the link")]
 async fn known_issue_a_range_request_uses_up_a_link_that_works_once() {

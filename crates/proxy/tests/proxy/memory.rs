@@ -2,6 +2,8 @@
 
 use http_body_util::BodyExt;
 use larkspur_proxy::EdgeSettings;
+use larkspur_runtime::boot_time;
+use larkspur_types::{Fingerprint, Purge};
 
 use crate::rig::{FRESH, Rig, until};
 
@@ -103,4 +105,16 @@ async fn misses_with_long_heads_are_refused_before_they_fill_the_memory() {
         assert!(held.len() < 100);
     }
     rig.miss_as("Host: p1.example", "/", FRESH, "page").await;
+}
+
+#[tokio::test]
+async fn an_edge_with_no_disk_keeps_its_record_of_purges_small() {
+    let rig = with_mebibytes(64).await;
+    rig.miss("/", FRESH, "page").await;
+    // A full group in the index opens it, by chance.
+    rig.gate.tables().open_ledger();
+    let purges = (0..3_000_000).map(|number| Purge::new(Fingerprint::from_hash(number << 1), false));
+    rig.gate.apply(purges, boot_time());
+    assert!(rig.gate.tables().occupancy().bytes < 4 << 20);
+    rig.hit("/").await;
 }
