@@ -27,6 +27,7 @@
 pub mod changes;
 mod delivery;
 mod directives;
+mod displace;
 pub mod head;
 pub mod note;
 mod refill;
@@ -41,6 +42,7 @@ mod visit;
 
 pub use delivery::{is_tag_header, reader_has_date};
 pub use directives::Directives;
+pub use displace::{CopyStanding, displaces};
 pub use larkspur_gate::validators::Usable;
 pub use larkspur_keys::is_purge_method;
 pub use larkspur_shm::{CacheRequest, HeaderLine, Joint, Likeness, SharedGate, Spelling, Wishes};
