@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use larkspur_types::last_before_leap;
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -101,6 +102,18 @@ impl PublishersFile {
     /// Whether it is still the copy of a version that a command wrote.
     pub fn is_unedited(&self) -> bool {
         self.revision.is_some_and(|revision| revision.checksum == Some(self.publishers.checksum()))
+    }
+
+    /// Whether it is a backup that may have changes which the table has lost. Revocations are for good, and versions
+    /// leap only past those that may be lost.
+    pub fn may_outdo(&self, table: &Self) -> bool {
+        let (Some(own), Some(theirs)) = (self.revision, table.revision) else { return false };
+        let [own_leaps, their_leaps] = [own, theirs].map(|it| last_before_leap(it.version));
+        let is_passed_over =
+            own.table == theirs.table && (own.version > theirs.version || own_leaps < their_leaps);
+        let revokes_more = self.publishers.revoked_tokens().iter().any(|it| !table.publishers.is_revoked(it))
+            || !self.publishers.revoked_edges.without(&table.publishers.revoked_edges).is_empty();
+        self.is_unedited() && (is_passed_over || revokes_more)
     }
 
     /// The same for two files with the same revision, publishers and revocations, however they are spelled.

@@ -411,6 +411,7 @@ impl Replication {
             self.mileages.count_write(self.index, epoch);
             self.framer = Some(Framer::open(now, self.index, own, epoch, recovery == Recovery::Sweeping, cx));
         }
+        self.note_given_up();
         if self.quorum.review_standing() {
             let passed = self.quorum.synced_version() / VERSIONS_IN_A_LEAP;
             self.leaps = self.leaps.max(passed as u32).saturating_add(1);

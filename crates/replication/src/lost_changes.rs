@@ -1,7 +1,7 @@
 //! Finds out that a change to the table may be on no disk any more.
 //!
-//! A change was on a majority of disks, so it can be gone only if a majority is empty or old. Answers from everyone
-//! do not bring it back. The `RecoveryGuard` then takes such a log to have held every frame that it could have, and
+//! A change was on a majority of disks, so it can be gone only if a majority is empty, old or given up. Answers from
+//! the rest do not bring it back. The `RecoveryGuard` then takes such a log to have held every frame that it could have, and
 //! the same is done here for the table: it *once held* every version up to the next leap.
 //!
 //! That number is stored with the marks, and shown to peers. No intake takes a token until its table has passed it,
@@ -25,6 +25,10 @@ impl OutdatedDisks {
     /// An index in its first epoch has cast no vote that it could have forgotten.
     fn note(&mut self, index: u8, epoch: u32, is_outdated: bool) {
         self.seen[usize::from(index)] |= is_outdated && epoch > 1;
+    }
+
+    fn give_up(&mut self, index: u8) {
+        self.seen[usize::from(index)] = true;
     }
 
     fn are_most(&self, voters: Voters) -> bool {

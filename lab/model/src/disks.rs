@@ -8,7 +8,7 @@ use stateright::{Model, Property};
 
 pub const TOKEN_STAYS_REVOKED: &str = "no intake takes a revoked token before an operator has been asked";
 pub const PURGE_IS_KEPT: &str = "no lease lacks both the purge and something that stands in for it";
-pub const ALARM_HAS_CAUSE: &str = "no operator is asked unless most disks were spoilt";
+pub const ALARM_HAS_CAUSE: &str = "no operator is asked unless most disks were spoilt or given up";
 /// Guards against a search that is safe because it is stuck.
 pub const ALL_HAS_HAPPENED: &str = "after every fault, tokens are taken or an operator is asked";
 
@@ -24,6 +24,8 @@ pub enum Rule {
     OnlyVerifiedConfirm,
     /// An intake that recovers among a majority of outdated disks presumes that a change was lost.
     LossIsPresumed,
+    /// The disks of intakes that an operator gives up count as outdated.
+    GivenUpDisksCount,
     /// It keeps that on its disk.
     LossIsStored,
     /// Its reports tell the others.
@@ -56,6 +58,8 @@ pub enum Fault {
     Snapshot,
     /// Every folder is emptied, and the first file is taken again.
     Refound,
+    /// The machine is off for good, and an operator says so.
+    GiveUp,
 }
 
 #[derive(Clone, Debug)]
@@ -112,6 +116,7 @@ pub struct World {
     is_revoked: bool,
     is_spoilt: [bool; INTAKES],
     has_snapshot: bool,
+    given_up: Option<usize>,
     has_ended: bool,
     faults: u8,
     broken: Option<&'static str>,
@@ -197,6 +202,7 @@ impl Bounds {
                 ..old.started_on(Disk { is_outdated: old.has_record, ..FIRST_DISK })
             },
             Fault::Snapshot => old.rebooted_on(FIRST_DISK),
+            Fault::GiveUp => world.given_up.replace(index).is_none().then_some(old)?,
             Fault::Refound => {
                 let used = if self.has(Rule::FirstStartIsMarked) { last_before_leap(1) } else { 0 };
                 let disk = Disk { table: skip(Table::default(), used)?, has_purge: true, ..FIRST_DISK };
@@ -214,7 +220,8 @@ impl Bounds {
 
     fn hear(&self, world: &mut World, index: usize, from: &'static [usize]) -> Option<()> {
         let outdated = world.of(from).filter(|it| it.disk.is_outdated).count();
-        (from == EVERYONE || outdated == 0).then_some(())?;
+        let has_word = world.given_up.is_some();
+        (from == EVERYONE || outdated == 0 || has_word).then_some(())?;
         let old = world.intakes[index];
         let is_unbroken = old.is_recovered || world.of(from).all(|it| it.is_recovered || it.is_proven);
         let sweeps = from != EVERYONE && !is_unbroken;
@@ -224,13 +231,13 @@ impl Bounds {
             is_outdated: false,
             once_held: self.once_held(world, index, from),
         };
-        if outdated >= MAJORITY {
+        if outdated + usize::from(has_word && self.has(Rule::GivenUpDisksCount)) >= MAJORITY {
             disk.has_purge |= world.is_purged && self.has(Rule::FramesAreGivenUp);
             if self.has(Rule::LossIsPresumed) {
                 disk.once_held = last_before_leap(disk.once_held.max(disk.table.version).max(1));
             }
         }
-        let is_verified = from == EVERYONE || old.is_verified && is_unbroken;
+        let is_verified = from == EVERYONE || has_word || old.is_verified && is_unbroken;
         world.intakes[index] = Intake { disk, is_verified, ..RUNNING };
         Some(())
     }
@@ -270,6 +277,7 @@ impl Model for Bounds {
             is_revoked: false,
             is_spoilt: [false; _],
             has_snapshot: false,
+            given_up: None,
             has_ended: false,
             faults: 0,
             broken: None,
@@ -280,7 +288,7 @@ impl Model for Bounds {
         for &fault in self.faults.iter().filter(|_| world.faults < self.most_faults) {
             actions.extend((0..INTAKES).map(|index| Action::Fault(fault, index)));
         }
-        for by in MAJORITIES {
+        for by in MAJORITIES.into_iter().filter(|by| world.given_up.is_none_or(|it| !by.contains(&it))) {
             actions.extend((!world.is_purged).then_some(Action::Purge(by)));
             actions.extend((!world.is_revoked).then_some(Action::Revoke(by)));
             for &index in by {

@@ -6,7 +6,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 #[test]
 fn four_faults_of_any_kind_lose_no_purge_and_revive_no_token() {
-    let faults = vec![Crash, Reboot, Wipe, Damage, PutBack, MoveBack, Snapshot, Refound];
+    let faults = vec![Crash, Reboot, Wipe, Damage, PutBack, MoveBack, Snapshot, Refound, GiveUp];
     let checker = Bounds { faults, most_faults: 4, without: None }.checker();
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     checker.assert_properties();
@@ -19,6 +19,7 @@ fn each_rule_is_needed() {
         (Rule::OnlyVerifiedConfirm, vec![Snapshot], TOKEN_STAYS_REVOKED),
         (Rule::LossIsPresumed, vec![Wipe], TOKEN_STAYS_REVOKED),
         (Rule::LossIsPresumed, vec![PutBack], TOKEN_STAYS_REVOKED),
+        (Rule::GivenUpDisksCount, vec![Wipe, GiveUp], TOKEN_STAYS_REVOKED),
         (Rule::LossIsStored, vec![Wipe, Crash], TOKEN_STAYS_REVOKED),
         (Rule::LossIsShown, vec![Wipe], TOKEN_STAYS_REVOKED),
         (Rule::TokensAwaitReport, vec![Damage], TOKEN_STAYS_REVOKED),

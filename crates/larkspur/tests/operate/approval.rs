@@ -152,6 +152,35 @@ fn two_empty_disks_of_three_are_held_though_no_node_knows_of_a_later_change() {
 }
 
 #[test]
+fn an_empty_disk_beside_one_that_is_given_up_is_held_and_the_newer_backup_is_kept() {
+    let mut machines = Machines::start();
+    machines.daemons[2..].fill_with(|| None);
+    machines.run(0, &format!("token revoke {} --no-wait", machines.tokens[0]));
+    let (backup, site) = (machines.file(0), machines.site.path().to_owned());
+    fs::write(site.join("publishers.jsonl"), &backup).unwrap();
+    machines.daemons.fill_with(|| None);
+    fs::remove_dir_all(site.join(NODES[1]).join("data")).unwrap();
+    for intake in [1, 2] {
+        machines.daemons[intake] = Some(machines.site.start(&format!("{0}/{0}", NODES[intake])));
+    }
+    let admin = format!("--admin {}", machines.site.admin(2));
+    eventually("it is given up", || machines.site.run(&format!("intakes give-up {admin}")).status.success());
+    assert_eq!(machines.site.purge(2, &machines.tokens[0]), 503, "the revoked token works again");
+    machines.site.await_status(2, |it| it["publishers_await_approval"] == true);
+
+    for command in ["token add b --no-wait", "publisher pull"] {
+        fs::write(site.join("publishers.jsonl"), &backup).unwrap();
+        let output = machines.site.run(&format!("{command} {admin}"));
+        let mut files = fs::read_dir(&site).unwrap().map(|entry| entry.unwrap().path());
+        let kept = files.find(|it| fs::read_to_string(it).is_ok_and(|text| text == backup));
+        let kept = kept.expect("the only record of the revocation is gone");
+        let name = kept.file_name().unwrap().to_str().unwrap();
+        assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains(name));
+        fs::remove_file(kept).unwrap();
+    }
+}
+
+#[test]
 fn tables_that_outlive_their_logs_are_held_even_in_a_network_that_was_once_restored() {
     let mut machines = Machines::start();
     let first = machines.file(0);

@@ -84,6 +84,13 @@ fn give_up(net: &mut Net, intake: NodeId) {
     net.run_until(secs(5), |net| net.takes_tokens(intake) && !net.intake_status(intake).is_table_frozen);
 }
 
+/// The next change leaps, unless most disks are bad or given up. The report of a loss has then done so before it.
+fn assert_leaps(net: &mut Net, intake: NodeId, are_most_bad: bool) {
+    let (before, after) = (net.table(intake).version, net.acknowledged_change(intake, b"b"));
+    assert!(after > VERSIONS_IN_A_LEAP);
+    assert_eq!((reports_loss(1, before), ends_leap(after)), (are_most_bad, !are_most_bad));
+}
+
 #[test]
 fn one_word_from_the_operator_thaws_the_table_and_lets_an_empty_disk_count() {
     for is_wiped in [false, true] {
@@ -100,7 +107,7 @@ fn one_word_from_the_operator_thaws_the_table_and_lets_an_empty_disk_count() {
         assert_eq!(all_accept(&net, 0..3), !is_wiped);
         give_up(&mut net, 1);
         await_service(&mut net, &[0, 1, 2], edge);
-        assert!(ends_leap(net.acknowledged_change(2, b"b")));
+        assert_leaps(&mut net, 2, is_wiped);
 
         // The word is spent.
         (0..3).for_each(|intake| net.restart(intake));
@@ -124,7 +131,7 @@ fn the_operators_word_may_go_to_an_intake_that_never_stopped() {
         net.run(secs(10));
         give_up(&mut net, 0);
         await_service(&mut net, &[0, 1], edge);
-        assert!(ends_leap(net.acknowledged_change(0, b"b")));
+        assert_leaps(&mut net, 0, is_wiped);
         net.run(secs(5));
         assert_eq!(net[edge].host.last_resorts(), []);
     }
@@ -222,6 +229,22 @@ fn a_majority_of_empty_old_or_damaged_disks_reports_a_loss_before_any_token_is_t
         (0..3).for_each(|intake| net.restart_process(intake));
         net.run_while(secs(15), is_held);
         assert!((0..3).all(|intake| net.takes_tokens(intake) && net.table(intake).version == REPORT));
+    }
+}
+
+#[test]
+fn an_intake_that_is_given_up_counts_as_one_more_bad_disk() {
+    for told in [0, 2] {
+        let mut net = Net::new(3);
+        save_without_the_third(&mut net);
+        net[0].host.disk = Disk::empty(3);
+        [0, 2].into_iter().for_each(|intake| net.restart_process(intake));
+        net.run(secs(1));
+        net.with_intake(told, |intake, _, _| intake.trust_disks());
+        net.run_while(secs(10), |net| {
+            [0, 2].iter().all(|&it| !net.takes_tokens(it) || reports_loss(1, net.table(it).version))
+        });
+        assert!(net.takes_tokens(0) && net.takes_tokens(2));
     }
 }
 

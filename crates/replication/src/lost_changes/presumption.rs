@@ -28,6 +28,13 @@ impl Replication {
         }
     }
 
+    /// Call it before the operator's word is spent.
+    pub(crate) fn note_given_up(&mut self) {
+        if self.is_recovered() {
+            self.quorum.given_up().for_each(|index| self.outdated.give_up(index));
+        }
+    }
+
     /// Call it right after each try to recover. The report and the write that first call this disk sound then carry the
     /// loss too.
     pub(crate) fn review_disks(&mut self, was_outdated: bool) {

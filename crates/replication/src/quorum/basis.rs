@@ -42,6 +42,12 @@ impl Quorum {
         self.trusts_disks && self.makes_majority(answers.map(|(index, _)| index))
     }
 
+    /// The peers that the operator's word lets it do without.
+    pub(crate) fn given_up(&self) -> impl Iterator<Item = u8> {
+        let is_missing = |&index: &u8| index != self.index() && self.answers().all(|(it, _)| it != index);
+        (0..self.peers.len() as u8).filter(|_| self.has_operators_word(self.met())).filter(is_missing)
+    }
+
     /// The answers whose frames and registers this intake has synced too.
     pub(super) fn met(&self) -> impl Iterator<Item = (u8, &PeerAnswer)> + Clone {
         (0..).zip(&self.peers).filter_map(|(index, peer)| Some((index, peer.met.as_ref()?)))

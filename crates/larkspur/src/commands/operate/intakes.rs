@@ -146,7 +146,10 @@ impl RosterOptions {
         list(&self.operator)?;
         let is_done = self.repeat(Method::POST, "give-up", Vec::new(), |_| Some(()))?.is_some();
         if is_done {
-            eprintln!("The intakes take purges and changes. Replace or remove each missing one.");
+            eprintln!(
+                "The intakes take changes. They take purges too, unless `larkspur status` says CHANGES LOST. \
+                 Replace or remove each missing one."
+            );
         }
         Ok(is_done)
     }

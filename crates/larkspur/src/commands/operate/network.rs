@@ -91,7 +91,7 @@ impl EditOptions {
             None => lock.and_then(|_lock| self.edit_file(&file?, operation))?,
             Some(_) if !path.exists() => {}
             Some(saved) => {
-                self.refresh_file(&intakes, file.map(|file| self.copy_of(saved).replacing(&file)), watch)
+                self.refresh_file(&intakes, file, |file| self.copy_of(saved).replacing(file), watch)
             }
         }
         Ok(Made { saved, seconds, revokes })
@@ -166,7 +166,9 @@ impl EditOptions {
         let _lock = self.lock()?;
         let (intakes, path) = (self.intakes()?, self.operator.file());
         let (version, table) = intakes.pull(self.is_watched())?.with_context(|| self.no_intake())?;
-        if let Some(old) = publishers_file::read(&path).ok().filter(|old| !old.is_unedited())
+        let old = publishers_file::read(&path).ok();
+        old.iter().try_for_each(|old| self.keep_backup(old, &table))?;
+        if let Some(old) = old.filter(|old| !old.is_unedited())
             && let Some(tokens) = table.publishers.warn_of_tokens_lacked_by(&old.publishers)
         {
             eprintln!("warning: the file that this replaces differs from the table{tokens}");
@@ -207,7 +209,7 @@ impl EditOptions {
         let saved = (intakes.push(&file, force.then_some(version), self.wait_s()))
             .map_err(|error| anyhow!("{} is not in force: {error:#}{advice}", path.display()))?;
         let (saved, seconds) = (saved.with_context(|| self.no_intake())?, began.elapsed().as_secs_f64());
-        self.refresh_file(&intakes, Ok(self.copy_of(&saved)), watch);
+        self.refresh_file(&intakes, Ok(file), |_| self.copy_of(&saved), watch);
         self.conclude(&Made { saved: Some(saved), seconds, revokes: true }, changes)
     }
 
@@ -245,13 +247,35 @@ impl EditOptions {
         FileQuery { version: Some(saved.version), watched: self.is_watched(), ..FileQuery::default() }
     }
 
-    fn refresh_file(&self, intakes: &Intakes, query: Result<FileQuery>, mut watch: FileWatch) {
-        let write = |query| {
-            let text = intakes.text(&query)?.with_context(|| self.no_intake())?;
+    /// Copies the file before the table replaces it, if it may be the only record of changes that the intakes have lost.
+    fn keep_backup(&self, old: &PublishersFile, table: &PublishersFile) -> Result<()> {
+        if let Some(revision) = old.revision.filter(|_| old.may_outdo(table)) {
+            let path = self.operator.file();
+            let copy = path.with_added_extension(revision.to_string());
+            files::replace(&copy, &std::fs::read(&path)?, files::PRIVATE)?;
+            eprintln!(
+                "warning: the file may have changes that the intakes have lost, such as revocations, so it is kept as {0}. \
+                 To list them, run `larkspur publisher push --dry-run --file {0}`",
+                copy.display()
+            );
+        }
+        Ok(())
+    }
+
+    fn refresh_file(
+        &self,
+        intakes: &Intakes,
+        old: Result<PublishersFile>,
+        query: impl FnOnce(&PublishersFile) -> FileQuery,
+        mut watch: FileWatch,
+    ) {
+        let write = |old| {
+            let text = intakes.text(&query(&old))?.with_context(|| self.no_intake())?;
+            self.keep_backup(&old, &PublishersFile::parse(&text)?)?;
             ensure!(!watch.changed(), "it has been edited meanwhile");
             files::replace(&watch.path, &text, files::PRIVATE)
         };
-        if let Err(error) = query.and_then(write) {
+        if let Err(error) = old.and_then(write) {
             eprintln!("warning: the change is saved, but the file is left as it was: {error:#}");
         }
     }
