@@ -70,9 +70,9 @@ impl Effects {
 impl Machine for EdgeMachine {
     type Command = FinishedWork;
 
-    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut SocketOutbox) {
+    fn handle_message(&mut self, now: Time, came: Time, message: &[u8], outbox: &mut SocketOutbox) {
         self.watch_for_freeze(now, outbox);
-        self.core.handle_message(now, message, &mut AgentIo(&self.effects, outbox));
+        self.core.handle_message(now, came, message, &mut AgentIo(&self.effects, outbox));
     }
 
     fn handle_command(&mut self, now: Time, done: FinishedWork, outbox: &mut SocketOutbox) {

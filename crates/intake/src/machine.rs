@@ -321,9 +321,9 @@ impl IntakeMachine {
 impl Machine for IntakeMachine {
     type Command = IntakeCommand;
 
-    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut SocketOutbox) {
+    fn handle_message(&mut self, now: Time, came: Time, message: &[u8], outbox: &mut SocketOutbox) {
         let (intake, mut host) = self.with_host(outbox);
-        intake.handle_message(now, message, &mut host);
+        intake.handle_message(now, came, message, &mut host);
     }
 
     fn handle_command(&mut self, now: Time, command: IntakeCommand, outbox: &mut SocketOutbox) {

@@ -21,8 +21,8 @@ pub trait Machine: Send + Sized + 'static {
     /// What other threads send it through a [`crate::Protocol`].
     type Command: Send + 'static;
 
-    /// `message` is authentic, and `now` was read after it arrived.
-    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut SocketOutbox);
+    /// `message` is authentic. It reached the machine at about `came`, and `now` was read after that.
+    fn handle_message(&mut self, now: Time, came: Time, message: &[u8], outbox: &mut SocketOutbox);
 
     fn handle_command(&mut self, now: Time, command: Self::Command, outbox: &mut SocketOutbox);
 
@@ -113,9 +113,10 @@ impl<M: Machine> Driver<M> {
     /// Takes one batch, so that a flood cannot hold up timers and commands.
     pub(crate) fn receive(&mut self, lane: SendLane, inbox: &mut ReceiveBatch) {
         let mut real = None;
-        self.outbox.receive(lane, inbox, &mut |outbox, _, datagram| {
+        self.outbox.receive(lane, inbox, &mut |outbox, came, datagram| {
             let real = *real.get_or_insert_with(boot_time);
-            deliver(&mut self.machine, self.clock.at(real), real, datagram, outbox, &self.unsealed);
+            let (now, came) = (self.clock.at(real), self.clock.at(came));
+            deliver(&mut self.machine, now, came, real, datagram, outbox, &self.unsealed);
         });
         if matches!(lane, SendLane::Patient) && inbox.count > 0 {
             let real = real.unwrap_or_else(boot_time);
@@ -125,12 +126,13 @@ impl<M: Machine> Driver<M> {
 
     pub(crate) fn deliver_delayed(&mut self) {
         let mut real = None;
-        self.outbox.receive_delayed(&mut |outbox, _, datagram| {
+        self.outbox.receive_delayed(&mut |outbox, came, datagram| {
             let real = *real.get_or_insert_with(boot_time);
             if is_patient(datagram) {
                 self.rest.took_patient_datagram(real, self.clock.at(real));
             }
-            deliver(&mut self.machine, self.clock.at(real), real, datagram, outbox, &self.unsealed);
+            let (now, came) = (self.clock.at(real), self.clock.at(came));
+            deliver(&mut self.machine, now, came, real, datagram, outbox, &self.unsealed);
         });
     }
 
@@ -149,6 +151,7 @@ impl<M: Machine> Driver<M> {
 fn deliver(
     machine: &mut impl Machine,
     now: Time,
+    came: Time,
     real: Time,
     datagram: &[u8],
     outbox: &mut SocketOutbox,
@@ -159,6 +162,6 @@ fn deliver(
         let message = opened.unwrap_or(datagram).to_vec();
         _ = unsealed.try_send(Unsealed { message, has_packet_key: opened.is_some() });
     } else if let Some(message) = outbox.open(real, datagram) {
-        machine.handle_message(now, &message, outbox);
+        machine.handle_message(now, came, &message, outbox);
     }
 }

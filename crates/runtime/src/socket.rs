@@ -45,6 +45,7 @@ impl Socket {
         for socket in [&prompt, &patient, &bulk] {
             socket.set_recv_buffer_size(WANTED_BUFFER_BYTES)?;
             socket.set_reuse_port(true)?;
+            set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)?;
         }
         for socket in [&patient, &bulk] {
             socket.bind(&prompt.local_addr()?)?;
@@ -59,17 +60,11 @@ impl Socket {
         }
         // Linux's usual queueing disciplines then let the push and repair overtake catch-up.
         set_option(&bulk, libc::SOL_SOCKET, libc::SO_PRIORITY, TC_PRIO_BULK)?;
-        let socket = Self { lanes: Arc::new([prompt, patient, bulk]), sender: SendLane::Prompt };
-        socket.note_arrival_times(SendLane::Bulk)?;
-        Ok(socket)
+        Ok(Self { lanes: Arc::new([prompt, patient, bulk]), sender: SendLane::Prompt })
     }
 
     pub(crate) fn for_bulk(&self) -> Self {
         Self { sender: SendLane::Bulk, ..self.clone() }
-    }
-
-    pub(crate) fn note_arrival_times(&self, lane: SendLane) -> io::Result<()> {
-        set_option(&self.lanes[lane as usize], libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
     }
 
     pub(crate) fn lane(&self, lane: SendLane) -> BorrowedFd<'_> {
@@ -207,14 +202,13 @@ mod tests {
             poll(&mut [source], Some(&Timespec { tv_sec: 10, tv_nsec: 0 })).unwrap();
             socket.receive(lane, &mut inbox);
             let taken = inbox.datagrams().map(|(bytes, arrived)| (bytes, arrived.is_some()));
-            assert_eq!(Vec::from_iter(taken), [(&datagram[..], matches!(lane, SendLane::Bulk))]);
+            assert_eq!(Vec::from_iter(taken), [(&datagram[..], true)]);
         }
     }
 
     #[test]
     fn a_train_is_received_in_one_piece_and_cut_up_again() {
         let [sender, receiver] = [(); 2].map(|()| Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
-        receiver.note_arrival_times(SendLane::Prompt).unwrap();
         let (mut batch, mut inbox) = (SendBatch::default(), ReceiveBatch::new());
         for pieces in [&[0..3, 3..6, 6..8][..], &[0..5, 5..8]] {
             batch.bytes.extend(0..8);

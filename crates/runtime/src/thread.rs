@@ -65,10 +65,6 @@ pub fn spawn<M: Machine>(
     shutdown: CancellationToken,
 ) -> std::io::Result<()> {
     let Seams { clock, transport, observer, .. } = seams;
-    if transport.is_some() {
-        socket.note_arrival_times(SendLane::Prompt)?;
-        socket.note_arrival_times(SendLane::Patient)?;
-    }
     watch_rtc();
     let thread = std::thread::Builder::new().name("protocol".into());
     let work = move || {

@@ -75,7 +75,7 @@ struct Meter {
 impl Machine for Meter {
     type Command = Time;
 
-    fn handle_message(&mut self, now: Time, message: &[u8], outbox: &mut SocketOutbox) {
+    fn handle_message(&mut self, now: Time, _: Time, message: &[u8], outbox: &mut SocketOutbox) {
         let sent = u64::from_le_bytes(*message.first_chunk().expect("a message starts with its time"));
         self.handle_command(now, Time::from_nanos(sent), outbox);
     }

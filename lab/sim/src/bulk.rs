@@ -55,8 +55,8 @@ impl BulkThread {
     pub fn run_turn(&mut self, process: &mut Process, disk: &Disk, host: &mut Host) -> Time {
         for (came, datagram) in self.datagrams.drain(..TURN_DATAGRAMS.min(self.datagrams.len())) {
             self.socket_bytes -= datagram.len() + TAG_BYTES;
-            if let Some(Input::Message(message, _)) =
-                host.receive(came, Input::Message(datagram, host.nic.node as u32))
+            if let Some(Input::Message(message, ..)) =
+                host.receive(came, Input::Message(datagram, host.nic.node as u32, host.env.now_ns))
             {
                 self.worker.handle_message(came, &message, &mut Outlet { process, host });
             }

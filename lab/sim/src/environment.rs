@@ -186,7 +186,7 @@ impl Host<'_, '_> {
     /// Passes a datagram through the path layer, as a daemon's driver does. Other inputs come back as they are.
     #[inline]
     pub fn receive(&mut self, now: Time, input: Input) -> Option<Input> {
-        let Input::Message(datagram, sender) = &input else { return Some(input) };
+        let Input::Message(datagram, sender, came_ns) = &input else { return Some(input) };
         self.cpu.receive(self.env.now_ns, socket_bytes(&input));
         let Environment { now_ns, network, events, .. } = self.env;
         let wire =
@@ -197,7 +197,7 @@ impl Host<'_, '_> {
         }
         match message {
             Cow::Borrowed(_) => Some(input),
-            Cow::Owned(message) => Some(Input::Message(message.into(), *sender)),
+            Cow::Owned(message) => Some(Input::Message(message.into(), *sender, *came_ns)),
         }
     }
 

@@ -79,8 +79,8 @@ pub enum EventKind {
 
 /// What a process is handed. While it is busy or paused, these wait.
 pub enum Input {
-    /// With the node that sent it.
-    Message(Arc<[u8]>, u32),
+    /// With the node that sent it, and the true time at which it reached the machine.
+    Message(Arc<[u8]>, u32, u64),
     /// An index into the plan's reads.
     Read(u32),
     OriginReply {

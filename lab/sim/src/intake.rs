@@ -119,13 +119,14 @@ impl IntakeProcess {
             daemon.log.set_spare(core.spare_frames(now));
         }
         match input {
-            Input::Message(message, _) => {
+            Input::Message(message, _, came_ns) => {
                 let leases_ns = |core: &Intake| {
                     core.counters().lease_asks * LEASE_ASK_NS
                         + core.counters().short_lease_asks * SHORT_LEASE_ASK_NS
                 };
                 let (before_ns, known) = (leases_ns(core), core.new_frames().len());
-                core.handle_message(now, &message, &mut DiskHost { host, now, disk, daemon });
+                let came = host.clock.read(came_ns);
+                core.handle_message(now, came, &message, &mut DiskHost { host, now, disk, daemon });
                 host.cpu.charge(host.env.now_ns, leases_ns(core).saturating_sub(before_ns));
                 if let Some(hops) = &mut host.env.hops {
                     let at_us = host.env.timebase.harness_us(host.cpu.busy_until_ns);

@@ -103,9 +103,11 @@ impl Machine {
             EventKind::Arrival { port, sender, message } if port == self.platform.nic.port => {
                 let now_ns = env.now_ns;
                 match env.network.receive(now_ns, &mut self.platform.nic, sender as usize, &message) {
-                    Some(at_ns) if at_ns == now_ns => self.deliver(Input::Message(message, sender), env),
+                    Some(at_ns) if at_ns == now_ns => {
+                        self.deliver(Input::Message(message, sender, at_ns), env)
+                    }
                     Some(at_ns) => {
-                        self.schedule(at_ns, EventKind::Input(Input::Message(message, sender)), env)
+                        self.schedule(at_ns, EventKind::Input(Input::Message(message, sender, at_ns)), env)
                     }
                     None => {}
                 }
@@ -147,14 +149,14 @@ impl Machine {
             let now = self.platform.clock.read(env.now_ns);
             return process.handle(now, input, &self.disk, &mut self.platform.host(env));
         }
-        if matches!(input, Input::SpoolRead { .. }) || matches!(&input, Input::Message(it, _) if is_bulk(it))
+        if matches!(input, Input::SpoolRead { .. }) || matches!(&input, Input::Message(it, ..) if is_bulk(it))
         {
             return self.deliver_to_bulk(input, env);
         }
         let (bytes, traffic) = (socket_bytes(&input), &mut self.platform.nic.traffic);
         let at_ns = match &input {
             Input::Admitted(_) => self.rest.commands_wait_until.as_nanos(),
-            Input::Message(datagram, _) if is_patient(datagram) => self.rest.datagrams_wait_until.as_nanos(),
+            Input::Message(datagram, ..) if is_patient(datagram) => self.rest.datagrams_wait_until.as_nanos(),
             Input::Note(note) if !note.is_urgent() => u64::MAX,
             _ => env.now_ns,
         };
@@ -172,7 +174,7 @@ impl Machine {
         let (bytes, traffic) = (socket_bytes(&input), &mut self.platform.nic.traffic);
         match input {
             Input::SpoolRead { offset, bytes } => bulk.end_spool_read(offset, bytes),
-            Input::Message(datagram, _)
+            Input::Message(datagram, ..)
                 if bulk.push(self.platform.clock.read(env.now_ns), datagram.clone()) =>
             {
                 traffic.datagrams_received += 1;
@@ -245,7 +247,7 @@ impl Machine {
                     host.cpu.charge(now_ns, REQUEST_NS);
                     self.rest.took_command(Time::from_nanos(now_ns));
                 }
-                Input::Message(datagram, _) if is_patient(datagram) => {
+                Input::Message(datagram, ..) if is_patient(datagram) => {
                     self.rest.took_patient_datagram(Time::from_nanos(now_ns), now);
                 }
                 _ => {}

@@ -221,8 +221,14 @@ impl EdgeProcess {
     fn handle(&mut self, now: Time, input: Input, host: &mut Host) {
         self.watch_for_freeze(now, host);
         match (input, &mut self.server.cache) {
-            (Input::Message(message, _), _) => {
-                self.core.handle_message(now, &message, &mut CacheHost { host, server: &mut self.server });
+            (Input::Message(message, _, came_ns), _) => {
+                let came = host.clock.read(came_ns);
+                self.core.handle_message(
+                    now,
+                    came,
+                    &message,
+                    &mut CacheHost { host, server: &mut self.server },
+                );
             }
             (Input::Read(read), Some(cache)) => cache.read(now, read, &self.table, host),
             (Input::OriginReply { fetch }, Some(cache)) => cache.handle_reply(now, fetch, host),

@@ -33,7 +33,7 @@ struct Mouthpiece {
 impl Machine for Mouthpiece {
     type Command = (SocketAddr, Vec<u8>);
 
-    fn handle_message(&mut self, _: Time, message: &[u8], _: &mut SocketOutbox) {
+    fn handle_message(&mut self, _: Time, _: Time, message: &[u8], _: &mut SocketOutbox) {
         self.heard.lock().push(message.to_vec());
     }
 

@@ -100,8 +100,9 @@ impl Edge {
         self
     }
 
-    /// Takes an authenticated message. `now` is read after it was received.
-    pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl EdgeHost) {
+    /// Takes an authenticated message. `now` is read after it was received. It reached the machine at about `came`,
+    /// which serves only to measure links.
+    pub fn handle_message(&mut self, now: Time, came: Time, message: &[u8], host: &mut impl EdgeHost) {
         let decoded = self.node.decode(now, message, host);
         if self.follow_roster(now) {
             self.node.spread_roster([].into_iter(), host);
@@ -127,7 +128,7 @@ impl Edge {
             Body::LeaseGrant(handout) => self.take_handout(now, from, *handout, host),
             Body::Overlay(message) => {
                 if let Some(overlay) = city.overlay_mut() {
-                    overlay.handle(now, from, message, &mut node.cx, host);
+                    overlay.handle(now, came, from, message, &mut node.cx, host);
                 }
             }
             Body::Forward { intake, hops_left } => {

@@ -147,8 +147,9 @@ impl Intake {
         self.replication.trust_disks();
     }
 
-    /// Takes an authenticated message. `now` is read after it was received.
-    pub fn handle_message(&mut self, now: Time, message: &[u8], host: &mut impl IntakeHost) {
+    /// Takes an authenticated message. `now` is read after it was received. It reached the machine at about `came`,
+    /// which serves only to measure links.
+    pub fn handle_message(&mut self, now: Time, came: Time, message: &[u8], host: &mut impl IntakeHost) {
         if self.replication.has_failed() {
             return self.hear_roster_alone(now, message, host);
         }
@@ -179,7 +180,7 @@ impl Intake {
             Body::Sightings(sightings) => self.handle_sightings(now, sightings),
             Body::Origins(message) => self.hear_of_origins(now, *message),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
-            Body::Overlay(message) => overlay.handle(now, from, message, &mut node.cx, host),
+            Body::Overlay(message) => overlay.handle(now, came, from, message, &mut node.cx, host),
             Body::Queueing { delay_us } => self.capacity.hear(from, Duration::from_micros(delay_us.into())),
             Body::Forward { intake, hops_left } => {
                 forward(now, overlay, intake, hops_left, tail, &mut node.cx.outbox, host)

@@ -153,8 +153,8 @@ impl Machine {
         }
         self.due = Time::ZERO;
         match &mut self.process {
-            Process::Intake(intake) => intake.handle_message(now, message, &mut self.host),
-            Process::Edge(edge) => edge.handle_message(now, message, &mut self.host),
+            Process::Intake(intake) => intake.handle_message(now, now, message, &mut self.host),
+            Process::Edge(edge) => edge.handle_message(now, now, message, &mut self.host),
             Process::Stopped => {}
         }
     }

@@ -66,7 +66,7 @@ pub struct Relay {
 impl Machine for Relay {
     type Command = (Vec<SocketAddr>, Vec<u8>);
 
-    fn handle_message(&mut self, now: Time, message: &[u8], _: &mut SocketOutbox) {
+    fn handle_message(&mut self, now: Time, _: Time, message: &[u8], _: &mut SocketOutbox) {
         let _ = self.heard.send((now, message.to_vec()));
     }
 
@@ -77,7 +77,7 @@ impl Machine for Relay {
     fn poll(&mut self, now: Time, outbox: &mut SocketOutbox) -> Time {
         if now >= self.alarm {
             self.alarm = Time::NEVER;
-            self.handle_message(now, b"alarm", outbox);
+            self.handle_message(now, now, b"alarm", outbox);
         }
         self.alarm
     }

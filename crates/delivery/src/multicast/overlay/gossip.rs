@@ -112,6 +112,7 @@ impl Overlay {
     pub fn handle(
         &mut self,
         now: Time,
+        _came: Time,
         from: SocketAddr,
         message: OverlayMessage,
         cx: &mut Context,
