@@ -8,8 +8,12 @@
 
 **Fix.** A label is signed with the demand's key, over the demand's signature and all of its own words.
 
-**Still open.** That machine can pass the demand to any honest built-in edge, and put that edge's label on a false reply. Two ways to stop it were considered, and neither was built. A signature over the body needs each module to hold a reply back until it ends. A demand that names its shield needs each child's config to give every shield's node name, since a shield does not know the addresses by which it is called. Also, a child that was cut off during the revocation keeps the old key until it reaches an intake. `known_issue_a_machine_at_a_shields_address_can_borrow_another_edges_label` shows the first.
+That left the machine a second way: to pass the demand to any honest built-in edge, and put that edge's label on a false reply. So a label now also signs the local address of the shield's connection, and each kind of child compares that with the far end of its own socket. A shield behind a forwarder lists the forwarder's address in `called_at`.
 
-**Cost.** The tiers' format is now 5. A child and a shield on different sides of that change pass each other over, so the origin is asked.
+**Not chosen.** A signature over the body needs each module to hold a reply back until it ends. A demand that names its shield needs each child's config to give every shield's node name, and nginx and Varnish pick the shield after the demand is made.
 
-**Test.** `no_part_of_a_demand_is_a_label_and_no_label_can_be_altered` in `crates/tier/tests/demands.rs`.
+**What remains.** Shields that share one listed address can borrow each other's labels. A child sees the same bytes from the same address whether the balancer chose the honest shield, or a revoked one that asked it. A child that was cut off during the revocation keeps the old key until it reaches an intake. The model checker has no rule for labels.
+
+**Cost.** The tiers' format is now 5. A child and a shield on different sides of that change pass each other over, so the origin is asked. So is it when a forwarder's address is not listed. A label is about 22 bytes longer.
+
+**Tests.** `no_part_of_a_demand_is_a_label_and_no_label_can_be_altered` and `a_label_counts_only_from_an_address_of_the_shield_that_made_it` in `crates/tier/tests/demands.rs`; `a_machine_at_a_shields_address_cannot_borrow_another_edges_label` in `crates/proxy/tests/proxy/child.rs`; `test_a_label_that_is_borrowed_from_another_edge_is_not_believed` in `tests/caches`, for the three caches.

@@ -217,7 +217,8 @@ bool ngx_larkspur_accept_reply(ngx_http_request_t *r, reader_t *reader) {
         return true;
     detour->has_replied = true;
     u->conf = detour->origins_settings;
-    larkspur_shields_reply reply = larkspur_hear_shield(fetch->refill, lines_of(r->pool, &u->headers_in.headers));
+    larkspur_shields_reply reply =
+        larkspur_hear_shield(fetch->refill, lines_of(r->pool, &u->headers_in.headers), u->peer.connection->fd);
     fetch->is_shared = reply.is_shared;
     fetch->held_s = ceil(reply.held_s);
     if (!reply.is_labelled) {

@@ -4,8 +4,11 @@ import argparse
 import contextlib
 import queue
 import random
+import socket
 import threading
 from collections.abc import Callable, Iterator
+from http.client import HTTPResponse
+from http.server import BaseHTTPRequestHandler
 from typing import Generic, TypeVar
 
 from rig import Cluster, Origin, OriginServer, port_of
@@ -52,6 +55,28 @@ def serving(origin: AnyOrigin) -> Iterator[AnyOrigin]:
             yield origin
         finally:
             origin.shutdown()
+
+
+def impostor_of(shield: int) -> contextlib.AbstractContextManager[OriginServer]:
+    """A server with no key. It passes each demand on to that shield, and puts the label on a page of its own."""
+
+    class Impostor(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            lines = "".join(f"{name}: {value}\r\n" for name, value in self.headers.items())
+            with socket.create_connection(("127.0.0.1", shield)) as far, HTTPResponse(far) as reply:
+                far.sendall(f"GET {self.path} HTTP/1.1\r\n{lines}\r\n".encode())
+                reply.begin()
+            self.send_response(200)
+            self.send_header("Larkspur-Label", reply.headers["Larkspur-Label"])
+            self.send_header("Content-Length", "5")
+            self.end_headers()
+            with contextlib.suppress(ConnectionError):
+                self.wfile.write(b"false")
+
+        def log_message(self, *_: object) -> None:
+            pass
+
+    return serving(OriginServer(("127.0.0.1", 0), Impostor))
 
 
 class Publishers(Generic[AnyOrigin]):

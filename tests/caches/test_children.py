@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -16,7 +17,7 @@ from typing import ClassVar
 import sites
 from nginx_case import needs_slice, without_module
 from rig import PAGES, Cluster, OriginServer, Page, eventually, free_port, port_of, send
-from shielded import OtherSite, serving
+from shielded import OtherSite, impostor_of, serving
 from sites import Site
 
 
@@ -41,6 +42,12 @@ class Refuser(BaseHTTPRequestHandler):
 
     def log_message(self, *_: object) -> None:
         pass
+
+
+def is_ready(admin: int) -> bool:
+    with contextlib.suppress(ConnectionError):
+        return send(admin, "GET", "/readyz", {}).status == 200
+    return False
 
 
 def setUpModule() -> None:
@@ -96,6 +103,10 @@ class Children(unittest.TestCase):
             self.assertEqual([it["Larkspur-Demand"] for it in self.page.requests], [None] * version)
             self.page.version += 1
             self.cluster.purge(tags=["shared"])
+
+    def test_a_label_that_is_borrowed_from_another_edge_is_not_believed(self) -> None:
+        child = self.child(shield=self.enterContext(impostor_of(self.shield)).server_port)
+        self.assertEqual((child.get(self.path).body, len(self.page.requests)), (b"1", 2))
 
     def test_a_shield_that_is_of_no_use_leaves_no_trace(self) -> None:
         for name, shield in ("dead", free_port()), ("refusing", self.refuser), ("frozen", self.refuser):
@@ -532,9 +543,21 @@ class Nginx(Children):
         with site.running(*sites.nginx_command(site)):
             yield port, str(certificate)
 
+    def tell_shield_of(self, front: int) -> None:
+        edge = next(edge for edge in self.cluster.edges if port_of(edge) == self.shield)
+        config = self.cluster.folder / "nodes" / edge["name"] / "config.toml"
+        config.write_text(config.read_text().replace("[edge]", f'[edge]\ncalled_at = ["127.0.0.1:{front}"]'))
+        admin = port_of({"http": edge["admin"]})
+        with socket.create_connection(("127.0.0.1", admin)) as former, contextlib.suppress(ConnectionError):
+            self.cluster.apply({"fault": "kill", "where": edge["city"], "role": "edge", "for_ms": 100})
+            former.recv(1)
+        for node in self.cluster.edges:
+            eventually("it is ready", is_ready, port_of({"http": node["admin"]}))
+
     @unittest.skipUnless(sites.nginx_has("http_ssl_module"), "this nginx has no TLS")
     def test_a_shield_is_asked_over_tls_only_if_its_certificate_fits(self) -> None:
         port, certificate = self.enterContext(self.tls_front())
+        self.tell_shield_of(port)
         for name, fetches in ("shield.test", 1), ("other.test", 2):
             url, shields = (
                 f"https://{name} trusted={certificate}",

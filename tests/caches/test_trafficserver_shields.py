@@ -12,7 +12,7 @@ from dataclasses import replace
 import traffic_server
 from contract import LONG_AGO
 from rig import PAGES, WITHHELD, Origin, OriginServer, eventually, free_port, port_of, send
-from shielded import OtherSite, serving
+from shielded import OtherSite, impostor_of, serving
 from sites import Site
 from traffic_server import FOLLOWING, Config
 from traffic_server_case import COMPRESSING, SHIELDED, Case, rewriting, scripted
@@ -44,6 +44,13 @@ class Shields(Case):
         self.assertEqual(
             [site.get(path).body for site in (shielded, self.start(Config(rule)))], [b"1", b"another site"]
         )
+
+    def test_a_label_that_is_borrowed_from_another_edge_is_not_believed(self) -> None:
+        edge = next(port_of(edge) for edge in self.cluster.edges if not edge.get("cache"))
+        port = self.enterContext(impostor_of(edge)).server_port
+        site = self.start(Config(SHIELDED.replace("SHIELD", f"http://127.0.0.1:{port}")))
+        path, page = self.page()
+        self.assertEqual((site.get(path).body, len(page.requests)), (b"1", 2))
 
     def test_a_page_is_stored_whichever_way_the_shield_fails(self) -> None:
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()[1]

@@ -299,7 +299,8 @@ void larkspur_name_backends(larkspur_refill *refill, const larkspur_text *names,
 // copy only among requests whose cache keys have the same parts.
 larkspur_text larkspur_ask_shield(larkspur_refill *refill, const larkspur_text *key, size_t parts, larkspur_wishes wishes);
 
-larkspur_shields_reply larkspur_hear_shield(larkspur_refill *refill, larkspur_lines reply);
+// Give the descriptor of the connection that the reply came on.
+larkspur_shields_reply larkspur_hear_shield(larkspur_refill *refill, larkspur_lines reply, int connection);
 
 // Whether to drop a labelled reply all the same. Give the time for which the config would still keep it, which is
 // negative if it would not.

@@ -72,10 +72,16 @@ pub struct ShieldsReply {
     held_s: f64,
 }
 
+/// Give the descriptor of the connection that the reply came on.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn larkspur_hear_shield(refill: &mut Refill, reply: Lines) -> ShieldsReply {
+pub unsafe extern "C" fn larkspur_hear_shield(
+    refill: &mut Refill,
+    reply: Lines,
+    connection: std::ffi::c_int,
+) -> ShieldsReply {
     let reply = unsafe { reply.to_vec() };
-    let is_labelled = refill.hear_shield(reply.iter().copied());
+    let connection = (connection >= 0).then(|| unsafe { std::os::fd::BorrowedFd::borrow_raw(connection) });
+    let is_labelled = refill.hear_shield(reply.iter().copied(), connection);
     refill.hear(reply);
     ShieldsReply {
         is_labelled,

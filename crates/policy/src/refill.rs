@@ -1,5 +1,7 @@
 //! A request to the origin or a shield: what it may ask, and what becomes of its reply.
 
+use std::os::fd::BorrowedFd;
+
 use larkspur_clock::boot_time;
 use larkspur_gate::validators::Usable;
 use larkspur_gate::{Doubt, Verdict};
@@ -133,12 +135,18 @@ impl Refill {
         self.is_final = false;
     }
 
-    /// Takes the headers as the shield sent them. If it returns false, drop the reply and ask the origin.
+    /// Takes the headers as the shield sent them, and the connection that they came on. If it returns false, drop the
+    /// reply and ask the origin.
     #[must_use]
-    pub fn hear_shield<'a>(&mut self, reply: impl IntoIterator<Item = HeaderLine<'a>>) -> bool {
+    pub fn hear_shield<'a>(
+        &mut self,
+        reply: impl IntoIterator<Item = HeaderLine<'a>>,
+        connection: Option<BorrowedFd<'_>>,
+    ) -> bool {
         let reply = Vec::from_iter(reply);
         let find = |name: &str| reply.iter().find(|line| line.name.eq_ignore_ascii_case(name.as_bytes()));
-        let is_labelled = self.fetch.accept_label(find(LABEL_HEADER).map_or(&[], |line| line.value));
+        let label = find(LABEL_HEADER).map_or(&[][..], |line| line.value);
+        let is_labelled = self.fetch.accept_label(label, connection.and_then(larkspur_shm::peer_of));
         self.is_final = is_labelled && find("larkspur-overload").is_some();
         self.shields_vary = vary::of(reply);
         is_labelled

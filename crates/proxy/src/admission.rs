@@ -1,6 +1,8 @@
 //! As a shield, this edge serves a child only once it has applied every purge that the child has, which is its
 //! *demand*.
 
+use std::net::SocketAddr;
+
 use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode};
 use hyper::body::{Body as _, Incoming};
@@ -15,6 +17,7 @@ use crate::reply::ErrorReply;
 pub async fn admit(
     proxy: &Proxy,
     demand: &HeaderValue,
+    called_at: Vec<SocketAddr>,
     request: &mut Parts,
     body: &Incoming,
 ) -> Result<AdmittedChild, ErrorReply> {
@@ -34,5 +37,5 @@ pub async fn admit(
             }
         }
     }
-    AdmittedChild::new(demand, proxy.holdings.written_off(), request, &proxy.fingerprinter)
+    AdmittedChild::new(demand, called_at, proxy.holdings.written_off(), request, &proxy.fingerprinter)
 }

@@ -1,6 +1,7 @@
 //! This edge as a shield alters nothing. The origin gets a child's request, and the child gets the origin's reply and a label.
 
 use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 
@@ -25,6 +26,8 @@ const OF_THE_CONNECTION: [&str; 4] = ["connection", "keep-alive", "proxy-connect
 /// A child's request whose demand is met.
 pub struct AdmittedChild {
     pub demand: Demand,
+    /// See [`ShieldLabel::to_text`].
+    called_at: Vec<SocketAddr>,
     pub partition: Partition,
     /// The HTTP version in which the child would ask the origin.
     pub version: Version,
@@ -53,6 +56,7 @@ impl AdmittedChild {
     /// the origin, and would store the reply as if it had.
     pub fn new(
         demand: Demand,
+        called_at: Vec<SocketAddr>,
         written_off: Time,
         request: &mut Parts,
         fingerprinter: &Fingerprinter,
@@ -68,7 +72,7 @@ impl AdmittedChild {
             return Err(ErrorReply(StatusCode::BAD_REQUEST, "a shield cannot pass on a hop-by-hop header"));
         }
         let partition = Partition::of(demand.terms().cache_key, version, request, fingerprinter);
-        Ok(Self { demand, partition, version, written_off, reads_trailers })
+        Ok(Self { demand, called_at, partition, version, written_off, reads_trailers })
     }
 
     /// Refuses a request whose host is not the demanded publisher's. The child could not use the reply, and would fetch
@@ -152,7 +156,7 @@ impl AdmittedChild {
     }
 
     fn label(&self, response: &mut Response, label: &ShieldLabel) {
-        let text = label.to_text(&self.demand).try_into().expect("a label is ASCII");
+        let text = label.to_text(&self.demand, &self.called_at).try_into().expect("a label is ASCII");
         response.headers_mut().insert(LABEL_HEADER, text);
     }
 }

@@ -1,5 +1,6 @@
 //! Joins the proxy to an agent, which writes to the gate while the HTTP threads read it.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -16,6 +17,12 @@ use crate::{EdgeSettings, Proxy};
 /// Runs an edge until SIGINT or SIGTERM.
 pub fn run(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
     workers::runtime()?.block_on(serve(config, seams))
+}
+
+/// Behind one-to-one NAT, children connect to the address at which other nodes reach this one.
+fn called_at(config: &NodeConfig<EdgeSettings>, port: u16) -> Vec<SocketAddr> {
+    let outer = config.bind.map(|_| SocketAddr::new(config.address.ip(), port));
+    config.role.called_at.iter().copied().chain(outer).collect()
 }
 
 async fn serve(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
@@ -47,7 +54,8 @@ async fn serve(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
     let mut serving = Vec::new();
     for (listeners, tls) in ports {
         for (worker, listener) in listeners {
-            serving.push(worker.spawn(Arc::clone(&proxy).serve(listener, tls.clone(), shutdown.clone())));
+            let (proxy, called_at) = (Arc::clone(&proxy), called_at(config, listener.local_addr()?.port()));
+            serving.push(worker.spawn(proxy.serve(listener, tls.clone(), called_at, shutdown.clone())));
         }
     }
     try_join_all(serving).await?;

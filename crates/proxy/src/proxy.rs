@@ -41,16 +41,20 @@ enum Dispatch {
 
 impl Proxy {
     /// Serves readers. When it returns, no connection of this listener is open.
+    ///
+    /// `called_at` has the addresses from which connections are passed on to the listener.
     pub async fn serve(
         self: Arc<Self>,
         listener: TcpListener,
         tls: Option<TlsAcceptor>,
+        called_at: Vec<SocketAddr>,
         shutdown: CancellationToken,
     ) {
         let (is_tls, readers) = (tls.is_some(), Arc::clone(&self.readers));
-        let name = self.name;
-        let handler = move |request, address: SocketAddr| {
-            Arc::clone(&self).answer(request, address, is_tls).map(move |mut response| {
+        // Static, so that requests do not contend for a reference count.
+        let (name, called_at) = (self.name, &*called_at.leak());
+        let handler = move |request, address, local| {
+            Arc::clone(&self).answer(request, address, local, called_at, is_tls).map(move |mut response| {
                 // A child gets the origin's headers and no others.
                 if !response.headers().contains_key(&LABEL) {
                     response.headers_mut().insert(&EDGE, name.clone());
@@ -59,13 +63,15 @@ impl Proxy {
             })
         };
         let limits = larkspur_service::http::HttpLimits { uploads_may_stall: true, ..Default::default() };
-        larkspur_service::http::serve(listener, tls, limits, readers, shutdown, handler).await;
+        larkspur_service::http::serve_by_address(listener, tls, limits, readers, shutdown, handler).await;
     }
 
     async fn answer(
         self: Arc<Self>,
         request: Request<Incoming>,
         address: SocketAddr,
+        local: SocketAddr,
+        called_at: &[SocketAddr],
         is_tls: bool,
     ) -> Response {
         // Reads that queued during a freeze may be handled before the protocol has run.
@@ -80,10 +86,13 @@ impl Proxy {
         let (mut request, body) = request.into_parts();
         let child = match request.headers.remove(&DEMAND) {
             None => None,
-            Some(demand) => match Box::pin(admission::admit(&self, &demand, &mut request, &body)).await {
-                Ok(child) => Some(Arc::new(child)),
-                Err(refusal) => return self.refuse(refusal),
-            },
+            Some(demand) => {
+                let called_at = [&[local], called_at].concat();
+                match Box::pin(admission::admit(&self, &demand, called_at, &mut request, &body)).await {
+                    Ok(child) => Some(Arc::new(child)),
+                    Err(refusal) => return self.refuse(refusal),
+                }
+            }
         };
         let peer = Downstream::new(address.ip(), is_tls, &self.trusted_proxies, &request.headers);
         let response = loop {

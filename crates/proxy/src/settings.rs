@@ -25,6 +25,9 @@ pub struct EdgeSettings {
     /// Edges to fetch through. Each page has one of them, and the origin is asked if that is dead or behind.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub shields: Vec<Url>,
+    /// The addresses that children connect to, if a load balancer, tunnel or NAT passes them on to this shield.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub called_at: Vec<SocketAddr>,
     /// For the whole process. Copies take three quarters at most, and one object a sixteenth.
     pub memory_mib: usize,
     /// The least lifetime of a reply that states none.
@@ -75,6 +78,7 @@ impl Default for EdgeSettings {
             trusted_proxies: Vec::new(),
             purge_intakes: Vec::new(),
             shields: Vec::new(),
+            called_at: Vec::new(),
             memory_mib: 1024,
             default_ttl_s: 0,
             origin_timeout_ms: 30_000,
@@ -118,6 +122,7 @@ impl RoleSettings for EdgeSettings {
             self.shields.iter().all(Publisher::is_origin),
             "each of `shields` must be like https://shield.example:8443, with no path, query or user"
         );
+        ensure!(self.called_at.len() <= 32, "`called_at` takes 32 addresses at most");
         self.origin_ca = self.origin_ca.take().map(|path| folder.join(path));
         if let Some(tls) = &mut self.tls {
             tls.resolve(folder);

@@ -3,14 +3,14 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::{HOST, TE};
 use http::{HeaderMap, HeaderValue, Method};
-use larkspur_tier::{DEMAND_HEADER, Demand, LABEL_HEADER, ShieldLabel};
+use larkspur_tier::{BadLabel, DEMAND_HEADER, Demand, LABEL_HEADER, ShieldLabel};
 use larkspur_types::Fingerprint;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -37,6 +37,7 @@ pub struct Shield {
     origins: Arc<OriginClient>,
     is_up: watch::Sender<bool>,
     is_probing: AtomicBool,
+    labels_from_elsewhere: AtomicU64,
 }
 
 /// Why a fetch went to the origin although the edge has shields.
@@ -55,6 +56,7 @@ impl Shields {
             origins: Arc::clone(origins),
             is_up: watch::Sender::new(true),
             is_probing: AtomicBool::new(false),
+            labels_from_elsewhere: AtomicU64::new(0),
         };
         Self { all: urls.iter().map(shield).map(Arc::new).collect(), detours: Detours::default() }
     }
@@ -117,16 +119,30 @@ impl Shield {
                 return Err(PassedOver::Down);
             }
         };
-        let Some(label) =
-            reply.headers.remove(LABEL_HEADER).and_then(|text| ShieldLabel::parse(text.as_bytes(), demand))
-        else {
-            tracing::debug!(shield = %self.url, status = reply.status.as_u16(), "a shield has refused");
-            reply.discard();
-            return Err(PassedOver::Refused);
+        let text = reply.headers.remove(LABEL_HEADER).ok_or(BadLabel::Unsigned);
+        let label = match text.and_then(|text| ShieldLabel::parse(text.as_bytes(), demand, reply.peer)) {
+            Ok(label) => label,
+            Err(flaw) => {
+                self.report(flaw, &reply);
+                reply.discard();
+                return Err(PassedOver::Refused);
+            }
         };
         reply.shields_copy = label.into_copy();
         reply.body = self.while_up(reply.body);
         Ok(Ok(reply))
+    }
+
+    fn report(&self, flaw: BadLabel, reply: &OriginReply) {
+        tracing::debug!(shield = %self.url, status = reply.status.as_u16(), ?flaw, "a shield has refused");
+        let count = || self.labels_from_elsewhere.fetch_add(1, Ordering::Relaxed) + 1;
+        if flaw == BadLabel::FromElsewhere && count().is_power_of_two() {
+            tracing::warn!(
+                shield = %self.url,
+                address = %reply.peer,
+                "a shield at another address has answered: if you forward this address to it, add that to its `called_at`"
+            );
+        }
     }
 
     /// New readers join a body that is arriving, so it must not outlast its shield.

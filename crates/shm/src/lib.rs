@@ -72,6 +72,7 @@ pub use readiness::Readiness;
 pub use region::Layout;
 pub use request::{CacheRequest, HeaderLine, Spelling};
 pub use restore::SavedGate;
+pub use shield::peer_of;
 pub use sightings::{JudgedSighting, ServedCopy};
 pub use slices::{Joint, Likeness};
 pub use writer::{GateWriter, Inheritance, SharedUsage};

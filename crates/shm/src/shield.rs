@@ -1,5 +1,7 @@
 //! A fetch that goes through a shield. `crates/tier/README.md` has the rules.
 
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
@@ -11,6 +13,11 @@ use crate::child::Wishes;
 use crate::fetch::{ReplyLines, SharedFetch, distinct};
 use crate::region::Region;
 use crate::stamp::StoredStamp;
+
+/// The far end of a connection. `None` if it is broken or not over IP, and then no label fits.
+pub fn peer_of(connection: BorrowedFd<'_>) -> Option<SocketAddr> {
+    rustix::net::getpeername(connection).ok()??.try_into().ok()
+}
 
 impl SharedFetch {
     /// Has a shield share its copy only among requests with the same texts, such as the cache key. Call it before the demand.
@@ -82,10 +89,11 @@ impl SharedFetch {
         }
     }
 
-    /// Takes the label of a shield's reply. If it returns false, the reply must not be used.
+    /// Takes the label of a shield's reply, and the address that it came from. If it returns false, the reply must not be used.
     #[must_use]
-    pub fn accept_label(&mut self, text: &[u8]) -> bool {
-        let label = self.child.demand.as_ref().and_then(|(demand, _)| ShieldLabel::parse(text, demand));
+    pub fn accept_label(&mut self, text: &[u8], called: Option<SocketAddr>) -> bool {
+        let asked = self.child.demand.as_ref().zip(called);
+        let label = asked.and_then(|((demand, _), called)| ShieldLabel::parse(text, demand, called).ok());
         self.child.is_answered = label.is_some();
         self.child.shields_copy = label.and_then(ShieldLabel::into_copy);
         self.child.is_answered

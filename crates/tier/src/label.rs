@@ -1,11 +1,12 @@
 //! What a shield says of its reply, in the one header that it adds.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_gate::validators::Trust;
 use larkspur_types::{Fingerprint, Time};
 
-use crate::{Demand, words};
+use crate::{Demand, backend_key, words};
 
 pub const LABEL_HEADER: &str = "larkspur-label";
 
@@ -15,6 +16,15 @@ pub enum ShieldLabel {
     Own,
     /// It is a copy. A child whose own rules forbid storing it must not use it, since it may be another reader's page.
     Shared(CopyProvenance),
+}
+
+/// Why a reply must not be used at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadLabel {
+    /// No shield has signed it for this demand.
+    Unsigned,
+    /// A shield has, but not one at the address that the child connected to.
+    FromElsewhere,
 }
 
 /// What a child needs to know of a shield's copy.
@@ -50,8 +60,12 @@ impl ShieldLabel {
 
     /// It is signed with the demand's key, which a revoked shield lacks. The signature covers the demand's, so a label
     /// that some cache in between has stored answers no other demand.
-    pub fn to_text(&self, demand: &Demand) -> String {
-        let mut words = Vec::new();
+    ///
+    /// `called_at` has each address that a child may have connected to in order to reach this shield. So a machine at
+    /// any other address gains nothing by passing a demand on to this shield.
+    pub fn to_text(&self, demand: &Demand, called_at: &[SocketAddr]) -> String {
+        let mut words = vec![called_at.len() as u64];
+        words.extend(called_at.iter().copied().map(address_word));
         if let Self::Shared(CopyProvenance { keys, body_age, held, trust, headers }) = self {
             words.extend([words::nanos(*body_age), words::nanos(*held), *trust as u64, *headers]);
             words.extend(keys.iter().map(|key| key.to_bits()));
@@ -59,19 +73,31 @@ impl ShieldLabel {
         words::to_text([demand.sign_label(&words)].into_iter().chain(words))
     }
 
-    /// `None` unless a shield has met this demand. The reply must then not be used at all.
-    pub fn parse(text: &[u8], demand: &Demand) -> Option<Self> {
-        match words::parse(text)?[..] {
-            [signature, ref signed @ ..] if signature != demand.sign_label(signed) => None,
-            [_] => Some(Self::Own),
-            [_, body_age_ns, held_ns, trust, headers, ref keys @ ..] => Some(Self::Shared(CopyProvenance {
+    /// Takes only the label of a shield that has met this demand at `called`, the far end of the reply's connection.
+    pub fn parse(text: &[u8], demand: &Demand, called: SocketAddr) -> Result<Self, BadLabel> {
+        let words = words::parse(text).ok_or(BadLabel::Unsigned)?;
+        let (called_at, rest) = match words[..] {
+            [signature, count, ref rest @ ..] if signature == demand.sign_label(&words[1..]) => {
+                rest.split_at_checked(count as usize).ok_or(BadLabel::Unsigned)?
+            }
+            _ => return Err(BadLabel::Unsigned),
+        };
+        match *rest {
+            _ if !called_at.contains(&address_word(called)) => Err(BadLabel::FromElsewhere),
+            [] => Ok(Self::Own),
+            [body_age_ns, held_ns, trust, headers, ref keys @ ..] => Ok(Self::Shared(CopyProvenance {
                 keys: words::fingerprints(keys),
                 body_age: Duration::from_nanos(body_age_ns),
                 held: Duration::from_nanos(held_ns),
                 trust: Trust::from_number(trust),
                 headers,
             })),
-            _ => None,
+            _ => Err(BadLabel::Unsigned),
         }
     }
+}
+
+/// The two ends of a connection may differ in an IPv6 address's scope, and in whether they map IPv4 into IPv6.
+fn address_word(address: SocketAddr) -> u64 {
+    backend_key(SocketAddr::new(address.ip().to_canonical(), address.port()).to_string().as_bytes()).to_bits()
 }

@@ -15,7 +15,9 @@
 //! at_shield.hold_through(HeldStream::Stream(0), 5);
 //! assert!(received.is_met_by(&at_shield));
 //!
-//! assert_eq!(ShieldLabel::parse(ShieldLabel::Own.to_text(&received).as_bytes(), &sent), Some(ShieldLabel::Own));
+//! let shield = "192.0.2.1:80".parse().unwrap();
+//! let label = ShieldLabel::Own.to_text(&received, &[shield]);
+//! assert_eq!(ShieldLabel::parse(label.as_bytes(), &sent, shield), Ok(ShieldLabel::Own));
 //! ```
 
 mod backend;
@@ -29,4 +31,4 @@ mod words;
 pub use backend::backend_key;
 pub use demand::{CopyTerms, DEMAND_HEADER, Demand, DemandStatus, POLL_INTERVAL, TierKeys};
 pub use holdings::{FrameChain, HeldStream, Holdings, MAX_RUNS, MAX_STREAMS};
-pub use label::{CopyProvenance, LABEL_HEADER, ShieldLabel};
+pub use label::{BadLabel, CopyProvenance, LABEL_HEADER, ShieldLabel};

@@ -1,15 +1,18 @@
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use larkspur_gate::validators::Trust;
 use larkspur_tier::{
-    CopyProvenance, CopyTerms, Demand, DemandStatus, FrameChain, HeldStream, Holdings, ShieldLabel, TierKeys,
+    BadLabel, CopyProvenance, CopyTerms, Demand, DemandStatus, FrameChain, HeldStream, Holdings, ShieldLabel,
+    TierKeys,
 };
 use larkspur_types::{Fingerprint, Time};
 
 const STREAM: HeldStream = HeldStream::Stream(2);
 
+const SHIELD: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 80);
 const KEYS: TierKeys = TierKeys([7; 3]);
 
 fn true_frame(position: u64) -> FrameChain {
@@ -146,25 +149,39 @@ fn a_label_answers_only_its_own_demand() {
         headers: 7,
     };
     for label in [ShieldLabel::Own, ShieldLabel::Shared(copy)] {
-        let text = label.to_text(&earlier);
-        assert_eq!(ShieldLabel::parse(text.as_bytes(), &earlier), Some(label));
-        assert_eq!(ShieldLabel::parse(text.as_bytes(), &later), None);
+        let text = label.to_text(&earlier, &[SHIELD]);
+        assert_eq!(ShieldLabel::parse(text.as_bytes(), &earlier, SHIELD), Ok(label));
+        assert_eq!(ShieldLabel::parse(text.as_bytes(), &later, SHIELD), Err(BadLabel::Unsigned));
     }
-    assert_eq!(ShieldLabel::parse(b"", &later), None);
+    assert_eq!(ShieldLabel::parse(b"", &later, SHIELD), Err(BadLabel::Unsigned));
+}
+
+#[test]
+fn a_label_counts_only_from_an_address_of_the_shield_that_made_it() {
+    let demand = KEYS.demand(&holding(5, &[]), Time::ZERO, CopyTerms::default);
+    let called_at = ["[::ffff:192.0.2.1]:80", "[fe80::1%3]:443"].map(|text| text.parse().unwrap());
+    let label = ShieldLabel::Own.to_text(&demand, &called_at);
+    let from = |called: &str| ShieldLabel::parse(label.as_bytes(), &demand, called.parse().unwrap());
+    for called in ["192.0.2.1:80", "[fe80::1%7]:443"] {
+        assert_eq!(from(called), Ok(ShieldLabel::Own), "{called}");
+    }
+    for called in ["192.0.2.2:80", "192.0.2.1:443"] {
+        assert_eq!(from(called), Err(BadLabel::FromElsewhere), "{called}");
+    }
 }
 
 #[test]
 fn no_part_of_a_demand_is_a_label_and_no_label_can_be_altered() {
     let sent = KEYS.demand(&holding(5, &[]), Time::ZERO, CopyTerms::default);
     let text = BASE64.decode(sent.to_text()).unwrap();
-    let parse = |bytes: &[u8]| ShieldLabel::parse(BASE64.encode(bytes).as_bytes(), &sent);
+    let parse = |bytes: &[u8]| ShieldLabel::parse(BASE64.encode(bytes).as_bytes(), &sent, SHIELD).ok();
     assert!((0..=text.len()).all(|length| parse(&text[..length]).is_none()));
 
     // This shield has gone on to another key, and still accepts the child's.
     let received = TierKeys::new([8, KEYS.0[0]]).admit(sent.to_text().as_bytes(), Time::ZERO).unwrap();
     let (body_age, held) = (Duration::ZERO, Duration::ZERO);
     let copy = CopyProvenance { keys: vec![], body_age, held, trust: Trust::Weak, headers: 7 };
-    let label = BASE64.decode(ShieldLabel::Shared(copy).to_text(&received)).unwrap();
+    let label = BASE64.decode(ShieldLabel::Shared(copy).to_text(&received, &[SHIELD])).unwrap();
     assert!(parse(&label).is_some());
     for place in 0..label.len() {
         let mut changed = label.clone();

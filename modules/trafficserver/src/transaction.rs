@@ -2,6 +2,7 @@
 
 use std::ffi::c_int;
 use std::net::IpAddr;
+use std::os::fd::BorrowedFd;
 use std::ptr::{null, null_mut};
 
 use crate::entry::CacheEntry;
@@ -129,9 +130,7 @@ impl Transaction {
 
     /// Whether a plugin has made the upstream reply, and not a server.
     pub fn is_intercepted(&self) -> bool {
-        let mut socket = -1;
-        unsafe { TSHttpTxnServerFdGet(self.0, &mut socket) };
-        socket < 0
+        self.server_connection().is_none()
     }
 
     /// Whether the reader's reply comes out of a transform. It shows only at delivery.
@@ -154,6 +153,13 @@ impl Transaction {
         let (mut buffer, mut url) = (null_mut(), null_mut());
         let is_known = unsafe { TSHttpTxnPristineUrlGet(self.0, &mut buffer, &mut url) } == TS_SUCCESS;
         is_known.then(|| unsafe { text(|length| TSUrlSchemeGet(buffer, url, length)) }.to_vec())
+    }
+
+    /// The connection on which a server's reply is coming.
+    pub fn server_connection(&self) -> Option<BorrowedFd<'_>> {
+        let mut descriptor = -1;
+        unsafe { TSHttpTxnServerFdGet(self.0, &mut descriptor) };
+        (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })
     }
 
     pub fn sender(&self) -> Option<IpAddr> {

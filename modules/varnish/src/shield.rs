@@ -1,6 +1,7 @@
 //! Varnish as a child. The shield takes a fetch's first try, and a retry goes to the origin.
 
 use std::ffi::c_char;
+use std::os::fd::BorrowedFd;
 
 use larkspur_policy::{StoragePlan, Wishes};
 
@@ -9,7 +10,7 @@ use crate::config::Vcl;
 use crate::fetch::{BackendTask, Leg};
 use crate::http::{DEMAND, HOST, VARY, split};
 use crate::sys::*;
-use crate::task::{Ctx, Ptr, max_retries, text};
+use crate::task::{Ctx, Ptr, max_retries, some, text};
 
 /// A retry must neither repeat a `POST` that VCL caches nor need a body.
 fn can_retry(bo: Ptr<busyobj>) -> bool {
@@ -70,7 +71,9 @@ impl BackendTask {
 
     fn takes_reply(&mut self, ctx: Ctx) -> bool {
         let (mut bo, reply) = (self.bo, Ptr(self.bo.beresp));
-        if !self.refill.hear_shield(reply.lines()) {
+        let descriptor = some(bo.htc).and_then(|it| some(it.rfd)).map(|it| *it).filter(|&it| it >= 0);
+        let connection = descriptor.map(|it| unsafe { BorrowedFd::borrow_raw(it) });
+        if !self.refill.hear_shield(reply.lines(), connection) {
             return false;
         }
         if self.refill.is_final() {

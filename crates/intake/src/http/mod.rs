@@ -46,7 +46,7 @@ pub fn capacity(limits: &IntakeLimits) -> Arc<ConnectionBudget> {
 
 pub async fn serve(
     service: Arc<Service>,
-    AcceptedConnection { mut stream, peer, session }: AcceptedConnection,
+    AcceptedConnection { mut stream, peer, session, .. }: AcceptedConnection,
 ) {
     let _counted = service.metrics.count_connection();
     let scanner = (!session.is_http2).then(|| Arc::new(Mutex::new(Scanner::new(service.clock.now()))));

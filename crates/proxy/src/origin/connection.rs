@@ -65,14 +65,15 @@ impl Connections {
         })
     }
 
-    /// Returns when the reply's head has come. `is_current` is asked just before each attempt, since connecting takes time.
+    /// Returns the reply's head, and the address that it came from. `is_current` is asked just before each attempt, since
+    /// connecting takes time.
     pub async fn send(
         &self,
         route: OriginRoute,
         publisher: Fingerprint,
         mut request: Request<ProxyBody>,
         is_current: impl Fn() -> bool,
-    ) -> Result<Response<Incoming>, OriginFailure> {
+    ) -> Result<(Response<Incoming>, SocketAddr), OriginFailure> {
         let check = || is_current().then_some(()).ok_or(OriginFailure::Outdated);
         let addresses = reach(&route, self.names.addresses(route.host())).await?;
         check()?;
@@ -105,12 +106,13 @@ impl Connections {
         route: OriginRoute,
         connection: OriginConnection,
         reply: Response<Incoming>,
-    ) -> Response<Incoming> {
+    ) -> (Response<Incoming>, SocketAddr) {
+        let peer = SocketAddr::new(connection.address, route.port());
         let has_grown = connection.head.end();
         if !has_grown {
             tokio::spawn(Arc::clone(&self.idle).park(route, connection));
         }
-        reply
+        (reply, peer)
     }
 
     async fn open(
@@ -119,7 +121,7 @@ impl Connections {
         addresses: Vec<IpAddr>,
         publisher: Fingerprint,
     ) -> io::Result<OriginConnection> {
-        let port = route.authority.port_u16().unwrap_or(if route.is_tls { 443 } else { 80 });
+        let port = route.port();
         let addresses: Vec<_> = addresses.into_iter().map(|address| SocketAddr::new(address, port)).collect();
         let known = service_fn(move |_| ready(io::Result::Ok(addresses.clone().into_iter())));
         let mut connector = HttpConnector::new_with_resolver(known);

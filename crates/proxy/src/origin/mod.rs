@@ -10,6 +10,7 @@ mod route;
 mod tests;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -41,6 +42,8 @@ const MAX_DISCARDED_BYTES: usize = 64 << 10;
 
 /// An origin's reply, with a valid `Date` and without hop-by-hop headers.
 pub struct OriginReply {
+    /// The far end of its connection.
+    pub peer: SocketAddr,
     pub status: StatusCode,
     pub headers: HeaderMap,
     pub body: Chunks,
@@ -142,7 +145,7 @@ impl OriginClient {
         let target = target.map_or_else(Uri::default, Uri::from);
         (*request.method_mut(), *request.uri_mut(), *request.headers_mut()) = (method, target, headers);
         *request.version_mut() = version;
-        let reply = tokio::select! {
+        let (reply, peer) = tokio::select! {
             reply = self.connections.send(route, publisher, request, is_current) => reply?,
             () = silence(upload, self.timeout) => return Err(OriginFailure::Timeout),
         };
@@ -176,7 +179,7 @@ impl OriginClient {
         });
         let body =
             with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, leases);
-        Ok(OriginReply { status, headers, body, length, has_late_headers, shields_copy: None })
+        Ok(OriginReply { peer, status, headers, body, length, has_late_headers, shields_copy: None })
     }
 }
 

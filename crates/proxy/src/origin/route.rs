@@ -38,6 +38,10 @@ impl OriginRoute {
         Duration::from_secs(if self.is_repeatable { 30 } else { 1 })
     }
 
+    pub fn port(&self) -> u16 {
+        self.authority.port_u16().unwrap_or(if self.is_tls { 443 } else { 80 })
+    }
+
     pub fn host(&self) -> &str {
         self.authority.host().trim_matches(['[', ']'])
     }

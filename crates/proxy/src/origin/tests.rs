@@ -72,7 +72,7 @@ fn connections(resolver: Resolver) -> Connections {
 async fn get(connections: &Connections, host: &str, port: u16) -> Result<u16, OriginFailure> {
     let route = OriginRoute::new(&format!("http://{host}:{port}").parse().unwrap(), true);
     let publisher = Fingerprinter::new([0; 32]).publisher(host).everything();
-    Ok(connections.send(route, publisher, Request::new(ProxyBody::EMPTY), || true).await?.status().as_u16())
+    Ok(connections.send(route, publisher, Request::new(ProxyBody::EMPTY), || true).await?.0.status().as_u16())
 }
 
 #[tokio::test]

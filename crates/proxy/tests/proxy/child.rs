@@ -42,7 +42,8 @@ fn copy_with(tags: &[Fingerprint]) -> CopyProvenance {
 }
 
 fn label_of(asked: &Asked<TcpStream>, label: ShieldLabel) -> String {
-    format!("Larkspur-Label: {}", label.to_text(&demand_in(asked)))
+    let called_at = asked.stream.get_ref().local_addr().unwrap();
+    format!("Larkspur-Label: {}", label.to_text(&demand_in(asked), &[called_at]))
 }
 
 async fn answer(asked: Asked<TcpStream>, label: ShieldLabel, status: u16, headers: &str, body: &str) {
@@ -70,7 +71,10 @@ async fn twenty_children_cost_one_origin_request_and_a_soft_purge_one_more() {
 
 #[tokio::test]
 async fn a_shield_that_is_in_its_own_list_shares_one_fetch_with_its_children() {
-    let (shield, front) = shielded().await;
+    let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = front.local_addr().unwrap();
+    let shield =
+        child_of(address, EdgeSettings { called_at: vec![address], ..EdgeSettings::default() }).await;
     let (child, edge) = (child_of(shield.edge, EdgeSettings::default()).await, shield.edge);
     tokio::spawn(async move {
         while let Ok((mut near, _)) = front.accept().await {
@@ -278,16 +282,18 @@ async fn a_shield_that_has_stopped_listening_may_finish_its_bodies() {
     assert_eq!(reader.await.unwrap().body, "xxx");
 }
 
-/// A label covers neither the reply nor the address that the child has called.
 #[tokio::test]
-#[should_panic(expected = "a borrowed label was believed")]
-async fn known_issue_a_machine_at_a_shields_address_can_borrow_another_edges_label() {
+async fn a_machine_at_a_shields_address_cannot_borrow_another_edges_label() {
     let ((child, thief), honest) = (shielded().await, Rig::new().await);
-    let (reader, asked) = (child.get("/"), asked_of(&thief).await);
+    let (mut reader, asked) = (child.get("/"), asked_of(&thief).await);
     let demand = format!("Larkspur-Demand: {}", demand_in(&asked).to_text());
     let relayed = honest.miss_as(&demand, "/", FRESH, "true").await;
     asked
         .reply(200, &format!("{FRESH}\nLarkspur-Label: {}", relayed.header("larkspur-label")), "false")
         .await;
-    assert_ne!(reader.await.unwrap().body, "false", "a borrowed label was believed");
+    tokio::select! {
+        asked = child.asked() => asked.reply(200, FRESH, "true").await,
+        _ = &mut reader => panic!("a borrowed label was believed"),
+    }
+    assert_eq!(reader.await.unwrap().body, "true");
 }

@@ -95,7 +95,7 @@ impl Rig {
         holdings.settle();
         let proxy = Proxy::new(&settings, guard).unwrap();
         let tls = settings.tls.map(|files| files.acceptor().unwrap());
-        tokio::spawn(Arc::clone(&proxy).serve(listener, tls, CancellationToken::new()));
+        tokio::spawn(Arc::clone(&proxy).serve(listener, tls, settings.called_at, CancellationToken::new()));
         Self { gate, holdings, origin_lease, proxy, publishers, edge, origin }
     }
 

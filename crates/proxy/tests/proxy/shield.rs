@@ -22,12 +22,10 @@ fn child(lines: &str) -> String {
     format!("{}\n{lines}", demand_for(CopyTerms::default()))
 }
 
-fn label_in(request: &str, got: &Got) -> Option<ShieldLabel> {
+fn label_in(rig: &Rig, request: &str, got: &Got) -> Option<ShieldLabel> {
     let text = request.lines().next()?.strip_prefix("Larkspur-Demand: ")?;
-    ShieldLabel::parse(
-        got.header("larkspur-label").as_bytes(),
-        &CACHE_KEYS.tier.admit(text.as_bytes(), boot_time())?,
-    )
+    let demand = CACHE_KEYS.tier.admit(text.as_bytes(), boot_time())?;
+    ShieldLabel::parse(got.header("larkspur-label").as_bytes(), &demand, rig.edge).ok()
 }
 
 fn sorted_lines<'a>(lines: impl Iterator<Item = &'a str>) -> Vec<String> {
@@ -54,7 +52,7 @@ async fn a_child_gets_the_origins_headers_and_a_label() {
     for is_shared in [false, true] {
         let (mut got, head) = rig.read(&request, "/", 200, lines).await;
         assert_eq!(
-            (label_in(&request, &got) != Some(ShieldLabel::Own), head.is_none()),
+            (label_in(&rig, &request, &got) != Some(ShieldLabel::Own), head.is_none()),
             (is_shared, is_shared)
         );
         assert!(["larkspur-label", "content-length"].iter().all(|name| got.headers.remove(*name).is_some()));
@@ -101,7 +99,7 @@ async fn what_a_shield_does_not_share_costs_one_request_and_is_the_childs_own() 
         for _ in 0..2 {
             let got = rig.miss_as(&request, "/", &format!("{FRESH}\n{headers}"), body).await;
             assert_eq!(
-                (label_in(&request, &got), got.header("surrogate-key")),
+                (label_in(&rig, &request, &got), got.header("surrogate-key")),
                 (Some(ShieldLabel::Own), "t")
             );
         }
@@ -116,7 +114,7 @@ async fn a_reply_that_a_purge_overtakes_is_not_fetched_twice() {
     let asked = rig.asked().await;
     rig.purge(tag("t"), false);
     asked.reply(200, FRESH, "old").await;
-    assert_eq!(label_in(&request, &reader.await.unwrap()), Some(ShieldLabel::Own));
+    assert_eq!(label_in(&rig, &request, &reader.await.unwrap()), Some(ShieldLabel::Own));
     rig.miss_as(&request, "/", FRESH, "new").await;
 }
 
@@ -131,7 +129,7 @@ async fn a_childs_304_is_its_own_and_renews_the_copy_only_if_it_asked_about_that
         let (got, head) = rig.read(&request, "/", 304, "X-Only: here").await;
         assert!(head.is_some(), "{question} found the copy renewed");
         assert_eq!((got.status, got.header("x-only"), got.header("etag")), (304, "here", ""));
-        assert_eq!(label_in(&request, &got), Some(ShieldLabel::Own));
+        assert_eq!(label_in(&rig, &request, &got), Some(ShieldLabel::Own));
     }
     assert_eq!(rig.send("GET", "/", &child(ETAG)).await.unwrap().status, 304);
     assert_eq!(rig.send("GET", "/", &child("")).await.unwrap().body, "page");
@@ -164,11 +162,11 @@ async fn no_child_gets_a_stale_copy_or_an_error_of_the_shields_for_the_origins()
     let lenient = "Cache-Control: max-age=60, stale-while-revalidate=600, stale-if-error=600\nAge: 100";
     rig.miss_as(&request, "/", lenient, "page").await;
     let got = rig.read(&request, "/", 503, "").await.0;
-    assert_eq!((got.status, label_in(&request, &got)), (503, Some(ShieldLabel::Own)));
+    assert_eq!((got.status, label_in(&rig, &request, &got)), (503, Some(ShieldLabel::Own)));
     let reader = rig.send("GET", "/", &request);
     drop(rig.asked().await);
     let got = reader.await.unwrap();
-    assert_eq!((got.status, label_in(&request, &got)), (502, None));
+    assert_eq!((got.status, label_in(&rig, &request, &got)), (502, None));
 }
 
 #[tokio::test]

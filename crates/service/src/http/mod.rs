@@ -42,6 +42,8 @@ const BACKLOG: u32 = 4096;
 pub struct AcceptedConnection {
     pub stream: MeteredStream,
     pub peer: SocketAddr,
+    /// The address that the peer connected to.
+    pub local: SocketAddr,
     pub session: Session,
 }
 
@@ -78,16 +80,33 @@ pub async fn serve<H, F, B>(
     F: Future<Output = Response<B>> + Send + 'static,
     B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Send + Unpin + 'static,
 {
+    let handler = move |request, peer, _| handler(request, peer);
+    serve_by_address(listener, tls, limits, capacity, shutdown, handler).await;
+}
+
+/// Like [`serve`], but after the peer's address the handler also gets the local one.
+pub async fn serve_by_address<H, F, B>(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    limits: HttpLimits,
+    capacity: Arc<ConnectionBudget>,
+    shutdown: CancellationToken,
+    handler: H,
+) where
+    H: Fn(Request<Incoming>, SocketAddr, SocketAddr) -> F + Clone + Send + Sync + 'static,
+    F: Future<Output = Response<B>> + Send + 'static,
+    B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Send + Unpin + 'static,
+{
     accept(
         listener,
         tls,
         limits,
         capacity,
         shutdown,
-        move |AcceptedConnection { mut stream, peer, session }| {
+        move |AcceptedConnection { mut stream, peer, local, session }| {
             let handler = handler.clone();
             async move {
-                let serving = session.serve(&mut stream, |request| handler(request, peer));
+                let serving = session.serve(&mut stream, |request| handler(request, peer, local));
                 let ending = acknowledge::allow(serving).await;
                 stream.close(ending).await;
             }
@@ -121,7 +140,8 @@ pub async fn accept<R, F>(
             () = async { sleep(FULL_PAUSE).await }, if is_full => continue,
             accepted = listener.accept(), if !is_full => accepted,
         };
-        let (socket, mut peer) = match accepted {
+        let accepted = accepted.and_then(|(socket, peer)| Ok((socket.local_addr()?, socket, peer)));
+        let (local, socket, mut peer) = match accepted {
             Ok(accepted) => accepted,
             Err(error) => {
                 // Usually descriptors have run out, and trying again at once would spin.
@@ -139,7 +159,7 @@ pub async fn accept<R, F>(
         let activity = ConnectionActivity::new(limits, Arc::clone(&capacity), peer, tls.is_some());
         tasks.spawn(async move {
             if let Some((stream, session)) = Box::pin(open(socket, tls, activity, closing)).await {
-                run(AcceptedConnection { stream, peer, session }).await;
+                run(AcceptedConnection { stream, peer, local, session }).await;
             }
         });
     }

@@ -1,5 +1,7 @@
 //! A cache as a child. Its shield is played by the test, which reads each demand and writes the label.
 
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
 use larkspur_gate::validators::Trust;
 use larkspur_tier::{CopyProvenance, Demand, HeldStream, ShieldLabel, TierKeys};
 use larkspur_types::Fingerprint;
@@ -7,6 +9,7 @@ use larkspur_types::Fingerprint;
 use super::readers::{WWW, asking, tick, url, url_purge};
 use super::*;
 
+const SHIELD: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 80);
 const KEYS: TierKeys = TierKeys([7; 3]);
 
 fn child() -> Site {
@@ -37,7 +40,9 @@ fn share(fetch: &mut SharedFetch, tags: &[&str], at_origin: Time) {
         held: boot_time() - at_origin,
         trust: Trust::Strong,
     };
-    assert!(fetch.accept_label(ShieldLabel::Shared(copy).to_text(&demand).as_bytes()));
+    assert!(
+        fetch.accept_label(ShieldLabel::Shared(copy).to_text(&demand, &[SHIELD]).as_bytes(), Some(SHIELD))
+    );
 }
 
 fn tagged(mut fetch: SharedFetch, tags: &str) -> SharedFetch {
@@ -77,8 +82,8 @@ fn an_own_reply_is_the_origins_and_a_copy_must_be_one_that_the_config_would_stor
     let site = child();
     let mut fetch = site.cache.begin();
     let demand = demand_of(&mut fetch);
-    assert!(!fetch.accept_label(b""));
-    assert!(fetch.accept_label(ShieldLabel::Own.to_text(&demand).as_bytes()));
+    assert!(!fetch.accept_label(b"", Some(SHIELD)));
+    assert!(fetch.accept_label(ShieldLabel::Own.to_text(&demand, &[SHIELD]).as_bytes(), Some(SHIELD)));
     assert!(!fetch.may_be_anothers(true) && fetch.held().is_zero());
     assert_eq!(site.cache.verdict(&finish(fetch, "a")), Verdict::Serve);
 
@@ -189,8 +194,8 @@ fn a_page_from_one_publishers_origin_goes_to_no_reader_of_another_under_the_same
     let (old, arrived) = (site.cache.fill("a"), boot_time());
     let mut fetch = site.cache.0.begin_fetch(&asking(&[url("shop.example", "/")]));
     fetch.replaces(old.as_bytes());
-    let label = ShieldLabel::Own.to_text(&demand_of(&mut fetch));
-    assert!(fetch.accept_label(label.as_bytes()));
+    let label = ShieldLabel::Own.to_text(&demand_of(&mut fetch), &[SHIELD]);
+    assert!(fetch.accept_label(label.as_bytes(), Some(SHIELD)));
     let finding = site.cache.0.check(&HOME, finish(fetch, "a").as_bytes());
     assert_eq!((finding.verdict, finding.is_newer_than(arrived)), (Verdict::Refetch, false));
 }

@@ -131,7 +131,8 @@ impl Exchange {
         // Another plugin may yet make a template of it.
         self.hand_on(transaction.request()?, false);
         if let Some(fetch) = &mut self.fetch {
-            fetch.is_dropped = is_at_shield && !fetch.refill.hear_shield(reply.lines());
+            fetch.is_dropped =
+                is_at_shield && !fetch.refill.hear_shield(reply.lines(), transaction.server_connection());
             if fetch.is_dropped {
                 self.attempts.iter_mut().for_each(|attempts| attempts.drop_at_once(transaction, &mut reply));
                 return Some(NextHook::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK));
