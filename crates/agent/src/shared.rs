@@ -1,11 +1,9 @@
 //! The agent's side of the gate in shared memory: purges, leases, and which publisher owns each host.
 
-use std::sync::Arc;
-
 use larkspur_gate::Occupancy;
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
-use larkspur_publishers::{Publisher, Publishers};
+use larkspur_publishers::{Publishers, Site};
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
 use larkspur_shm::{GateWriter, Purger};
@@ -41,11 +39,6 @@ fn host_named(name: &str) -> Option<Host> {
     Host::parse_pattern(name).ok().filter(|host| host.as_str() == name)
 }
 
-/// Each host with its name in the table.
-fn hosts_of(publisher: &Publisher) -> impl Iterator<Item = (&String, Host)> {
-    publisher.hosts.iter().filter_map(|name| Some((name, host_named(name)?)))
-}
-
 impl SharedGateOwner {
     pub fn new(writer: GateWriter, fingerprinter: Fingerprinter) -> Self {
         let deferred = Some(Publishers::default()).into();
@@ -61,7 +54,8 @@ impl SharedGateOwner {
 
     /// Kills the copies of each host that is not as the last agent left it.
     fn follow_first(&self, table: &Publishers, now: Time) {
-        let hosts: Vec<_> = table.iter().flat_map(|it| hosts_of(it)).map(|(_, host)| host).collect();
+        let hosts: Vec<_> =
+            table.iter().flat_map(|it| &it.hosts).filter_map(|name| host_named(name)).collect();
         self.writer.lock().retain_hosts(hosts);
         self.follow(&Publishers::default(), table, now);
     }
@@ -72,28 +66,28 @@ impl SharedGateOwner {
         for host in new.unlisted_since(old, followed).filter_map(host_named) {
             self.writer.lock().remove_host(&host);
         }
-        for publisher in new.unshared_with(old) {
-            let bound_since =
-                |table: &Publishers| table.entry(&publisher.id).map_or(0, |entry| entry.bound_since);
-            let has_new_bound = bound_since(old) != bound_since(new);
-            for (name, host) in hosts_of(publisher) {
-                let tenure = |table: &Publishers| {
-                    table.listed(name).map(|site| (site.generation, Arc::clone(site.publisher)))
-                };
-                let (generation, _) = tenure(new).expect("the table lists each publisher's hosts");
-                let has_moved = tenure(old).is_none_or(|was| was.0 != generation || was.1.id != publisher.id);
-                if has_moved {
-                    let owner = self.fingerprinter.publisher(&publisher.id);
-                    let source =
-                        digest(&self.fingerprinter, &[publisher.origin.as_str(), &generation.to_string()]);
-                    if !self.writer.lock().set_owner(&host, owner, source) {
-                        return self.overflow.cancel();
-                    }
+        let bound_since = |table: &Publishers, id| table.entry(id).map_or(0, |entry| entry.bound_since);
+        let has_new_bound = |id| bound_since(old, id) != bound_since(new, id);
+        let rebound = new.unshared_with(old).filter(|it| has_new_bound(&it.id)).flat_map(|it| &it.hosts);
+        let site = |name| (name, new.listed(name).expect("the table lists each publisher's hosts"));
+        let others =
+            new.hosts_unshared_with(old).map(site).filter(|(_, it)| !has_new_bound(&it.publisher.id));
+        for (name, Site { publisher, generation, .. }) in rebound.map(|name| site(name)).chain(others) {
+            let Some(host) = host_named(name) else { continue };
+            let has_moved = old
+                .listed(name)
+                .is_none_or(|was| was.generation != generation || was.publisher.id != publisher.id);
+            if has_moved {
+                let owner = self.fingerprinter.publisher(&publisher.id);
+                let source =
+                    digest(&self.fingerprinter, &[publisher.origin.as_str(), &generation.to_string()]);
+                if !self.writer.lock().set_owner(&host, owner, source) {
+                    return self.overflow.cancel();
                 }
-                if has_new_bound || has_moved && bound_since(new) > 0 {
-                    let grace = new.entry(&publisher.id).map_or((0, false), |it| it.grace_after(old));
-                    self.writer.lock().set_terms(&host, publisher.staleness_bound(), grace, now);
-                }
+            }
+            if has_new_bound(&publisher.id) || has_moved && bound_since(new, &publisher.id) > 0 {
+                let grace = new.entry(&publisher.id).map_or((0, false), |it| it.grace_after(old));
+                self.writer.lock().set_terms(&host, publisher.staleness_bound(), grace, now);
             }
         }
         self.writer.lock().set_table_version(new.version());

@@ -4,10 +4,10 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use larkspur_intake::{LineResult, ReceiptBody, SavedBody};
+use larkspur_intake::{LineResult, MAX_BODY_BYTES, ReceiptBody, SavedBody};
 use reqwest::StatusCode;
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
-use reqwest::header::RETRY_AFTER;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -22,6 +22,9 @@ const QUESTION_TIMEOUT: Duration = Duration::from_secs(30);
 const WAIT_S: u64 = 3;
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 
+/// A body this short passes any link in time, so its size is not why it failed.
+const SHORT_BODY_BYTES: usize = 16 << 10;
+
 pub struct ApiClient {
     client: Client,
     /// The first is the one that answered last.
@@ -31,7 +34,16 @@ pub struct ApiClient {
     pub publisher: Option<String>,
     patience: Duration,
     waiting_until: Option<Instant>,
+    /// How much text to put in one request. It falls when a long one does not get through in time.
+    pub batch_bytes: usize,
+    /// Whether purges have been saved since the last pause that an intake asked for.
+    has_advanced: bool,
 }
+
+/// Tells the caller to send less at once.
+#[derive(Debug, thiserror::Error)]
+#[error("the request is too long for the link")]
+struct TooLong;
 
 type Parse<T> = fn(&[u8]) -> serde_json::Result<T>;
 
@@ -39,6 +51,8 @@ enum Attempt<T> {
     Answered(T),
     Slower(Duration, String),
     Elsewhere(anyhow::Error),
+    /// The request broke off or ran out of time on its way.
+    Unfinished(anyhow::Error),
 }
 
 impl ApiClient {
@@ -55,20 +69,43 @@ impl ApiClient {
             publisher: None,
             patience,
             waiting_until: None,
+            batch_bytes: MAX_BODY_BYTES,
+            has_advanced: false,
         })
     }
 
-    pub fn save(&mut self, body: &Value) -> Result<SavedBody> {
-        let query = self.query()?;
-        self.ask(|client, base| client.post(format!("{base}/v1/purges?{query}")).json(body))
+    /// `None` if it must be sent again in parts of [`Self::batch_bytes`].
+    pub fn save(&mut self, body: &Value) -> Result<Option<SavedBody>> {
+        self.post("purges", "application/json", &body.to_string(), |reply| serde_json::from_slice(reply))
     }
 
-    pub fn save_lines(&mut self, lines: &str) -> Result<Vec<LineResult>> {
+    pub fn save_lines(&mut self, mut lines: &str) -> Result<Vec<LineResult>> {
+        let parse: Parse<Vec<_>> = |reply| serde_json::Deserializer::from_slice(reply).into_iter().collect();
+        let mut results = Vec::new();
+        while !lines.is_empty() {
+            let past_limit = lines.bytes().skip(self.batch_bytes).position(|byte| byte == b'\n');
+            let (part, rest) =
+                lines.split_at(past_limit.map_or(lines.len(), |more| self.batch_bytes + more + 1));
+            if let Some(saved) = self.post("purges/lines", "application/x-ndjson", part, parse)? {
+                results.extend(saved);
+                lines = rest;
+            }
+        }
+        Ok(results)
+    }
+
+    fn post<T>(&mut self, path: &str, media_type: &str, body: &str, parse: Parse<T>) -> Result<Option<T>> {
         let query = self.query()?;
-        self.ask_for(
-            |client, base| client.post(format!("{base}/v1/purges/lines?{query}")).body(lines.to_owned()),
-            |reply| serde_json::Deserializer::from_slice(reply).into_iter().collect(),
-        )
+        let request = |client: &Client, base: &str| {
+            client
+                .post(format!("{base}/v1/{path}?{query}"))
+                .header(CONTENT_TYPE, media_type)
+                .body(body.to_owned())
+        };
+        match self.ask_for(body.len(), request, parse) {
+            Err(error) if error.is::<TooLong>() => Ok(None),
+            outcome => outcome.inspect(|_| self.has_advanced = true).map(Some),
+        }
     }
 
     fn query(&self) -> Result<String> {
@@ -98,26 +135,37 @@ impl ApiClient {
     }
 
     fn ask<T: DeserializeOwned>(&mut self, request: impl Fn(&Client, &str) -> RequestBuilder) -> Result<T> {
-        self.ask_for(request, |reply| serde_json::from_slice(reply))
+        self.ask_for(0, request, |reply| serde_json::from_slice(reply))
     }
 
-    /// Tries every intake at least once, however short the patience.
+    /// Tries every intake at least once, however short the patience. `bytes` is the length of a body that could be split.
     fn ask_for<T>(
         &mut self,
+        bytes: usize,
         request: impl Fn(&Client, &str) -> RequestBuilder,
         parse: Parse<T>,
     ) -> Result<T> {
-        let deadline = Instant::now() + self.patience;
+        let mut deadline = Instant::now() + self.patience;
         let mut failures = Vec::new();
         loop {
             let base = self.intakes[0].as_str().trim_end_matches('/');
             match attempt(request(&self.client, base).bearer_auth(&self.token), parse)? {
                 Attempt::Answered(answer) => return Ok(answer),
+                // The wait that earlier batches have earned is no failure of this one.
+                Attempt::Slower(pause, _) if bytes > 0 && std::mem::take(&mut self.has_advanced) => {
+                    deadline += pause;
+                    sleep(pause);
+                }
                 Attempt::Slower(pause, _) if Instant::now() + pause <= deadline => sleep(pause),
                 Attempt::Slower(pause, cause) => {
                     bail!("{cause}; try again in {} s", pause.as_secs())
                 }
-                Attempt::Elsewhere(error) => {
+                Attempt::Unfinished(_) if bytes.min(self.batch_bytes) > SHORT_BODY_BYTES => {
+                    self.batch_bytes = bytes.min(self.batch_bytes) / 4;
+                    self.intakes.rotate_left(1);
+                    bail!(TooLong);
+                }
+                Attempt::Elsewhere(error) | Attempt::Unfinished(error) => {
                     failures.push(format!("\n  {base}: {error}"));
                     self.intakes.rotate_left(1);
                 }
@@ -137,7 +185,10 @@ impl ApiClient {
 fn attempt<T>(request: RequestBuilder, parse: Parse<T>) -> Result<Attempt<T>> {
     let reply = match request.send() {
         Ok(reply) => reply,
-        Err(error) => return Ok(Attempt::Elsewhere(anyhow!("{}", anyhow::Error::from(error).root_cause()))),
+        Err(error) => {
+            let outcome = if error.is_connect() { Attempt::Elsewhere } else { Attempt::Unfinished };
+            return Ok(outcome(anyhow!("{}", anyhow::Error::from(error).root_cause())));
+        }
     };
     let status = reply.status();
     if status.is_success() {
@@ -154,9 +205,10 @@ fn attempt<T>(request: RequestBuilder, parse: Parse<T>) -> Result<Attempt<T>> {
             Duration::from_secs(seconds.unwrap_or(1).max(1).into()),
             message.unwrap_or("this publisher is over its rate limit").into(),
         )),
-        Some(message) if status.is_client_error() && status != StatusCode::REQUEST_TIMEOUT => {
-            bail!("{message} ({status})")
+        Some(message) if status == StatusCode::REQUEST_TIMEOUT => {
+            Ok(Attempt::Unfinished(anyhow!("{message}")))
         }
+        Some(message) if status.is_client_error() => bail!("{message} ({status})"),
         Some(message) => Ok(Attempt::Elsewhere(anyhow!("{message}"))),
         None => Ok(Attempt::Elsewhere(anyhow!("{status}, and the reply is not an intake's"))),
     }

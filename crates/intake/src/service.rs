@@ -292,11 +292,16 @@ impl Service {
 
     /// Counts a request that purges nothing as one purge.
     pub async fn admit_question(&self, publisher: &Caller) -> Result<(), ApiError> {
+        self.admit_work(publisher, 1).await
+    }
+
+    /// The same for one that takes as much work as so many purges.
+    pub async fn admit_work(&self, publisher: &Caller, purges: usize) -> Result<(), ApiError> {
         let _place = match self.admission.screen(publisher) {
             Ok(place) => place,
             Err(flood) => return Err(flood.refuse(&self.capacity).await),
         };
-        self.hold_back(self.clock.now(), &self.admission.charge(publisher, 1)?).await;
+        self.hold_back(self.clock.now(), &self.admission.charge(publisher, purges)?).await;
         Ok(())
     }
 

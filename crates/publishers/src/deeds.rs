@@ -95,7 +95,13 @@ fn show(token: &Token) -> String {
 
 /// The shortest come first, so that a long list of hosts hides no other field.
 fn differences(old: Option<&Arc<Publisher>>, new: Option<&Arc<Publisher>>) -> String {
-    let [was, now] = [old, new].map(|record| record.map_or(Value::Null, |it| json!(it.without_tokens())));
+    let keeps_hosts = old.zip(new).is_some_and(|(old, new)| old.hosts == new.hosts);
+    let shown = |it: &Arc<Publisher>| {
+        let hosts = if keeps_hosts { Vec::new() } else { it.hosts.clone() };
+        let (id, origin, purge_from) = (it.id.clone(), Arc::clone(&it.origin), it.purge_from.clone());
+        json!(Publisher { id, hosts, origin, tokens: Vec::new(), purge_from, ..**it })
+    };
+    let [was, now] = [old, new].map(|record| record.map_or(Value::Null, shown));
     let names =
         BTreeSet::from_iter([&was, &now].into_iter().flat_map(Value::as_object).flat_map(|it| it.keys()));
     let changed = names.into_iter().filter(|&name| name != "id" && was[name] != now[name]);

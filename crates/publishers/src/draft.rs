@@ -27,11 +27,14 @@ impl<'a> Draft<'a> {
 
     /// `later` was planned on this view, and neither takes a file nor approves.
     pub fn append(&mut self, later: Change) {
-        let change = &mut self.change;
         for (id, record) in later.updates {
+            let has_new_hosts = record.as_ref().is_some_and(|new| !self.has_hosts_of(new));
+            let change = &mut self.change;
             let place = *self.ids.entry(id.clone()).or_insert(change.updates.len());
             if let Some(new) = &record {
-                self.hosts.extend(new.hosts.iter().map(|host| (host.clone(), place)));
+                if has_new_hosts {
+                    self.hosts.extend(new.hosts.iter().map(|host| (host.clone(), place)));
+                }
                 self.tokens.extend(new.tokens.iter().map(|token| (token.hash, place)));
             }
             match change.updates.get_mut(place) {
@@ -40,6 +43,7 @@ impl<'a> Draft<'a> {
             }
         }
         self.revoked.extend(&later.revoked);
+        let change = &mut self.change;
         change.revoked.extend(later.revoked);
         change.revoked_edges.extend(later.revoked_edges.names());
         change.drains.extend(later.drains);
@@ -51,6 +55,11 @@ impl<'a> Draft<'a> {
 
     pub fn by_id(&self, id: &str) -> Option<&Arc<Publisher>> {
         self.ids.get(id).map_or_else(|| self.table.by_id(id), |&place| self.change.updates[place].1.as_ref())
+    }
+
+    /// Whether the record's publisher has just these hosts already.
+    pub fn has_hosts_of(&self, record: &Publisher) -> bool {
+        self.by_id(&record.id).is_some_and(|old| old.hosts == record.hosts)
     }
 
     /// The publisher that lists the host, unless that is the one named.

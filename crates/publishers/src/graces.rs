@@ -41,8 +41,9 @@ impl Publishers {
             if new.as_ref().is_none_or(|new| {
                 new.serve_stale_s < was.serve_stale_s
                     || new.origin != was.origin
-                    || was
-                        .hosts
+                    || old
+                        .host_edit(id, Some(new))
+                        .removed
                         .iter()
                         .any(|host| self.listed(host).is_none_or(|site| site.publisher.id != *id))
             }) {

@@ -30,6 +30,7 @@ mod file;
 mod former;
 mod former_terms;
 mod graces;
+mod host_edit;
 mod import;
 mod items;
 mod legacy;

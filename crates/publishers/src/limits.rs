@@ -63,7 +63,7 @@ impl Publishers {
             for owner in listers.chain(new.tokens.iter().filter_map(|token| self.by_token_hash(&token.hash)))
             {
                 if excerpt.by_id(&owner.id).is_none() {
-                    excerpt.put(Arc::clone(owner), None).ok()?;
+                    excerpt.put(Arc::clone(owner)).ok()?;
                 }
             }
         }

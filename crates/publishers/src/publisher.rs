@@ -125,6 +125,12 @@ impl Publisher {
 
     /// Checks every field, and spells the hosts as lookups will.
     pub(crate) fn normalise(&mut self) -> Result<()> {
+        self.normalise_terms()?;
+        self.normalise_hosts()
+    }
+
+    /// The same for all but the hosts.
+    pub(crate) fn normalise_terms(&mut self) -> Result<()> {
         let Self { id, origin, .. } = &*self;
         ensure!(
             (1..=MAX_ID_BYTES).contains(&id.len())
@@ -165,7 +171,16 @@ impl Publisher {
                 token.hash.id()
             );
         }
-        ensure!(!self.hosts.is_empty(), "{id} needs at least one host");
+        if self.staleness_bound() == STALENESS_BOUND {
+            self.staleness_bound_s = None;
+        }
+        self.serve_stale_s.take_if(|seconds| *seconds == 0);
+        self.tokens.shrink_to_fit();
+        Ok(())
+    }
+
+    fn normalise_hosts(&mut self) -> Result<()> {
+        ensure!(!self.hosts.is_empty(), "{} needs at least one host", self.id);
         for host in &mut self.hosts {
             let parsed = Host::parse_pattern(&*host).map_err(|error| match error {
                 KeyError::Wildcard => {
@@ -175,12 +190,7 @@ impl Publisher {
             })?;
             *host = parsed.as_str().to_owned();
         }
-        if self.staleness_bound() == STALENESS_BOUND {
-            self.staleness_bound_s = None;
-        }
-        self.serve_stale_s.take_if(|seconds| *seconds == 0);
         self.hosts.shrink_to_fit();
-        self.tokens.shrink_to_fit();
         Ok(())
     }
 }

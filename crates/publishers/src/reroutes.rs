@@ -32,10 +32,10 @@ impl Publishers {
     pub(crate) fn note_reroutes(&mut self, old: &Self, change: &Change) {
         let is_routed_anew = |id: &str| self.entry(id).is_none_or(|entry| entry.since == self.version);
         let ids = change.updates.iter().map(|(id, _)| id).filter(|id| is_routed_anew(id));
-        let records = ids.flat_map(|id| [old.by_id(id), self.by_id(id)]).flatten();
+        let edits = ids.map(|id| old.host_edit(id, self.by_id(id).map(|new| &**new)));
         // Each is a host, with a publisher that had it and the checksum of that one's origin.
         let (mut routes, mut added) = (Vec::new(), Vec::new());
-        for host in records.flat_map(|record| &record.hosts) {
+        for host in edits.flat_map(|edit| edit.removed.into_iter().chain(edit.added).chain(edit.kept)) {
             match old.by_host(host).map(|site| site.publisher) {
                 Some(owner) => routes.push((host, &owner.id, Some(checksum(&owner.origin.as_str())))),
                 None => added.push(host),

@@ -47,7 +47,7 @@ impl Snapshot {
         {
             let publisher = publisher.context("a snapshot removes a publisher")?;
             table.index(
-                PublisherEntry { publisher, since, bound_since, place: table.added },
+                PublisherEntry { publisher, since, bound_since, place: table.added, least_generation: 0 },
                 generations.into_iter(),
             )?;
             table.added += 1;

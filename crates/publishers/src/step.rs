@@ -12,9 +12,10 @@ use larkspur_types::{Drain, DrainKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Objection::{Conflict, Forbidden, Limit, NotFound, Unexpected};
+use crate::checksum::stored_bytes;
 use crate::deeds::{Deed, MAX_FILE_ENTRIES, MAX_REQUEST_ENTRIES, deeds};
 use crate::draft::Draft;
-use crate::items::measure;
+use crate::items::fields_of;
 use crate::operators::{MAX_JOIN_S, MAX_OPERATORS};
 use crate::revoked_edges::MAX_NAME_BYTES;
 use crate::table::{revoked_for_good, taken, unknown};
@@ -204,7 +205,8 @@ impl Planner<'_> {
         let is_full = record.tokens.len() >= MAX_OWN_TOKENS;
         let expired = record.take_tokens(|token| is_full && token.is_expired(now_ms));
         record.tokens.push(token);
-        Limit.unless(record.tokens.len() <= MAX_OWN_TOKENS && measure(record).1 <= MAX_OWN_BYTES, || {
+        let bytes: usize = record.tokens.iter().map(|it| stored_bytes(&(it.hash.0, fields_of(it)))).sum();
+        Limit.unless(record.tokens.len() <= MAX_OWN_TOKENS && bytes <= MAX_OWN_BYTES, || {
             let kib = MAX_OWN_BYTES >> 10;
             format!(
                 "a publisher can make tokens until it has {MAX_OWN_TOKENS}, or {kib} KiB of them: revoke some"
@@ -305,7 +307,9 @@ impl Planner<'_> {
     }
 
     fn finish(mut self) -> Result<Change> {
-        self.touched.values_mut().flat_map(|(_, record)| record).try_for_each(Publisher::normalise)?;
+        for record in self.touched.values_mut().flat_map(|(_, record)| record) {
+            if self.draft.has_hosts_of(record) { record.normalise_terms()? } else { record.normalise()? }
+        }
         self.touched.values().flat_map(|(_, record)| record).try_for_each(|it| self.check_prefixes(it))?;
         self.revoke_unclaimed();
         self.revoke_descendants();
@@ -378,10 +382,14 @@ impl Planner<'_> {
         let untouched = |owner: Option<&Arc<Publisher>>| {
             owner.map(|it| it.id.clone()).filter(|id| !self.touched.contains_key(id))
         };
-        for (record, host) in records.clone().flat_map(|it| it.hosts.iter().map(move |host| (it, host))) {
-            let rival = hosts.insert(host, &record.id).cloned();
-            if let Some(owner) = rival.or_else(|| untouched(draft.lister(host, &record.id))) {
-                return Err(taken("host", host, &owner).into());
+        let (settled, claimants): (Vec<_>, Vec<_>) = records.clone().partition(|it| draft.has_hosts_of(it));
+        let settled = FxHashSet::from_iter(settled.into_iter().map(|it| &it.id));
+        let keeps_hosts = |id: &&String| settled.contains(id) || !self.touched.contains_key(*id);
+        for (record, host) in claimants.into_iter().flat_map(|it| it.hosts.iter().map(move |host| (it, host)))
+        {
+            let lister = || draft.lister(host, &record.id).map(|it| &it.id).filter(keeps_hosts);
+            if let Some(owner) = hosts.insert(host, &record.id).or_else(lister) {
+                return Err(taken("host", host, owner).into());
             }
         }
         let held = records.flat_map(|it| it.tokens.iter().map(|token| (&*it.id, token.hash)));

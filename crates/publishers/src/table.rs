@@ -10,6 +10,7 @@ use larkspur_keys::Host;
 use crate::audit::{AuditEntry, AuditLog};
 use crate::checksum::checksum;
 use crate::former::{FormerHost, FormerPublisher, UnlistedHost};
+use crate::host_edit::{HostEdit, LONG_LIST};
 use crate::items::{measure, operator_of};
 use crate::provenance::TableProvenance;
 use crate::shards::{Keyed, Shards};
@@ -63,6 +64,8 @@ pub struct PublisherEntry {
     pub bound_since: u64,
     /// Keeps listings in the order of addition.
     pub(crate) place: u64,
+    /// None of its hosts has an earlier generation. It is not stored, since a snapshot has each host's own.
+    pub(crate) least_generation: u64,
 }
 
 impl PublisherEntry {
@@ -159,11 +162,13 @@ impl Publishers {
     /// Who lists exactly this name or wildcard.
     #[inline]
     pub fn listed(&self, host: &str) -> Option<Site<'_>> {
-        self.hosts.get(host).map(|entry| Site {
-            publisher: &entry.publisher,
-            generation: entry.generation,
-            lineage: self.lineage,
-        })
+        let HostOwner { publisher, generation, is_current, .. } = self.hosts.get(host)?;
+        let site = Site { publisher, generation: *generation, lineage: self.lineage };
+        if *is_current {
+            return Some(site);
+        }
+        let PublisherEntry { publisher, least_generation, .. } = self.entry(&publisher.id)?;
+        Some(Site { publisher, generation: *generation.max(least_generation), ..site })
     }
 
     /// Only hashes are compared, so the time taken tells nothing about a stored token.
@@ -184,6 +189,15 @@ impl Publishers {
     /// that is a small part of them.
     pub fn unshared_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<Publisher>> {
         self.ids.unshared(&other.ids).map(|entry| &entry.publisher)
+    }
+
+    /// Every name that `other` may lack, or have with another publisher or generation. Some may come twice.
+    pub fn hosts_unshared_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a str> {
+        let has_moved = |entry: &&PublisherEntry| {
+            other.entry(entry.key()).is_some_and(|was| was.least_generation < entry.least_generation)
+        };
+        let moved = self.ids.unshared(&other.ids).filter(has_moved).flat_map(|entry| &entry.publisher.hosts);
+        self.hosts.unshared(&other.hosts).map(Keyed::key).chain(moved.map(String::as_str))
     }
 
     /// Each name that is not listed, but is in `old` or was in any version from `version` on. Some may come twice.
@@ -216,8 +230,9 @@ impl Publishers {
     /// Whether some host has gone back to an earlier generation, as when every intake is restored from
     /// a backup. Copies that were left behind under that generation could then be found again.
     pub fn rewinds(&self, old: &Self) -> bool {
-        self.hosts.unshared(&old.hosts).any(|host| match old.hosts.get(host.key()) {
-            Some(was) if was.generation == host.generation => !same_source(&was.publisher, &host.publisher),
+        let sites = |name| Some((old.listed(name), self.listed(name)?));
+        self.hosts.unshared(&old.hosts).map(Keyed::key).filter_map(sites).any(|(was, host)| match was {
+            Some(was) if was.generation == host.generation => !same_source(was.publisher, host.publisher),
             Some(was) => was.generation > host.generation,
             None => host.generation <= old.version,
         })
@@ -244,7 +259,7 @@ impl Publishers {
     pub(crate) fn add(&mut self, mut publisher: Publisher) -> Result<()> {
         publisher.normalise()?;
         ensure!(self.entry(&publisher.id).is_none(), "there is already a publisher {}", publisher.id);
-        self.put(Arc::new(publisher), None)
+        self.put(Arc::new(publisher))
     }
 
     /// The table after `change`. It fails if two publishers would share a host or a token.
@@ -264,12 +279,13 @@ impl Publishers {
     pub(crate) fn updated(&self, version: u64, change: &Change) -> Result<Self> {
         let mut next = Self { version, sources: Arc::default(), ..self.clone() };
         // All go before any comes, so that a host or a token can move in one change.
+        let edits = Vec::from_iter(change.updates.iter().map(|(id, new)| self.host_edit(id, new.as_deref())));
+        let former_hosts = edits.iter().flat_map(|edit| &edit.removed);
+        former_hosts.clone().for_each(|host| _ = next.hosts.remove(host));
         change.updates.iter().for_each(|(id, _)| next.take_out(id));
-        for publisher in change.updates.iter().filter_map(|(_, publisher)| publisher.as_ref()) {
-            next.put(Arc::clone(publisher), Some(self))?;
+        for ((_, publisher), edit) in change.updates.iter().zip(&edits) {
+            publisher.iter().try_for_each(|publisher| next.put_after(self, publisher, edit))?;
         }
-        let former_hosts =
-            change.updates.iter().filter_map(|(id, _)| self.by_id(id)).flat_map(|old| &old.hosts);
         former_hosts.for_each(|host| next.note_if_unlisted(host));
         next.former_origin_lease_s = self.former_origin_lease_s.max(change.former_origin_lease_s);
         next.revoked_edges.extend(change.revoked_edges.names());
@@ -279,6 +295,12 @@ impl Publishers {
         change.former_publishers.iter().for_each(|former| next.note_former_publisher(former.clone()));
         change.former_hosts.iter().for_each(|former| next.note_former_host(former.clone()));
         Ok(next)
+    }
+
+    /// With no record, the publisher is removed.
+    pub(crate) fn host_edit<'a>(&'a self, id: &str, new: Option<&'a Publisher>) -> HostEdit<'a> {
+        let was_listed = |host: &str| self.hosts.get(host).is_some_and(|owner| owner.publisher.id == id);
+        HostEdit::between(self.by_id(id).map(|old| &**old), new, was_listed)
     }
 
     /// A host that is no longer listed falls to the wildcard over it. Edges may still hold copies from that
@@ -297,27 +319,51 @@ impl Publishers {
         self.hosts.insert(wildcard);
     }
 
+    /// Indexes a publisher that is new.
+    pub(crate) fn put(&mut self, publisher: Arc<Publisher>) -> Result<()> {
+        let entry = self.next_entry(&publisher, None);
+        self.index(entry, std::iter::repeat(self.version))
+    }
+
     /// Indexes a publisher, and carries over from `old` whatever has not changed.
-    pub(crate) fn put(&mut self, publisher: Arc<Publisher>, old: Option<&Self>) -> Result<()> {
-        let (version, was) = (self.version, old.and_then(|old| old.entry(&publisher.id)));
+    fn put_after(&mut self, old: &Self, publisher: &Arc<Publisher>, edit: &HostEdit) -> Result<()> {
+        let (version, Publisher { id, origin, .. }) = (self.version, &**publisher);
+        let generations = edit.added.iter().map(|host| {
+            let site = old.listed(host).filter(|site| same_source(site.publisher, publisher));
+            site.map_or(version, |site| site.generation)
+        });
+        // A record of just the added hosts keeps no further copy of the long list alive.
+        let excerpt =
+            || Publisher::sharing(id, edit.added.iter().copied().cloned().collect(), Arc::clone(origin));
+        self.index_hosts(
+            &if edit.is_whole { Arc::clone(publisher) } else { excerpt().into() },
+            edit.is_whole,
+            generations,
+        )?;
+        let entry = self.next_entry(publisher, old.entry(id));
+        self.index_record(entry)
+    }
+
+    fn next_entry(&mut self, publisher: &Arc<Publisher>, was: Option<&PublisherEntry>) -> PublisherEntry {
+        let version = self.version;
         let same_bound = was.and_then(|was| was.publisher.staleness_bound_s) == publisher.staleness_bound_s
             && was.and_then(|was| was.publisher.serve_stale_s) == publisher.serve_stale_s;
         let same_terms = |was: &&PublisherEntry| {
-            same_bound && was.publisher.hosts == publisher.hosts && same_source(&was.publisher, &publisher)
+            same_bound && was.publisher.hosts == publisher.hosts && same_source(&was.publisher, publisher)
         };
         let entry = PublisherEntry {
-            publisher: Arc::clone(&publisher),
+            publisher: Arc::clone(publisher),
             since: was.filter(same_terms).map_or(version, |was| was.since),
             bound_since: if same_bound { was.map_or(0, |was| was.bound_since) } else { version },
             place: was.map_or(self.added, |was| was.place),
+            least_generation: was.map_or(0, |was| {
+                let is_moved =
+                    was.publisher.hosts.len() >= LONG_LIST && !same_source(&was.publisher, publisher);
+                if is_moved { version } else { was.least_generation }
+            }),
         };
         self.added += u64::from(was.is_none());
-        let generations = publisher.hosts.iter().map(|host| {
-            let site =
-                old.and_then(|old| old.listed(host)).filter(|site| same_source(site.publisher, &publisher));
-            site.map_or(version, |site| site.generation)
-        });
-        self.index(entry, generations)
+        entry
     }
 
     pub(crate) fn index(
@@ -325,13 +371,28 @@ impl Publishers {
         entry: PublisherEntry,
         generations: impl Iterator<Item = u64>,
     ) -> Result<()> {
-        let publisher = &entry.publisher;
-        for ((index, host), generation) in publisher.hosts.iter().enumerate().zip(generations) {
-            if let Some(site) = self.listed(host) {
-                bail!(taken("host", host, &site.publisher.id));
+        self.index_hosts(&entry.publisher, true, generations)?;
+        self.index_record(entry)
+    }
+
+    fn index_hosts(
+        &mut self,
+        record: &Arc<Publisher>,
+        is_whole: bool,
+        generations: impl Iterator<Item = u64>,
+    ) -> Result<()> {
+        let is_current = is_whole && record.hosts.len() < LONG_LIST;
+        for ((index, host), generation) in (0..).zip(&record.hosts).zip(generations) {
+            if let Some(owner) = self.hosts.get(host) {
+                bail!(taken("host", host, &owner.publisher.id));
             }
-            self.hosts.insert(HostOwner { publisher: Arc::clone(publisher), index, generation });
+            self.hosts.insert(HostOwner { publisher: Arc::clone(record), is_current, index, generation });
         }
+        Ok(())
+    }
+
+    fn index_record(&mut self, entry: PublisherEntry) -> Result<()> {
+        let publisher = &entry.publisher;
         for (index, token) in publisher.tokens.iter().map(|token| &token.hash).enumerate() {
             self.require_unused(token)?;
             self.tokens.insert(TokenEntry { publisher: Arc::clone(publisher), index });
@@ -356,10 +417,10 @@ impl Publishers {
         Ok(())
     }
 
+    /// It leaves the hosts to the caller.
     fn take_out(&mut self, id: &str) {
         let Some(PublisherEntry { publisher, .. }) = self.ids.remove(id) else { return };
         self.serving_stale.remove(id);
-        publisher.hosts.iter().for_each(|host| _ = self.hosts.remove(host));
         publisher.tokens.iter().for_each(|token| _ = self.tokens.remove(&token.hash));
         if !self.is_public {
             let (digest, bytes) = measure(&publisher);
@@ -454,8 +515,11 @@ impl Keyed for PublisherEntry {
 
 #[derive(Clone)]
 pub(crate) struct HostOwner {
+    /// A record with the host's name, and its publisher's ID.
     publisher: Arc<Publisher>,
-    index: usize,
+    /// Whether that is sure to be the publisher's present record. It is false throughout a [long list](LONG_LIST).
+    is_current: bool,
+    index: u32,
     generation: u64,
 }
 
@@ -463,7 +527,7 @@ impl Keyed for HostOwner {
     type Key = str;
 
     fn key(&self) -> &str {
-        &self.publisher.hosts[self.index]
+        &self.publisher.hosts[self.index as usize]
     }
 
     fn is_clone_of(&self, other: &Self) -> bool {

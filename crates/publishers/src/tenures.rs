@@ -57,8 +57,10 @@ impl Publishers {
     pub(crate) fn note_departures(&mut self, old: &Self, change: &Change) {
         for (id, new) in &change.updates {
             let was = old.by_id(id);
-            for (was, host) in was.iter().flat_map(|was| was.hosts.iter().map(move |host| (was, host))) {
-                if self.listed(host).is_none_or(|site| site.publisher.id != *id) {
+            for host in old.host_edit(id, new.as_deref()).removed {
+                if let Some(was) = was
+                    && self.listed(host).is_none_or(|site| site.publisher.id != *id)
+                {
                     self.note_former_host(FormerHost::new(host, id, was.origin.as_str()));
                 }
             }

@@ -88,14 +88,20 @@ pub fn body(keys: &[GivenKey], manner: &Value) -> Value {
 }
 
 /// Request bodies within the intake's limits, each with its number of keys.
-pub fn batches(mut keys: &[GivenKey], mut all: bool, manner: &Value) -> impl Iterator<Item = (Value, usize)> {
+pub fn batches(
+    mut keys: &[GivenKey],
+    mut all: bool,
+    manner: &Value,
+    most_bytes: usize,
+) -> impl Iterator<Item = (Value, usize)> {
     // With a repeat the limit also counts each key's `www` alias.
     let most = MAX_REQUEST_PURGES / if manner["again_after_s"].is_null() { 1 } else { 2 };
     std::iter::from_fn(move || {
         let (mut readings, mut bytes) = (usize::from(all), 0);
         // Escaping can double a key's length, and the last key may run over.
         let fitting = keys.iter().take_while(|key| {
-            let fits = (readings == 0 || readings + key.readings <= most) && bytes < MAX_BODY_BYTES / 4;
+            let fits = (readings == 0 || readings + key.readings <= most)
+                && bytes < most_bytes.min(MAX_BODY_BYTES / 4);
             (readings, bytes) = (readings + key.readings, bytes + key.text.len());
             fits
         });
@@ -248,7 +254,7 @@ mod tests {
     fn a_batch_has_room_for_every_reading() {
         let keys: Vec<_> = (0..6_000).map(|_| GivenKey::checked(GivenKind::Tag, "a b").unwrap()).collect();
         assert_eq!(
-            batches(&keys, false, &json!({})).map(|(_, size)| size).collect::<Vec<_>>(),
+            batches(&keys, false, &json!({}), usize::MAX).map(|(_, size)| size).collect::<Vec<_>>(),
             [5_000, 1_000]
         );
     }
@@ -257,7 +263,10 @@ mod tests {
     fn a_key_with_more_readings_than_a_batch_goes_by_itself() {
         let many: String = (0..=MAX_REQUEST_PURGES).map(|number| format!("{number} ")).collect();
         let keys = ["a", &many, "b"].map(|text| GivenKey::checked(GivenKind::Tag, text).unwrap());
-        assert_eq!(batches(&keys, false, &json!({})).map(|(_, size)| size).collect::<Vec<_>>(), [1, 1, 1]);
+        assert_eq!(
+            batches(&keys, false, &json!({}), usize::MAX).map(|(_, size)| size).collect::<Vec<_>>(),
+            [1, 1, 1]
+        );
     }
 
     #[test]
@@ -266,7 +275,7 @@ mod tests {
             let keys: Vec<_> = (0..count)
                 .map(|_| GivenKey::checked(GivenKind::Tag, &"\"a".repeat(length / 2)).unwrap())
                 .collect();
-            let batches: Vec<_> = batches(&keys, true, &json!({})).collect();
+            let batches: Vec<_> = batches(&keys, true, &json!({}), usize::MAX).collect();
             assert!(
                 batches
                     .iter()

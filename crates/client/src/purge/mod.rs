@@ -95,17 +95,24 @@ pub fn run(args: PurgeArgs) -> Result<ExitCode> {
     }
     glue::add_parts(&mut keys, typed, &mut Default::default())?;
 
-    let (batches, total) = (list::batches(&keys, args.all, &manner), keys.len() + usize::from(args.all));
+    let total = keys.len() + usize::from(args.all);
     let (mut output, mut saved) = (Output { ids: args.wait.as_ref().map(|_| Vec::new()) }, 0);
-    for (body, size) in batches {
-        let SavedBody { id, understood } = sender.save(&body).map_err(|error| match saved {
+    // `all` goes with the first batch, and counts as a key.
+    let next_batch = |saved: usize, bytes| {
+        list::batches(&keys[saved.saturating_sub(args.all.into())..], args.all && saved == 0, &manner, bytes)
+            .next()
+    };
+    while let Some((body, size)) = next_batch(saved, sender.batch_bytes) {
+        let outcome = sender.save(&body).map_err(|error| match saved {
             0 => error,
             _ => error.context(format!(
                 "only the first {saved} of {total} keys were saved; it is safe to send all again"
             )),
         })?;
-        output.saved(&id, size, understood.iter());
-        saved += size;
+        if let Some(SavedBody { id, understood }) = outcome {
+            output.saved(&id, size, understood.iter());
+            saved += size;
+        }
     }
     let has_stream = args.file.iter().any(|path| path == "-");
     let kind = args.kind.unwrap_or(GivenKind::Url);

@@ -21,6 +21,8 @@ use crate::order::PurgeOrder;
 use crate::service::Service;
 
 const MAX_ITEMS: usize = 500;
+/// A search for zones reads every host, and is charged for that.
+const HOSTS_PER_PURGE: usize = 16;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
@@ -61,7 +63,8 @@ pub async fn answer(
     if let Some(lookup) = CloudflareLookup::of(&segments) {
         require_method(head, "GET")?;
         let publisher = service.authenticate(head, token, BEARER_HEADER)?;
-        service.admit_question(&publisher).await?;
+        let hosts = if matches!(lookup, CloudflareLookup::Zones) { publisher.hosts.len() } else { 0 };
+        service.admit_work(&publisher, 1 + hosts / HOSTS_PER_PURGE).await?;
         let mut body = success(lookup.result(&publisher, &*service.publishers()?, query)?);
         if let (CloudflareLookup::Zones, Some(zones)) = (lookup, body["result"].as_array_mut()) {
             body["result_info"] = keep_page(zones, query)?;

@@ -1,5 +1,6 @@
 //! Which pages a `PURGE` or a `BAN` picks, by its target and the headers of Varnish's many clients.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 
 use larkspur_keys::{Host, Tag};
@@ -127,8 +128,9 @@ pub fn read(
     if head.method == "BAN" && is_root && patterns.is_empty() && !has(Selector::HostPattern) {
         return Ok(order.with_everything(true));
     }
+    let is_every_host = matches!(hosts, Cow::Borrowed(_));
     // A purge of one page looks its host up by name, and matches no pattern.
-    if has(Selector::HostPattern) && (is_regex || !patterns.is_empty()) {
+    if has(Selector::HostPattern) && !is_every_host && (is_regex || !patterns.is_empty()) {
         refuse_further_hosts(head, publisher, &hosts)?;
     }
     // Beside a pattern in a header, `/` is only a placeholder.
@@ -140,10 +142,13 @@ pub fn read(
     if names_target && is_regex {
         paths.extend(pattern::paths(if is_root { b"/" } else { target }).map_err(unclear(target))?);
     }
-    if let Some(wildcard) = hosts.iter().find(|host| host.starts_with('*')) {
-        if paths.contains(&(LiteralKind::Prefix, b"/".to_vec())) {
-            return Ok(order.with_everything(true));
-        }
+    // A refusal is charged as one purge, so it must not take a pass over a list that is too long anyway.
+    let is_too_long = is_every_host && hosts.len() > MAX_REQUEST_PURGES;
+    let wildcard = if is_too_long { None } else { hosts.iter().find(|host| host.starts_with('*')) };
+    if (is_too_long || wildcard.is_some()) && paths.contains(&(LiteralKind::Prefix, b"/".to_vec())) {
+        return Ok(order.with_everything(true));
+    }
+    if let Some(wildcard) = wildcard {
         let message =
             format!("cannot purge a path on every host of {wildcard}; name the hosts, or use a tag");
         return Err(ApiError::BadRequest(message));
@@ -151,7 +156,7 @@ pub fn read(
     // A short request can name thousands of hosts, so the product is checked before it is built.
     let plain_target = (names_target && !is_regex).then_some(target);
     let texts = || paths.iter().map(|(_, path)| &path[..]).chain(plain_target);
-    if hosts.len() * texts().count() > MAX_REQUEST_PURGES {
+    if is_too_long || hosts.len() * texts().count() > MAX_REQUEST_PURGES {
         return Err(ApiError::TooManyKeys { limit: MAX_REQUEST_PURGES });
     }
     if hosts.len() * texts().map(<[u8]>::len).sum::<usize>() > MAX_BODY_BYTES {
@@ -160,7 +165,7 @@ pub fn read(
         );
         return Err(ApiError::BadRequest(message));
     }
-    for host in hosts {
+    for host in &*hosts {
         let on_host = |path: &[u8]| [host.as_bytes(), path].concat();
         if has_tags && LiteralKind::Url.reads_as_prefix(&on_host(target)) {
             return Err(mixed());
@@ -206,12 +211,13 @@ fn with_tags(head: &RequestHead, mut order: PurgeOrder<'static>) -> Result<Purge
     Ok(order)
 }
 
-fn hosts(
+/// They are borrowed if they are all the publisher's, which can be millions.
+fn hosts<'a>(
     head: &RequestHead,
-    publisher: &Publisher,
+    publisher: &'a Publisher,
     publishers: &Publishers,
     host: Option<&Host>,
-) -> Result<Vec<String>, ApiError> {
+) -> Result<Cow<'a, [String]>, ApiError> {
     let (mut hosts, mut is_any) = (Vec::new(), false);
     for text in values(head, Selector::HostPattern) {
         let named = pattern::hosts(text).map_err(unclear(text))?;
@@ -224,10 +230,10 @@ fn hosts(
         refuse_anothers(publisher, publishers, &named)?;
     }
     Ok(match host {
-        _ if is_any => publisher.hosts.clone(),
-        _ if !hosts.is_empty() => hosts,
-        Some(host) => vec![host.to_string()],
-        None => publisher.hosts.clone(),
+        _ if is_any => Cow::Borrowed(&publisher.hosts),
+        _ if !hosts.is_empty() => hosts.into(),
+        Some(host) => vec![host.to_string()].into(),
+        None => Cow::Borrowed(&publisher.hosts),
     })
 }
 

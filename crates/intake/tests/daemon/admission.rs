@@ -101,3 +101,23 @@ fn idle_connections_give_way_when_there_are_no_more() {
     let _idle: Vec<_> = (0..12).map(|_| intake.wire()).collect();
     intake.purge(0, json!({"all": true})).expect(200, "id");
 }
+
+#[test]
+fn busy_connections_take_turns_when_there_are_no_more() {
+    let intake = Fixture::with_limits(IntakeLimits { connections: 8, ..IntakeLimits::default() });
+    let purge = request("POST /v1/purges", &[&intake.bearer(0)], r#"{"all": true}"#);
+    let mut held = Vec::new();
+    // On a busy machine the first may be closed as idle before the last is opened.
+    eventually("a busy connection gives way", || {
+        held.clear();
+        eventually("they are closed", || intake.metric("connections") == 0);
+        (0..8).any(|count| {
+            let mut wire = intake.wire().send(&purge);
+            let is_closed =
+                wire.reply().expect(200, "id").headers.get("connection").is_some_and(|it| it == "close");
+            held.push(wire);
+            is_closed && count == 7
+        })
+    });
+    intake.purge(1, json!({"all": true})).expect(200, "id");
+}

@@ -5,18 +5,6 @@ use serde_json::json;
 use crate::fixture::{Fixture, eventually};
 
 #[test]
-#[should_panic(expected = "a publisher can make tokens until it has 100")]
-fn known_issue_a_publisher_with_thousands_of_hosts_cannot_make_a_token() {
-    let mut intake = Fixture::start();
-    let make_token =
-        |intake: &Fixture| intake.call("POST /v1/publishers/p0/tokens", &[&intake.bearer(0)], "{}");
-    assert_eq!(make_token(&intake).status, 200);
-    intake.publishers[0].hosts.extend((0..5000).map(|n| format!("shop{n}.example")));
-    intake.push_publishers();
-    make_token(&intake).expect(200, "token");
-}
-
-#[test]
 #[should_panic(expected = "the purge of everything is hidden")]
 fn known_issue_the_history_hides_a_purge_of_everything_between_two_other_lines() {
     let intake = Fixture::start();

@@ -8,6 +8,7 @@ mod http2;
 mod known_issues;
 mod late_commands;
 mod lifecycle;
+mod many_hosts;
 mod meaning;
 mod native;
 mod old_tables;

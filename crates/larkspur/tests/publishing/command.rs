@@ -21,7 +21,7 @@ fn start(intakes: &[&str], token: &str, arguments: &[&str]) -> Child {
 }
 
 /// Runs `larkspur purge`, and gives its exit status and all that it printed.
-fn purge(intakes: &[&str], token: &str, arguments: &[&str], input: &str) -> (i32, String) {
+pub fn purge(intakes: &[&str], token: &str, arguments: &[&str], input: &str) -> (i32, String) {
     let mut child = start(intakes, token, arguments);
     child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
     let output = child.wait_with_output().unwrap();
@@ -29,7 +29,7 @@ fn purge(intakes: &[&str], token: &str, arguments: &[&str], input: &str) -> (i32
 }
 
 #[track_caller]
-fn expect((status, text): (i32, String), wanted_status: i32, words: &str) {
+pub fn expect((status, text): (i32, String), wanted_status: i32, words: &str) {
     assert!(status == wanted_status && text.contains(words), "wanted {words:?}, got status {status}: {text}");
 }
 

@@ -6,6 +6,7 @@ mod common;
 mod explain;
 mod history;
 mod hosts;
+mod long_lists;
 mod matching;
 mod meaning;
 mod plugins;

@@ -5,6 +5,7 @@ mod formats;
 mod former_terms;
 mod graces;
 mod limits;
+mod long_lists;
 mod offers;
 mod requests;
 mod restores;

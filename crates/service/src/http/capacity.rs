@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::stalls::Stalls;
 
-/// When it runs short, idle and slow connections give way. New ones wait in the kernel's backlog meanwhile.
+/// When it runs short, idle and slow connections give way, and busy ones take turns. New ones wait in the kernel's backlog meanwhile.
 pub struct ConnectionBudget {
     pub(super) created: Instant,
     pub(super) stalls: Stalls,
@@ -67,7 +67,11 @@ impl ConnectionBudget {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.connections() >= self.max_connections || self.bytes.load(Relaxed) >= self.eighths(8)
+        self.has_no_place() || self.bytes.load(Relaxed) >= self.eighths(8)
+    }
+
+    pub(super) fn has_no_place(&self) -> bool {
+        self.connections() >= self.max_connections
     }
 
     /// Call it while the budget is full. Those who wait in the backlog cannot ask for room themselves.

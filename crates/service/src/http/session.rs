@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{Either, ready, select};
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONTENT_LENGTH, RETRY_AFTER};
+use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderValue, RETRY_AFTER};
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
@@ -55,9 +55,17 @@ impl Session {
             let Some(exchange) = HttpExchange::begin(&self.activity, &mut request) else {
                 return Either::Left(ready(Ok::<_, Infallible>(no_memory())));
             };
+            // Otherwise one client could hold every place for good, by keeping each connection slightly busy.
+            let gives_way = self.activity.capacity.has_no_place();
+            if gives_way && is_http2 {
+                self.closing.cancel();
+            }
             // An async block would hold the handler's future twice, and copy it once more.
             Either::Right(handler(request).map(move |mut reply| {
                 exchange.answered();
+                if gives_way && !is_http2 {
+                    reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
                 if !exchange.fit(version, reply.headers_mut()) {
                     return Ok(no_memory());
                 }
