@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_protocol::{Frame, Positions, Read, Span, SpanSet};
+use larkspur_protocol::{Frame, Position, Positions, Read, Span, SpanSet};
 
 use crate::options::MIN_SEGMENTS;
 use crate::reader::LogShared;
@@ -26,6 +26,8 @@ pub struct Expiry {
     pub segments: usize,
     /// How many of them go because of the cap.
     pub early: u64,
+    /// The disk is full, so they go before anything can be written again.
+    pub is_for_room: bool,
 }
 
 pub fn weight(segment: &Segment) -> u64 {
@@ -75,7 +77,7 @@ pub fn explains_start(segments: &VecDeque<Segment>, uptime: Duration, options: &
 ///
 /// Those are frames above a gap, such as a dead intake leaves. Discarding them would claim the gap as held, and send
 /// every edge after frames that never existed. So they are discarded only if there are too many to copy. A quiet
-/// stream's last frame is written again too, since its link tells a new edge where to start.
+/// stream's last frame is written again too, since its link tells a new edge where to start. So are [early frames](early_frames).
 pub fn discard(
     shared: &LogShared,
     expiry: &Expiry,
@@ -103,7 +105,62 @@ pub fn discard(
         if fits {
             carried.append(&mut stranded);
         }
-        *discarded = (*discarded).max(if fits { highest.min(held.prefix()) } else { highest });
+        let mut through = if fits { highest.min(held.prefix()) } else { highest };
+        let going = Read { span: Span { after: *discarded, through }, ..read };
+        if fits
+            && !expiry.is_for_room
+            && let Some((rest_through, frames)) = early_frames(shared, expiry, going, budget_bytes)
+        {
+            through = rest_through;
+            carried.extend(frames.into_iter().filter(|frame| frame.position < held.prefix()));
+        }
+        *discarded = (*discarded).max(through);
     }
     carried
+}
+
+/// The expiring frames that were written long before lower ones, and where the other expiring frames end.
+///
+/// An intake that catches up writes fresh frames among old ones. To discard those would discard all between, which later
+/// segments still hold. So it goes down through the runs of chunks, and stops at the last gap that the budget reaches.
+fn early_frames(
+    shared: &LogShared,
+    expiry: &Expiry,
+    going: Read,
+    mut budget_bytes: u64,
+) -> Option<(Position, Vec<Frame>)> {
+    let (mut expiring, mut staying) = (SpanSet::default(), SpanSet::default());
+    let segments = shared.segments.read();
+    segments.range(..expiry.segments).for_each(|it| it.index.list_chunks(going.stream.into(), &mut expiring));
+    let overlapping = segments.range(expiry.segments..).filter(|it| !it.index.find(going).is_empty());
+    overlapping.for_each(|it| it.index.list_chunks(going.stream.into(), &mut staying));
+    drop(segments);
+
+    let runs = Vec::from_iter(expiring.spans().filter_map(|run| run.intersection(going.span)));
+    let gap_below = |index: usize| Span {
+        after: index.checked_sub(1).map_or(going.span.after, |lower| runs[lower].through),
+        through: runs[index].after,
+    };
+    let saves_frames =
+        |index| !gap_below(index).is_empty() && staying.within(gap_below(index)).next().is_some();
+    let lowest = (0..runs.len()).find(|&index| saves_frames(index))?;
+    let (mut frames, mut cut) = (Vec::new(), None);
+    for index in (lowest..runs.len()).rev() {
+        let (read, before) = (Read { span: runs[index], ..going }, frames.len());
+        let segments = shared.segments.read();
+        let places =
+            Vec::from_iter(segments.range(..expiry.segments).map(|it| (it.name, it.index.find(read))));
+        drop(segments);
+        places.iter().for_each(|(name, extents)| shared.read_extents(*name, extents, read, &mut frames));
+        let Some(left) = budget_bytes.checked_sub(frames[before..].iter().map(bytes_at_most).sum()) else {
+            break;
+        };
+        budget_bytes = left;
+        if saves_frames(index) {
+            cut = Some((gap_below(index).after, frames.len()));
+        }
+    }
+    let (through, count) = cut?;
+    frames.truncate(count);
+    Some((through, frames))
 }

@@ -48,10 +48,13 @@ pub fn read(storage: &dyn Storage, name: SegmentName, file_bytes: u64) -> Option
     (end == file_bytes).then_some((Segment { name, began, end, file_bytes, index }, previous_segment_end))
 }
 
-/// Deletes a segment. Its summary goes first, so that none is left behind.
+/// Deletes a segment. Its summary goes first, so that none is left behind. An earlier try may have deleted either.
 pub fn remove_with_segment(storage: &dyn Storage, name: SegmentName) -> std::io::Result<()> {
     if storage.open(&file_name(name)).is_ok() {
         storage.remove(&file_name(name))?;
     }
-    storage.remove(&name.to_string())
+    match storage.remove(&name.to_string()) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
 }

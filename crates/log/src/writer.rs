@@ -1,5 +1,6 @@
 //! Commits batches of frames to the newest segment, and deletes old segments.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -54,6 +55,8 @@ pub struct Log {
     owed: Option<Vec<Frame>>,
     /// How far a full disk may delete each stream. Until that is set, the marks decide.
     spare: Option<Positions>,
+    /// Segments that have left the log, but whose files a full disk has yet to delete. The oldest is first.
+    undeleted: VecDeque<SegmentName>,
 }
 
 enum WriterPhase {
@@ -124,6 +127,7 @@ impl Log {
             // The folder belongs to this intake from its first state on.
             owed: is_unwritten.then(Vec::new),
             spare: None,
+            undeleted: VecDeque::new(),
         };
         if let Some((name, records)) = unsettled {
             let file = log.shared.storage.open_to_write(&name.to_string())?;
@@ -299,10 +303,13 @@ impl Log {
     /// The discard mark is saved first, in the checkpoint, which is overwritten in place. A full copy-on-write file
     /// system may refuse even that. A crash before the next commit then looks like damage, and is mended as such.
     fn drop_oldest(&mut self) -> Result<(), Error> {
+        if !self.undeleted.is_empty() {
+            return self.delete_files();
+        }
         if self.shared.segments.read().len() <= KEPT_SEGMENTS || !self.is_oldest_spare() {
             return Err(Error::Full);
         }
-        let carried = self.discard(&Expiry { segments: 1, early: 1 });
+        let carried = self.discard(&Expiry { segments: 1, early: 1, is_for_room: true });
         self.owed.get_or_insert_default().extend(carried);
         self.shared.segments_dropped_early.fetch_add(1, Ordering::Relaxed);
         let oldest = self.shared.segments.read()[0].name.number;
@@ -481,10 +488,17 @@ impl Log {
 
     fn delete_through(&mut self, number: u64) -> Result<(), Error> {
         let take_oldest = || self.shared.segments.write().pop_front_if(|oldest| oldest.name.number <= number);
-        while let Some(segment) = take_oldest() {
-            summary::remove_with_segment(&*self.shared.storage, segment.name).map_err(Error::Disk)?;
+        self.undeleted.extend(std::iter::from_fn(take_oldest).map(|segment| segment.name));
+        self.delete_files()
+    }
+
+    /// After [`Error::Full`] it may be called again.
+    fn delete_files(&mut self) -> Result<(), Error> {
+        while let Some(&name) = self.undeleted.front() {
+            summary::remove_with_segment(&*self.shared.storage, name)?;
             // One at a time, or a power cut could bring back an older one alone, which looks like damage.
-            self.shared.storage.sync_names().map_err(Error::Disk)?;
+            self.shared.storage.sync_names()?;
+            self.undeleted.pop_front();
         }
         Ok(())
     }

@@ -106,3 +106,25 @@ fn room_is_made_for_another_file_until_two_segments_are_left() {
     let (log, stored) = open(&disk, options());
     assert!(!log.damage().is_corruption() && stored.held[0].prefix() == Position(10_000));
 }
+
+#[test]
+fn a_log_goes_on_after_a_disk_was_too_full_to_delete_from() {
+    for max_disk_bytes in [1 << 20, 1 << 30] {
+        let (disk, options) = (MemoryDisk::default(), LogOptions { max_disk_bytes, ..options() });
+        let (mut log, _) = open(&disk, options);
+        let before = fill(&mut log, 0..200).unwrap();
+        disk.set_capacity(Some(disk.used_bytes() + (200 << 10)));
+        disk.set_deleting_is_full(true);
+        let stuck = (200..300).find(|&number| fill(&mut log, number..number + 1).is_err()).unwrap();
+        (0..20).for_each(|_| assert!(matches!(log.sync(), Err(Error::Full))));
+
+        disk.set_deleting_is_full(false);
+        assert!(log.sync().unwrap()[0].0 < before + 6000, "each try has cost a segment");
+        let discarded = fill(&mut log, stuck..300).unwrap();
+        assert_eq!(segment_names(&disk).len() as u64, log.reader().stats().segments);
+        disk.lose_power(1);
+        let (log, _) = open(&disk, options);
+        assert_eq!(read(&log, 0, span(discarded, 30_000)), Vec::from_iter(discarded + 1..=30_000));
+        assert!(!log.damage().is_corruption());
+    }
+}

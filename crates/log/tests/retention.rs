@@ -124,3 +124,25 @@ fn neither_a_lower_limit_nor_a_full_disk_drops_a_frame_for_which_something_is_ow
         assert!(expiring > Position(70) && log.commit(at(0), &paid).unwrap()[0] == expiring);
     }
 }
+
+/// A new disk takes fresh frames while it copies the old ones.
+#[test]
+fn fresh_frames_among_the_oldest_do_not_take_all_between_with_them() {
+    let (disk, options) = (MemoryDisk::default(), LogOptions { max_disk_bytes: 4 << 20, ..options() });
+    let (mut log, _) = open(&disk, options);
+    for step in 0..300 {
+        log.commit(at(0), &batch(0, (step * 100 + 1..=step * 100 + 100).chain([30_001 + step]))).unwrap();
+    }
+    let mut discarded = 0;
+    for highest in (30_400..100_000).step_by(100) {
+        discarded = log.commit(at(0), &batch(0, highest - 99..=highest)).unwrap()[0].0;
+        assert!(highest - discarded > 25_000, "only the frames from {discarded} to {highest} are left");
+        assert!(disk.used_bytes() <= options.max_disk_bytes + 50_000);
+        if highest % 10_000 == 0 {
+            disk.lose_power(highest);
+            log = open(&disk, options).0;
+            assert_eq!(read(&log, 0, span(discarded, highest)), Vec::from_iter(discarded + 1..=highest));
+        }
+    }
+    assert!(discarded > 50_000 && !log.damage().is_corruption());
+}

@@ -21,6 +21,7 @@ struct MemoryDiskState {
     created_unsynced: BTreeSet<String>,
     removed_unsynced: BTreeMap<String, MemoryFile>,
     capacity_bytes: Option<u64>,
+    is_deleting_full: bool,
     syncs_fail: bool,
     syncs_hang: bool,
     wall_time: Duration,
@@ -69,6 +70,11 @@ impl MemoryDisk {
     /// A write that would pass this size is cut short and fails.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// Meanwhile there is no room even to delete a file, as on a full copy-on-write file system.
+    pub fn set_deleting_is_full(&self, is_full: bool) {
+        self.0.lock().is_deleting_full = is_full;
     }
 
     /// What a failed sync covered stays readable, but reaches the disk only if it is written again.
@@ -143,6 +149,9 @@ impl Storage for MemoryDisk {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut disk = self.step()?;
+        if disk.is_deleting_full {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let file = disk.files.remove(name).ok_or(ErrorKind::NotFound)?;
         disk.removed_unsynced.insert(name.to_owned(), file);
         Ok(())
