@@ -92,6 +92,17 @@ impl HeldPrefixes {
         let witnesses = streams.iter().map(|(_, stream)| Some(Witness::of(stream.proof.end()?.link)));
         Self { positions: streams.prefixes(), witnesses: witnesses.collect() }
     }
+
+    /// Leaves out the frames that the last grantor lacks. A cut-off intake has vouched for those, and may have died.
+    fn shared(mut self, streams: &Streams) -> Self {
+        let places = self.positions.iter_mut().zip(&mut self.witnesses);
+        for ((position, witness), (_, stream)) in places.zip(streams.iter()) {
+            if let Some(tip) = stream.last_named.filter(|tip| tip.position < *position) {
+                (*position, *witness) = (tip.position, Some(Witness::of(tip.link)));
+            }
+        }
+        self
+    }
 }
 
 /// Finds what an edge held before its newest lease began. The intakes have had time to save that much, so a later
@@ -120,10 +131,11 @@ impl Landmark {
         (self.passed, self.next) = (None, None);
     }
 
+    /// Call it only while the streams are [of one history](Streams::is_of_one_history) with the last vouch.
     pub fn confirm(&mut self, now: Time, as_of: Time, streams: &Streams) {
         self.was_confirmed = true;
         if let Some((_, held)) = self.next.take_if(|(noted, _)| *noted < as_of) {
-            self.passed = Some(held);
+            self.passed = Some(held.shared(streams));
         }
         self.next.get_or_insert_with(|| (now, HeldPrefixes::of(streams)));
     }

@@ -56,6 +56,8 @@ pub struct Stream {
     pub fence: Fence,
     mentions: Mentions,
     last_vouched: Time,
+    /// The frame that the last vouch named. It may lie below an earlier vouch's.
+    pub(super) last_named: Option<Tip>,
     /// The proven end as of an earlier confirmation, and of one before that.
     noted_end: Option<Tip>,
     shared_end: Option<Tip>,
@@ -123,6 +125,7 @@ impl Stream {
             fence,
             mentions: Mentions::default(),
             last_vouched: now,
+            last_named: None,
             noted_end: None,
             shared_end: None,
             told_start: None,
@@ -290,8 +293,9 @@ impl Stream {
         }
         self.mentions.hear(asked, now, vouch);
         self.last_vouched = now;
-        if let Some(link) = vouch.link {
-            self.proof.hear_vouch(now, Tip { position: vouch.position, link });
+        self.last_named = vouch.link.map(|link| Tip { position: vouch.position, link });
+        if let Some(tip) = self.last_named {
+            self.proof.hear_vouch(now, tip);
             self.follow_proof();
         }
         self.weigh_doubt(now, vouch.position);

@@ -137,6 +137,33 @@ fn a_bookmark_is_kept_although_its_last_frames_died_with_a_cut_off_intake() {
     assert_eq!(last_emptied(&net, edge), None);
 }
 
+#[test]
+fn so_it_is_if_that_intake_has_vouched_for_them_and_the_edge_has_served_since() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("intake-0");
+    net.run_with_purges(secs(1), 0, ms(10));
+    net.isolate(&[0, edge]);
+    net.run_with_purges(ms(300), 0, ms(10));
+    net.run(secs(1));
+    net.crash(0);
+    net.run(secs(10));
+    net.heal();
+    // After a longer split the edge would have forgotten them.
+    net.drop_if(move |packet| packet.from == edge && packet.carries_frames());
+    net.run_until(secs(3), |net| net.is_serving(edge));
+    net.run(secs(1));
+    let held = net[edge].edge().unwrap().bookmark().unwrap().positions[0];
+    assert!(held > net[1].host.disk.once_held[0], "the script has missed its aim");
+    resume_after(&mut net, edge, |_| ());
+    net.run_until(secs(3), |net| net.is_serving(edge));
+
+    net.restart(0);
+    net.settle();
+    let purge = net.acknowledged_purge(0);
+    net.run_until(secs(11), |net| net.is_done(purge));
+    assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 0));
+}
+
 /// Every log loses what it holds. The intakes are left stopped.
 fn lose_every_frame(net: &mut Net) {
     for intake in 0..3 {
