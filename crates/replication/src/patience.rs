@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_base::timing::MISSING_INTAKES_WAIT;
+use larkspur_base::timing::{MISSING_INTAKES_WAIT, SLOW_INTAKES_WAIT};
 use larkspur_types::Time;
 
 use crate::quorum::{Basis, Quorum};
@@ -37,9 +37,10 @@ impl Patience {
         let is_needless = basis == Some(Basis::Bare) && quorum.in_touch(now).any(|it| it.has_majority);
         let waits = basis.is_some() && !is_needless && !lacks_table;
         self.waits_since = waits.then(|| self.waits_since.unwrap_or(now));
+        let is_answer_due = basis == Some(Basis::Bare) && quorum.awaits_live_peer(now);
+        let wait = if is_answer_due { SLOW_INTAKES_WAIT } else { MISSING_INTAKES_WAIT };
         // A peer that has just been cut off still counts as in touch, so each must answer after the wait.
-        let has_run_out =
-            self.waits_since.and_then(|since| basis_since(since + MISSING_INTAKES_WAIT)).is_some();
+        let has_run_out = self.waits_since.and_then(|since| basis_since(since + wait)).is_some();
         if has_run_out && basis == Some(Basis::Recovered) {
             self.recovered_awaited_until = now + MISSING_INTAKES_WAIT;
         }

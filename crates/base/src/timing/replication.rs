@@ -39,6 +39,8 @@ pub const BIRTH_WAIT: Duration = ms(500);
 pub const MENDING_ENDS_AFTER: Duration = secs(2);
 /// How long a bare majority waits for the missing intakes, before it goes on and has every edge check its copies.
 pub const MISSING_INTAKES_WAIT: Duration = secs(3);
+/// The same for one that is heard, and has yet to answer. It may be slow, or it may hear nothing.
+pub const SLOW_INTAKES_WAIT: Duration = secs(10);
 /// Logs that give frames up together have heard each other's losses after this.
 pub const LOSS_AGREED_AFTER: Duration = ms(500);
 /// A full disk keeps frames for a peer that lacks them, until that has copied nothing for this long.

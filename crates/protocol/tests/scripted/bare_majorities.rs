@@ -4,7 +4,7 @@ use larkspur_gate::Gate;
 use larkspur_protocol::IntakeState;
 use larkspur_types::{Fingerprint, STALENESS_BOUND};
 
-use crate::network::{Disk, Net, NodeId, Told, kind, ms, secs};
+use crate::network::{Disk, Fate, Net, NodeId, Told, kind, ms, secs};
 
 pub fn all_accept(net: &Net, intakes: std::ops::Range<NodeId>) -> bool {
     intakes.into_iter().all(|intake| net.state(intake) == IntakeState::Accepting)
@@ -325,4 +325,17 @@ fn no_copy_is_served_stale_once_a_sweep_has_stood_in_for_its_hard_purge() {
     }
     gate.tables().lapses().set_origin_lease(net[edge].now(), net[edge].host.origins_until);
     assert_eq!(copy.grace(net[edge].now()), None);
+}
+
+#[test]
+fn an_intake_that_is_heard_but_slow_to_answer_is_waited_for_though_not_for_ever() {
+    for (delay, sweeps) in [(secs(6), 0), (secs(60), 1)] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        net.filter(move |packet| if packet.to == 2 { Fate::Delay(delay) } else { Fate::Deliver });
+        net.restart(0);
+        net.run_until(secs(11), |net| net.state(0) == IntakeState::Accepting);
+        await_service(&mut net, &[0, 1], edge);
+        assert_eq!(net[edge].host.sweeps(), sweeps);
+    }
 }

@@ -7,6 +7,8 @@
 //! - Nothing stands in for a change to the table. So only a *verified* intake votes on it, which is one that is sure to
 //!   hold every change that its index has ever voted for.
 
+use larkspur_base::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
+use larkspur_types::Time;
 use larkspur_wire::Home;
 
 use super::{Basis, PeerAnswer, Phase, Quorum};
@@ -62,6 +64,17 @@ impl Quorum {
     /// Whether it lacks nothing but the frames that it is copying.
     pub(crate) fn has_enough_answers(&self) -> bool {
         self.basis(self.answers()).is_some_and(|basis| basis.knows_every_epoch() || self.has_skipped)
+    }
+
+    /// Whether a voter that is heard over a slow path has yet to answer. Over a quick one, its disk must be stuck.
+    pub(crate) fn awaits_live_peer(&self, now: Time) -> bool {
+        let unanswered = self.peers.iter().filter(|peer| peer.met.is_none() && peer.unmet.is_none());
+        let mut reports = unanswered.filter_map(|peer| peer.latest.as_ref());
+        reports.any(|(report, heard)| {
+            self.is_vote(report)
+                && now - *heard < INTAKE_DOWN_AFTER
+                && !self.answers_within(now, report, INTAKE_UNHEARD_AFTER)
+        })
     }
 
     pub(crate) fn has_only_bare_majority(&self) -> bool {

@@ -92,13 +92,10 @@ fn reboot_among_slow_peers(delay_ms: u32) -> Run {
     trial.intakes("kill", 2.0..3.0, &["washington"]).run()
 }
 
-/// A peer's answer takes 4 s and it waits for 3 s, so it goes on with a bare majority, and sweeps.
+/// A peer's answer takes 4 s, which is longer than the wait for one that is silent.
 #[test]
-#[should_panic(expected = "unpurged copies are revalidated")]
-fn known_issue_an_intake_that_reboots_among_slow_peers_has_every_copy_revalidated() {
-    let run = reboot_among_slow_peers(2000);
-    run.passes(&Vec::from_iter(SAFETY_CHECKS.into_iter().filter(|&check| check != "no-over-purge")));
-    assert_eq!(run.report.checks["no-over-purge"].violations, 0, "unpurged copies are revalidated");
+fn an_intake_that_reboots_among_slow_peers_has_no_copy_revalidated() {
+    reboot_among_slow_peers(2000).passes(&SAFETY_CHECKS);
 }
 
 #[test]
