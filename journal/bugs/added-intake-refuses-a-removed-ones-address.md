@@ -1,6 +1,6 @@
 # An added intake refuses a removed one's address
 
-**Open.** Found by a model tester of the operator's procedures, in 3 of 3 runs.
+**Found by** a model tester of the operator's procedures, in 3 of 3 runs.
 
 **Steps.**
 
@@ -12,4 +12,8 @@ It exits with "[[intakes]] must list this intake", and asks for the `index` that
 
 **Control.** At an unused address it starts (one run).
 
-**Likely cause.** The check in `crates/service/src/config.rs` fails on an outdated entry that has this intake's address and another city.
+**Cause.** The check in `crates/service/src/config.rs` fails on an outdated entry that has this intake's address and another city.
+
+**Fix.** With an `index`, the list only leads into the network, so it is no longer compared with the intake's own city.
+
+**Test.** `an_added_intake_may_have_a_removed_ones_address`, which was an expected failure.

@@ -1,6 +1,6 @@
 # A removed intake takes its successor's place
 
-**Open.** Found by a model tester of the operator's procedures, in 3 of 3 runs.
+**Found by** a model tester of the operator's procedures, in 3 of 3 runs.
 
 **Steps.**
 
@@ -13,4 +13,12 @@ Chicago is `voting` at its old address, on its old data folder. The command said
 
 **Control.** With the old process left off, the old address does not vote (one run).
 
-**Likely cause.** The city gets its former index, and `Roster::standing_of` does not compare addresses. So `chore` in `crates/lease/src/steward.rs` promotes the joining member wherever it is heard from.
+**Cause.** The city gets its former index, and `Roster::standing_of` does not compare addresses. So `chore` in `crates/lease/src/steward.rs` promotes the joining member wherever it is heard from.
+
+**Fix.** A process that sees its city joining at another address stays unlisted, even after that successor votes. The others promote a joining intake only at the address that the operator gave.
+
+**Cost.** An intake that was added with a wrong address must be removed and added again.
+
+**What remains.** If the old machine is started again after its successor votes, it looks like a replacement, and takes the place whenever that successor is down.
+
+**Test.** `a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city`.

@@ -92,6 +92,8 @@ pub struct Replication {
     roster: Option<Arc<Roster>>,
     /// Whether the roster has no place for this process.
     is_unlisted: bool,
+    /// Whether it has seen its city added at another address. That place is never this process's, even once it votes.
+    has_successor: bool,
     network: NetworkId,
     /// See [`NetworkMarks::leaps`].
     leaps: u32,
@@ -167,6 +169,7 @@ impl Replication {
             leaps,
             roster: stored.marks.roster.clone().filter(|roster| roster.voters() == config.roster.voters()),
             is_unlisted: false,
+            has_successor: false,
             birth: Birth::new(now, own, stored.is_blank(), tables_network),
             is_outlived: false,
             quorum,
@@ -214,11 +217,18 @@ impl Replication {
         if roster.version > 0 || is_tried || roster.voters() != self.quorum.voters() {
             self.roster = Some(Arc::new(roster.clone()));
         }
-        self.is_unlisted = roster.standing_of(self.index, &config.city.name) == Standing::Removed;
+        let standing = roster.standing_of(self.index, &config.city.name);
+        let is_elsewhere = roster.find(&config.city.name).is_some_and(|(_, it)| it.address != config.address);
+        self.has_successor = is_elsewhere && (self.has_successor || standing == Standing::Joining);
+        self.is_unlisted = standing == Standing::Removed || self.has_successor;
         self.quorum.widen(intakes);
         self.writer.widen(intakes);
         self.reporter.widen(intakes);
         self.backfill.widen(intakes);
+    }
+
+    pub fn has_successor(&self) -> bool {
+        self.has_successor
     }
 
     pub fn network(&self) -> NetworkId {

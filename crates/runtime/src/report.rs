@@ -47,6 +47,11 @@ impl CoreReport {
                 IntakeState::LacksTable => {
                     Some("a node has had later publishers, which only missing intakes hold")
                 }
+                IntakeState::AwaitingPeers if intake.present().filter(|it| it.is_heard()).count() == 1 => {
+                    Some(
+                        "recovering: too few intakes have answered. If others run, check their addresses in [[intakes]]",
+                    )
+                }
                 IntakeState::AwaitingPeers => Some("recovering: too few intakes have answered"),
                 IntakeState::Copying => Some("recovering: copying from the other intakes"),
                 IntakeState::NoMajority => Some("out of touch with a majority of intakes"),

@@ -264,7 +264,8 @@ impl<S: RoleSettings> NodeConfig<S> {
             ensure!(usize::from(index) < MAX_INTAKES, "`index` must be below {MAX_INTAKES}");
         }
         match (S::SECTION, listed) {
-            ("intake", None) if self.index.is_some() => Ok(()),
+            // Its list only leads it into the network, and may name a removed intake at this address.
+            ("intake", _) if self.index.is_some() => Ok(()),
             ("intake", Some(entry)) if entry.city == self.city => Ok(()),
             ("intake", _) => {
                 bail!(

@@ -36,7 +36,13 @@ impl RosterProof {
         Self(signature.map(|signature| Box::new(SignedRoster { roster: roster.clone(), signature })))
     }
 
-    /// Of two proofs, the one with the higher rank is to be followed.
+    /// Former voters that give up the rest make rosters with high versions, so later voters count first.
+    pub fn yields_to(&self, other: &Roster) -> bool {
+        let age = |roster: &Roster| (roster.voters_since, roster.version);
+        self.0.as_ref().is_none_or(|signed| age(&signed.roster) < age(other))
+    }
+
+    /// Nodes whose ranks differ show each other their rosters.
     pub fn rank(&self) -> u64 {
         self.0.as_ref().map_or(0, |signed| signed.roster.version.saturating_add(1))
     }

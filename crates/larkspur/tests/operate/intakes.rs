@@ -121,3 +121,13 @@ fn an_intake_that_leaves_does_not_wait_for_a_dead_keeper() {
     let listing = String::from_utf8(site.run("history --tag front").stdout).unwrap();
     assert!(listing.contains("tag front"), "{listing}");
 }
+
+#[test]
+fn an_added_intake_may_have_a_removed_ones_address() {
+    let site = Site::init();
+    // It is Chicago's config, changed as the guide says for an intake that is added on the same machine.
+    let config = fs::read_to_string(site.path().join("intake-chicago.toml")).unwrap();
+    let config = config.replacen(r#"city = "chicago""#, r#"city = "oslo""#, 1);
+    fs::write(site.path().join("intake-oslo.toml"), format!("index = 3\n{config}")).unwrap();
+    assert!(site.ok("check --config intake-oslo.toml").starts_with("ok: intake in oslo"));
+}

@@ -14,6 +14,9 @@ impl Intake {
 
     /// Its host should stop it, as it would for an upgrade, once this says that it is leaving.
     pub fn standing(&self) -> Standing {
+        if self.replication.has_successor() {
+            return Standing::Removed;
+        }
         self.roster().standing_of(self.replication.index(), &self.node.cx.config().city.name)
     }
 

@@ -34,7 +34,7 @@ impl Node {
 
     /// An intake whose config lists the voters takes no other's config for its own, and no node can forget a stream.
     pub fn learn_roster(&mut self, shown: &RosterProof) {
-        let Some(signed) = shown.0.as_ref().filter(|_| shown.rank() > self.roster_proof.rank()) else {
+        let Some(signed) = shown.0.as_ref().filter(|it| self.roster_proof.yields_to(&it.roster)) else {
             return;
         };
         let is_founder = self.cx.intake_keys().is_some() && !self.cx.roster().is_unknown();
@@ -52,9 +52,7 @@ impl Node {
 
     /// For an intake, with a roster that was chosen, or with its first once it has recovered under that.
     pub fn vouch_for_roster(&mut self, roster: &Roster) {
-        if roster.version >= self.roster_proof.rank()
-            && roster.members.len() >= self.cx.roster().members.len()
-        {
+        if self.roster_proof.yields_to(roster) && roster.members.len() >= self.cx.roster().members.len() {
             self.take_roster(roster, RosterProof::of(roster, self.network(), &self.cx.config().credentials));
         }
     }

@@ -1,5 +1,7 @@
 //! Intakes are added, removed and moved while the network runs.
 
+mod former;
+
 use std::collections::BTreeMap;
 
 use larkspur_protocol::{IntakeState, Roster, RosterChange, RosterRefusal, Standing, Voters};

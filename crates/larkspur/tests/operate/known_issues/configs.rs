@@ -18,17 +18,6 @@ fn known_issue_check_passes_a_missing_origin_ca() {
 }
 
 #[test]
-#[should_panic(expected = "[[intakes]] must list this intake")]
-fn known_issue_an_added_intake_refuses_a_removed_ones_address() {
-    let site = Site::init();
-    // It is Chicago's config, changed as the guide says for an intake that is added on the same machine.
-    let config = fs::read_to_string(site.path().join("intake-chicago.toml")).unwrap();
-    let config = config.replacen(r#"city = "chicago""#, r#"city = "oslo""#, 1);
-    fs::write(site.path().join("intake-oslo.toml"), format!("index = 3\n{config}")).unwrap();
-    assert!(site.ok("check --config intake-oslo.toml").starts_with("ok: intake in oslo"));
-}
-
-#[test]
 #[should_panic(expected = "no intake confirmed the purge")]
 fn known_issue_an_edge_that_joined_with_a_private_authority_passes_no_purge_on() {
     let mut machines = Machines::prepare();

@@ -1,0 +1,56 @@
+//! Machines of removed intakes run again.
+
+use larkspur_protocol::{IntakeState, RosterChange, Standing};
+use larkspur_types::reports_loss;
+
+use super::{change, network, removal, revive_former_voters, roster, standing};
+use crate::network::{address, secs};
+
+#[test]
+fn a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city() {
+    let (mut net, city) = (network(4), "intake-3");
+    change(&mut net, 0, removal(city), city, Standing::Leaving);
+    net.crash(3);
+    net.run_until(secs(5), |net| standing(net, 0, city) == Some(Standing::Removed));
+    net.restart(3);
+    net.run(secs(9));
+    let addition = RosterChange::Add { city: city.into(), address: address(4) };
+    change(&mut net, 0, addition.clone(), city, Standing::Joining);
+    for _ in 0..2 {
+        net.run_while(secs(5), |net| standing(net, 0, city) == Some(Standing::Joining));
+        assert_eq!(net.state(3), IntakeState::Unlisted);
+        net.restart(3);
+    }
+    let successor = net.add_newcomer(3, city, 0);
+    change(&mut net, 0, addition, city, Standing::Voting);
+    net.crash(successor);
+    net.run_while(secs(8), |net| roster(net, 0).members[3].address == address(successor));
+    assert_eq!(net.state(3), IntakeState::Unlisted);
+}
+
+/// Their versions have leapt past the present ones. A change that they confirmed is lost, and that is reported.
+#[test]
+fn snapshots_that_were_told_to_give_up_the_rest_yield_to_the_present_intakes() {
+    for added in 0..3 {
+        let mut net = network(3);
+        let [north] = net.add_city("north");
+        let edge = revive_former_voters(&mut net);
+        net.with_intake(1, |intake, _, _| intake.trust_disks());
+        net.run(secs(2));
+        let theirs = net.acknowledged_change(1, b"x");
+        for (node, city) in (20..).zip(["lima", "cairo"]).take(added) {
+            let addition = RosterChange::Add { city: city.into(), address: address(node) };
+            change(&mut net, 1, addition, city, Standing::Joining);
+        }
+        net.run_until(secs(2), |net| net.table(edge).version >= theirs);
+        let present = roster(&net, 0);
+        net.heal();
+        net.run(secs(20));
+        assert_eq!([1, 2].map(|old| net.state(old)), [IntakeState::Unlisted; 2]);
+        assert!([0, 4, 5].iter().all(|&it| net.state(it) == IntakeState::Accepting && net.takes_tokens(it)));
+        assert!(roster(&net, 0) == present && reports_loss(present.version, net.table(0).version));
+        let purge = net.acknowledged_purge(0);
+        net.run_until(secs(1), |net| [north, edge].iter().all(|&it| net.has_applied(it, purge)));
+        assert!([north, edge].iter().all(|&it| net.is_serving(it) && net.table(it).public == b"a"));
+    }
+}
