@@ -136,7 +136,7 @@ def nginx(place: Place, server: str, http: str = "") -> contextlib.AbstractConte
     return site.running(*nginx_command(site))
 
 
-def varnish(place: Place, vcl: str) -> contextlib.AbstractContextManager[Site]:
+def varnish(place: Place, vcl: str, *more: str) -> contextlib.AbstractContextManager[Site]:
     site = place.new_site()
     text = VARNISH_FRAME.format(origin=place.origin_port, gate=place.gate, vcl=vcl)
     (site.folder / "site.vcl").write_text(text)
@@ -145,4 +145,4 @@ def varnish(place: Place, vcl: str) -> contextlib.AbstractContextManager[Site]:
     options += " -p thread_pools=1 -p thread_pool_min=10 -p vcc_err_unref=off"
     paths = ["-p", f"vmod_path={LARKSPUR.parent}:{stock}", "-p", f"vcl_path={MODULES / 'varnish'}"]
     files: list[str | Path] = ["-n", site.folder / "state", "-f", site.folder / "site.vcl"]
-    return site.running("varnishd", *options.split(), *paths, *files)
+    return site.running("varnishd", *options.split(), *paths, *files, *more)

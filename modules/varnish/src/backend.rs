@@ -1,31 +1,38 @@
 //! The server behind one of Varnish's backends.
 
+use std::ffi::c_void;
 use std::ptr::null;
 
 use crate::sys::*;
-use crate::task::{Ctx, Ptr, some, text};
+use crate::task::{Ctx, Ptr, StateKind, some, text};
 
-/// The backend that a director has picked. This holds a reference, since a module may delete a backend at any time.
-pub struct PickedBackend(VCL_BACKEND);
+/// The backend that a director has picked for a fetch.
+///
+/// It needs a reference, since a module may delete a backend at any time. That must not outlast the VCL, as a task that
+/// was rolled back can. So the reference is a state of its own, which Varnish ends with the fetch or at a rollback.
+pub struct PickedBackend(());
+
+extern "C" fn release(_: *const vrt_ctx, reference: *mut c_void) {
+    unsafe { VRT_Assign_Backend(reference.cast(), null()) };
+}
+
+fn reference(ctx: Ctx) -> Option<Ptr<VCL_BACKEND>> {
+    static KIND: StateKind = StateKind::new(c"larkspur backend", release);
+    ctx.state(ctx.method, &KIND, || ctx.keep(null()))
+}
 
 impl PickedBackend {
     /// It uses up a turn of a round robin, so the fetch must go there if the shield fails.
     pub fn of(ctx: Ctx, origin: VCL_BACKEND) -> Self {
-        let mut picked = Self(null());
-        if !origin.is_null() {
-            unsafe { VRT_Assign_Backend(&mut picked.0, VRT_DirectorResolve(ctx.0, origin)) };
+        if let Some(reference) = reference(ctx).filter(|_| !origin.is_null()) {
+            unsafe { VRT_Assign_Backend(reference.0, VRT_DirectorResolve(ctx.0, origin)) };
         }
-        picked
+        Self(())
     }
 
-    pub fn get(&self) -> Option<VCL_BACKEND> {
-        Some(self.0).filter(|it| !it.is_null())
-    }
-}
-
-impl Drop for PickedBackend {
-    fn drop(&mut self) {
-        unsafe { VRT_Assign_Backend(&mut self.0, null()) };
+    /// `None` after a rollback too.
+    pub fn get(&self, ctx: Ctx) -> Option<VCL_BACKEND> {
+        Some(*reference(ctx)?).filter(|it| !it.is_null())
     }
 }
 
@@ -45,7 +52,7 @@ impl HostHeaders {
 
 /// Its addresses and its `.host`, each with the port. The list is empty for a backend that another module implements.
 pub fn server_names(ctx: Ctx, picked: &PickedBackend, host_headers: &HostHeaders) -> Vec<String> {
-    let resolved = some(picked.0.cast_mut());
+    let resolved = picked.get(ctx).map(|it| Ptr(it.cast_mut()));
     let is_plain = |it: &Ptr<director>| text(Ptr(Ptr(it.vdir).methods.cast_mut()).type_) == b"backend";
     let Some(server) = resolved.filter(is_plain).and_then(|it| some(it.priv_.cast::<backend>())) else {
         return Vec::new();

@@ -29,8 +29,10 @@ extern "C" fn vmod_try_shield(
     let Some(task) = BackendTask::of(ctx, VCL_MET_BACKEND_FETCH) else { return };
     let (bo, request, reading) = (task.bo, Ptr(ctx.http_bereq), &vcl.settings().reading);
     let origin = if origin.is_null() { *vcl.settings().default_backend } else { origin };
-    if let Some(picked) = task.picked.as_ref().and_then(PickedBackend::get)
+    // It may have fallen sick while the shield was silent.
+    if let Some(picked) = task.picked.as_ref().and_then(|it| it.get(ctx))
         && ctx.backend() == task.origin
+        && ctx.is_healthy(picked)
     {
         return ctx.set_backend(picked);
     }
@@ -94,10 +96,6 @@ impl BackendTask {
 #[unsafe(no_mangle)]
 extern "C" fn vmod_shield_failed(ctx: Ctx) -> VCL_BOOL {
     let Some(task) = BackendTask::of(ctx, VCL_MET_BACKEND_RESPONSE | VCL_MET_BACKEND_ERROR) else { return 0 };
-    // The operator's own retry asks the director again.
-    if task.leg == Leg::AtOrigin && task.picked.take().is_some_and(|it| it.get() == Some(ctx.backend())) {
-        ctx.set_backend(task.origin);
-    }
     task.leg = match task.leg {
         // VCL has chosen another backend since.
         Leg::AtShield if ctx.backend() != task.shield => Leg::AtOrigin,
@@ -110,5 +108,11 @@ extern "C" fn vmod_shield_failed(ctx: Ctx) -> VCL_BOOL {
         Leg::ShieldAnswered if Ptr(task.bo.vfc).failed != 0 => Leg::ShieldFailed,
         leg => leg,
     };
+    // The first try is over, whoever has answered. The operator's own retry asks the director again.
+    if task.leg != Leg::ShieldFailed
+        && task.picked.take().is_some_and(|it| it.get(ctx) == Some(ctx.backend()))
+    {
+        ctx.set_backend(task.origin);
+    }
     (task.leg == Leg::ShieldFailed).into()
 }
