@@ -1,14 +1,15 @@
-# A new `no-cache` page still becomes a 304
+# A new `no-cache` page became a 304
 
-**Open.** Found by a model tester of the built-in edge, in 2 of 2 runs. 0.5.0 has it too.
+**Found by** a model tester of the built-in edge.
 
-**Steps.**
+**How it showed.** The origin always answered 200 with a new body, a fixed `Last-Modified`, and `no-cache` or `max-age=0`. A reader who sent that date got 304, and kept the old page.
 
-1. Have an origin always answer 200 with a new body, a fixed `Last-Modified`, no `ETag`, and `Cache-Control: no-cache` or `max-age=0`.
-2. Read the page through a built-in edge. Read it twice more with that date in `If-Modified-Since`.
+**Cause.** Such replies are stored, so `share` applied the reader's conditions to them, unlike [a private page](edge-makes-304-of-a-private-page.md).
 
-The reader gets 304 with `fwd-status=200`, and so keeps the old page. RFC 9111 allows that for a stored reply, by the tester's reading, but the manual's assumptions do not name `Last-Modified`.
+**Fix.** The edge makes a 304 of a page that serves one reader only if the origin has itself said 304.
 
-**Control.** With `private` there is no 304, since [that case is fixed](edge-makes-304-of-a-private-page.md).
+**What remains.** A hit on a page with a lifetime still answers by its validators. The request of a reader who has an earlier body under the same date is the same as that of one who has this body.
 
-**Likely cause.** These replies are stored, so `share` still applies the reader's conditions to them.
+**Cost.** A reader who has such a page gets it whole when the edge has to fetch it whole.
+
+**Test.** `a_new_no_cache_page_under_its_old_date_reaches_its_reader` in `crates/proxy/tests/proxy/sharing.rs`.

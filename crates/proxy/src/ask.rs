@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
 
-use http::header::{IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Usable;
 use larkspur_gate::{Doubt, Verdict};
@@ -72,10 +71,7 @@ impl OriginRequester<'_> {
     /// Fetches the whole page, conditionally if a copy allows. `None` if a 304 is for a copy that has been lost
     /// meanwhile.
     pub async fn whole(self) -> Result<Option<WholeReply>, OriginFailure> {
-        let mut headers = self.read.headers.clone();
-        for name in [RANGE, IF_RANGE, IF_NONE_MATCH, IF_MODIFIED_SINCE] {
-            headers.remove(name);
-        }
+        let headers = self.read.headers_for_whole();
         if let Some(question) = self.copy().await.and_then(|held| self.question(&held)) {
             let mut conditional = headers.clone();
             conditional.extend([question.clone()]);
@@ -139,7 +135,7 @@ impl OriginRequester<'_> {
         (keeps_tags && keeps_readers && fields::fit_one_reply(&updated)).then_some(updated)
     }
 
-    async fn get(self, headers: HeaderMap) -> Result<WholeReply, OriginFailure> {
+    pub async fn get(self, headers: HeaderMap) -> Result<WholeReply, OriginFailure> {
         let Self { proxy, read, .. } = self;
         // A child's request goes no further than the origin, so no request can go round a circle of shields.
         let reply = if read.child.is_some() || proxy.shields.is_empty() {
@@ -162,7 +158,11 @@ impl OriginRequester<'_> {
         let Self { proxy, read, flight, .. } = self;
         let request = async {
             proxy.metrics.fetches.inc();
-            proxy.origins.send(read, Method::GET, headers, ProxyBody::EMPTY, || proxy.is_current(read)).await
+            let is_current = || proxy.is_current(read);
+            tokio::select! {
+                reply = proxy.origins.send(read, Method::GET, headers, ProxyBody::EMPTY, is_current) => reply,
+                () = self.abandoned() => Err(OriginFailure::Abandoned),
+            }
         };
         proxy.throttles.send(read, flight, || proxy.begin_fetch(read, proxy.clock.now()), pin!(request)).await
     }
@@ -189,31 +189,53 @@ impl OriginRequester<'_> {
     ) -> Result<(Result<OriginReply, OriginFailure>, bool), PassedOver> {
         let Self { proxy, read, flight, .. } = self;
         let shield = proxy.shields.choose(read).ok_or(PassedOver::Down)?;
-        let demand = proxy.keys.read().tier.demand(&proxy.holdings, flight.fetch().began(), || self.terms());
-        if !demand.can_be_met() {
-            return Err(PassedOver::Refused);
-        }
-        proxy.metrics.shield_requests.inc();
-        match shield.get(read, &demand, headers).await? {
-            Ok(reply) if !self.may_take(&reply) => {
-                reply.discard();
-                Err(PassedOver::Refused)
+        let mut insists = false;
+        loop {
+            let (began, terms) = (flight.fetch().began(), || self.terms(insists));
+            let demand = proxy.keys.read().tier.demand(&proxy.holdings, began, terms);
+            if !demand.can_be_met() {
+                return Err(PassedOver::Refused);
             }
-            outcome => Ok((outcome, proxy.shields.is_usual(read, shield))),
+            proxy.metrics.shield_requests.inc();
+            let outcome = tokio::select! {
+                outcome = shield.get(read, &demand, headers.clone()) => outcome?,
+                () = self.abandoned() => Err(OriginFailure::Abandoned),
+            };
+            // A page's groups are known only now. The second demand covers every invalidation before this fetch.
+            let copy = outcome.as_ref().ok().and_then(|reply| reply.shields_copy.as_ref());
+            insists = !insists && copy.is_some_and(|it| proxy.shields.may_be_invalidated(it, began));
+            match outcome {
+                Ok(reply) if insists => reply.discard(),
+                Ok(reply) if !self.may_take(&reply) => {
+                    reply.discard();
+                    return Err(PassedOver::Refused);
+                }
+                outcome => return Ok((outcome, proxy.shields.is_usual(read, shield))),
+            }
+        }
+    }
+
+    /// Ends if all of the flight's readers have left, and there is no room for it to go on without them.
+    async fn abandoned(self) {
+        self.flight.deserted().await;
+        if let Some(_counted) = self.proxy.slow_readers.adopt(self.read) {
+            std::future::pending().await
         }
     }
 
     /// Which of a shield's copies will do. This edge needs few terms, since it sends the very URL that it was asked
     /// for, and its cache key holds nothing that the headers do not show.
-    fn terms(self) -> CopyTerms {
+    ///
+    /// If it `insists`, the origin must have vouched for the copy since this fetch began.
+    fn terms(self, insists: bool) -> CopyTerms {
         let Self { proxy, read, flight, .. } = self;
         // A copy that is in doubt only because this edge is unconfirmed is one that a shield can vouch for.
         let is_outdated = |held: &Arc<Object>| {
             held.stamp.check(proxy.clock.now()) != Verdict::Revalidate(Doubt::Unconfirmed)
         };
         let last_had = proxy.held(read).filter(is_outdated).map(|held| held.dated);
-        let detours = [read.page(), read.publisher.everything()].map(|key| proxy.shields.detours.last(key));
-        let last_had = detours.into_iter().fold(last_had, Ord::max);
+        let last_had = last_had.max(proxy.shields.detours.last(read.page()));
+        let last_had = last_had.max(insists.then(|| flight.fetch().began()));
         CopyTerms {
             owners: vec![read.publisher.everything()],
             max_age: last_had.map(|time| flight.fetch().began() - time),

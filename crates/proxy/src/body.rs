@@ -1,3 +1,4 @@
+use std::fmt;
 use std::io;
 use std::ops::Range;
 use std::pin::Pin;
@@ -11,8 +12,44 @@ use futures_util::stream::{BoxStream, Stream, StreamExt, TryStreamExt};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use hyper::body::{Frame, SizeHint};
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
+use xxhash_rust::xxh3::Xxh3Default;
 
 pub type Chunks = BoxStream<'static, io::Result<Bytes>>;
+
+/// Identifies the start of a body, however that was cut into chunks. As an error, it tells a reader who has been left
+/// behind how much it has had.
+#[derive(Clone, Default)]
+pub struct BodyPrefix {
+    pub bytes: usize,
+    hasher: Xxh3Default,
+}
+
+impl BodyPrefix {
+    pub fn add(&mut self, chunk: &[u8]) {
+        self.bytes += chunk.len();
+        self.hasher.update(chunk);
+    }
+}
+
+impl PartialEq for BodyPrefix {
+    fn eq(&self, other: &Self) -> bool {
+        (self.bytes, self.hasher.digest()) == (other.bytes, other.hasher.digest())
+    }
+}
+
+impl fmt::Display for BodyPrefix {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the reader fell behind the others after {} bytes", self.bytes)
+    }
+}
+
+impl fmt::Debug for BodyPrefix {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl std::error::Error for BodyPrefix {}
 
 /// The body of a request or a reply. An error breaks the connection, so that a part never passes for the whole.
 pub enum ProxyBody {

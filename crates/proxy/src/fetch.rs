@@ -5,11 +5,15 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{AGE, CONTENT_LENGTH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE, RETRY_AFTER};
+use http::header::{
+    AGE, CONTENT_LENGTH, CONTENT_RANGE, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE, RETRY_AFTER,
+};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Trust;
+use larkspur_gate::{Doubt, Verdict};
+use larkspur_policy::CopyStanding;
 use larkspur_tier::{Holdings, marks};
-use larkspur_types::Fingerprint;
+use larkspur_types::{Fingerprint, Time};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -20,7 +24,7 @@ use crate::cache::{Fill, Filled, Object, PartialBody, Unshared};
 use crate::children::Own;
 use crate::flight::{Flight, FlightKey, FlightOutcome};
 use crate::metrics::Unstored;
-use crate::origin::OriginFailure;
+use crate::origin::{OriginFailure, OriginReply};
 use crate::read::ReaderRequest;
 use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
@@ -35,14 +39,27 @@ const MAX_KEYS: usize = 2 * larkspur_keys::MAX_TAGS;
 
 static CONDITIONS: [HeaderName; 2] = [IF_MODIFIED_SINCE, IF_NONE_MATCH];
 
+/// What a fetch asks for. A child's request is always sent as it came, except to fill the cache.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FetchKind {
+    /// The whole page, for its readers and the cache.
+    Whole,
+    /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
+    AsSent,
+    /// They go there too for a late part of an unknown page. Were that too large or private, a whole fetch would have to
+    /// be followed by a second, and some links work only once.
+    LatePart,
+    /// The whole page for the cache alone, after a 206 or a 304 has shown that it could be stored.
+    Fill,
+}
+
 pub struct FetchJob {
     pub proxy: Arc<Proxy>,
     pub read: Arc<ReaderRequest>,
     pub flight: Arc<Flight>,
     /// Where other readers can find the flight.
     pub listed: Option<FlightKey>,
-    /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
-    pub as_sent: bool,
+    pub kind: FetchKind,
     pub had_copy: bool,
     /// Whether the cache was confirmed when the first reader came. If not, later readers cannot have the reply.
     pub is_confirmed: bool,
@@ -66,12 +83,19 @@ struct Arriving {
 }
 
 impl FetchJob {
-    pub async fn run(self, leader: oneshot::Sender<Response>) {
+    /// The fetch has its own task, so it goes on for the others if its first reader hangs up. That one's reply comes here.
+    pub fn start(self) -> oneshot::Receiver<Response> {
+        let (leader, own) = oneshot::channel();
+        tokio::spawn(self.run(leader));
+        own
+    }
+
+    async fn run(self, leader: oneshot::Sender<Response>) {
         let asker = self.asker();
-        let mut answer = match (&self.read.child, self.as_sent) {
+        let mut answer = match (&self.read.child, self.kind) {
+            (_, FetchKind::Fill) | (None, FetchKind::Whole) => asker.whole().await,
             (Some(_), _) => asker.for_child().await.map(Some),
-            (None, true) => asker.as_sent().await.map(Some),
-            (None, false) => asker.whole().await,
+            (None, _) => asker.as_sent().await.map(Some),
         };
         let for_child = answer.as_mut().ok().and_then(Option::as_mut).filter(|_| self.read.child.is_some());
         let for_child =
@@ -79,8 +103,11 @@ impl FetchJob {
         let (outcome, mut own, arriving) = match answer {
             Err(failure) => {
                 let counts = &self.proxy.metrics;
-                if failure == OriginFailure::HeldBack { &counts.held_back } else { &counts.fetch_failures }
-                    .inc();
+                match failure {
+                    OriginFailure::Abandoned => {}
+                    OriginFailure::HeldBack => _ = counts.held_back.inc(),
+                    _ => _ = counts.fetch_failures.inc(),
+                }
                 (self.failed(failure), None, None)
             }
             Ok(None) => (FlightOutcome::Void, None, None),
@@ -231,8 +258,11 @@ impl FetchJob {
         }
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
         let body = renewed_body.or_else(|| new_fill.clone()?.open_for_leader());
-        let own = body
-            .map(|body| self.for_leader(reply::assemble(reply.status, reply.headers, body), &read.headers));
+        // This origin wants to judge each read, and has sent a page that may differ under the same validators.
+        let is_new_each_time = renewed.is_none() && object.freshness.is_single_use();
+        let request = if is_new_each_time { &unconditional_range(&read.headers) } else { &read.headers };
+        let own =
+            body.map(|body| self.for_leader(reply::assemble(reply.status, reply.headers, body), request));
         let arriving =
             new_fill.map(|fill| Arriving { object: Arc::clone(&object), fill, source: reply.body, stored });
         (FlightOutcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
@@ -246,7 +276,7 @@ impl FetchJob {
         let Self { proxy, read, flight, .. } = self;
         proxy.metrics.unstored(cause).inc();
         let had_credentials = credentials::are_in(&read.headers);
-        let is_as_sent = self.as_sent || read.child.is_some();
+        let is_as_sent = self.kind != FetchKind::Whole || read.child.is_some();
         let wants_part = read.method == Method::GET && read.headers.contains_key(RANGE) && !is_as_sent;
         let tags = || tags::fingerprints(&answer.reply.headers, &read.publisher).unwrap_or_default();
         let renewed = answer.renewed.as_ref().map(|(held, _)| &held.stamp);
@@ -256,9 +286,11 @@ impl FetchJob {
             !is_failure && (answer.reply.status != StatusCode::NOT_MODIFIED || read.child.is_none());
         // The mark has the next reader's conditions go to the origin, which alone may answer them.
         let has_conditions = !is_as_sent && CONDITIONS.iter().any(|name| read.headers.contains_key(name));
-        let is_marked = is_page && (wants_part || has_conditions || flight.is_joined());
+        let is_partial = self.is_part_of_storable(&answer.reply);
+        let was_in_vain = wants_part || has_conditions || flight.is_joined() || self.kind == FetchKind::Fill;
+        let is_marked = is_page && was_in_vain;
         if is_page {
-            self.drop_superseded();
+            self.drop_superseded(answer.reply.status);
         }
         if is_marked || renewed.is_some() {
             let (until, stamp) = (proxy.clock.now() + UNSHARED_FOR, flight.fetch().finish(tags(), renewed));
@@ -269,8 +301,8 @@ impl FetchJob {
                 proxy.store.mark_unshared(read, Unshared { until, stamp, had_credentials });
             }
         }
-        // Reading up to the wanted part of a huge body could take minutes.
-        if wants_part && answer.origin_status == StatusCode::OK {
+        // This page could be stored until now, so it bears a second request.
+        if wants_part && read.wants_late_part() && answer.origin_status == StatusCode::OK {
             drop(answer);
             answer = match self.asker().as_sent().await {
                 Ok(answer) => answer,
@@ -284,6 +316,9 @@ impl FetchJob {
         let body = renewed.map_or(ProxyBody::Stream(reply.body), |(_, body)| body);
         let outcome = if freshness::is_failure(origin_status) {
             FlightOutcome::Declined { origin_status, retry_after: reply.headers.get(RETRY_AFTER).cloned() }
+        } else if is_partial {
+            self.begin_fill();
+            FlightOutcome::Partial { origin_status }
         } else {
             FlightOutcome::Unshared { origin_status, had_credentials }
         };
@@ -291,9 +326,47 @@ impl FetchJob {
         (outcome, Some(self.for_leader(response, &unconditional_range(&read.headers))))
     }
 
-    /// The origin has answered, so the copy from before this fetch is out of date even if none replaces it.
-    fn drop_superseded(&self) {
+    /// Whether this answers only the request's own range or validators, and the whole page could serve others.
+    fn is_part_of_storable(&self, reply: &OriginReply) -> bool {
+        let fits = || {
+            let range = reply.headers.get(CONTENT_RANGE)?.as_bytes();
+            let length = fields::number(range.rsplit(|&byte| byte == b'/').next()?)?;
+            Some(length <= self.proxy.shares.largest_body as u64)
+        };
+        let is_partial = match (self.kind, reply.status) {
+            (FetchKind::LatePart, StatusCode::PARTIAL_CONTENT) => fits() == Some(true),
+            (FetchKind::Whole, StatusCode::NOT_MODIFIED) => self.read.child.is_some(),
+            _ => false,
+        };
+        is_partial
+            && self.is_confirmed
+            && self.storable(StatusCode::OK, &reply.headers).is_some_and(|it| !it.freshness.is_single_use())
+    }
+
+    /// Takes this flight's place in the list, unless another fetch has done so or has brought the page.
+    fn begin_fill(&self) {
+        let (proxy, read) = (Arc::clone(&self.proxy), Arc::clone(&self.read));
+        let key = self.listed.clone().unwrap_or_else(|| (Arc::clone(&read.key), Variant::default()));
+        let mut flights = self.proxy.flights.lock();
+        if flights.get(&key).is_some_and(|listed| !Arc::ptr_eq(listed, &self.flight))
+            || proxy.held(&read).is_some_and(|held| held.stamp.began() > self.flight.fetch().began())
+        {
+            return;
+        }
+        let flight = Flight::new(proxy.begin_fetch(&read, proxy.clock.now()));
+        flights.insert(key.clone(), Arc::clone(&flight));
+        let (listed, kind) = (Some(key), FetchKind::Fill);
+        drop(Self { proxy, read, flight, listed, kind, ..*self }.start());
+    }
+
+    /// The origin has answered, so the copy from before this fetch may be out of date even if none replaces it.
+    fn drop_superseded(&self, status: StatusCode) {
         let Self { proxy, read, flight, .. } = self;
+        let standing =
+            proxy.held(read).map_or(CopyStanding::Unpurged, |held| standing(&held, proxy.clock.now()));
+        if status != StatusCode::NOT_MODIFIED && !larkspur_policy::displaces(status.into(), standing) {
+            return;
+        }
         if let Some(held) = proxy.held(read).filter(|held| held.stamp.began() <= flight.fetch().began()) {
             proxy.store.remove(read, &held);
         } else if proxy.store.disk.is_some() && proxy.store.peek(&read.key).is_none() {
@@ -303,6 +376,16 @@ impl FetchJob {
 
     fn for_leader(&self, response: Response, request: &HeaderMap) -> Response {
         if self.read.child.is_some() { response } else { reply::tailor(response, &self.read.method, request) }
+    }
+}
+
+fn standing(held: &Object, now: Time) -> CopyStanding {
+    match held.stamp.check(now) {
+        Verdict::Refetch | Verdict::Revalidate(Doubt::SoftPurged) => CopyStanding::Purged,
+        Verdict::Serve if !held.is_hit(now) && held.serves_stale(now, false).is_some() => {
+            CopyStanding::ServedStale
+        }
+        _ => CopyStanding::Unpurged,
     }
 }
 

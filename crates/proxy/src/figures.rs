@@ -61,6 +61,11 @@ impl Proxy {
             figure("origin_requests", "Requests to origins", Count(counts.fetches.get())),
             figure("origin_failures", "Requests that origins failed", Count(counts.fetch_failures.get())),
             figure(
+                "origin_errors",
+                "Replies of 408, 429 or 5xx from origins",
+                Count(self.origins.errors.get()),
+            ),
+            figure(
                 "origin_held_back",
                 "Requests not sent, to spare an origin",
                 Count(counts.held_back.get()),

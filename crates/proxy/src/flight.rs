@@ -10,7 +10,7 @@ use http::{HeaderValue, StatusCode};
 use larkspur_gate::{Fetch, FetchState, ReaderStep, WaitingReader};
 use larkspur_types::Time;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 
 use crate::cache::{CacheKey, Fill, Object};
 use crate::origin::OriginFailure;
@@ -41,8 +41,20 @@ pub struct Flight {
     /// Set when the reply's headers have been judged.
     pub outcome: SetOnce<FlightOutcome>,
     /// Each reader holds a clone while it waits.
-    pub readers: Arc<()>,
+    readers: Arc<()>,
+    /// Is set whenever a reader leaves.
+    was_left: watch::Sender<bool>,
     is_joined: AtomicBool,
+}
+
+/// Counts a reader as waiting for a flight.
+pub struct Presence<'a>(&'a Flight, Option<Arc<()>>);
+
+impl Drop for Presence<'_> {
+    fn drop(&mut self) {
+        drop(self.1.take());
+        self.0.was_left.send_replace(true);
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,6 +81,10 @@ pub enum FlightOutcome {
         origin_status: StatusCode,
         had_credentials: bool,
     },
+    /// Only for that reader too, but the page could be stored. A fetch of it is listed, which the others can join.
+    Partial {
+        origin_status: StatusCode,
+    },
     /// The origin is failing or shedding load. Its reply may name the first reader, so others get only these fields.
     Declined {
         origin_status: StatusCode,
@@ -94,8 +110,19 @@ impl Flight {
             progress: Mutex::new((FlightStage::Begun, Arc::new(fetch))),
             outcome: SetOnce::new(),
             readers: Arc::default(),
+            was_left: watch::Sender::new(false),
             is_joined: AtomicBool::new(false),
         })
+    }
+
+    pub fn attend(&self) -> Presence<'_> {
+        Presence(self, Some(Arc::clone(&self.readers)))
+    }
+
+    /// Ends when its last reader has left, and so never if it has had none.
+    pub async fn deserted(&self) {
+        let is_deserted = |&was_left: &bool| was_left && Arc::strong_count(&self.readers) == 1;
+        self.was_left.subscribe().wait_for(is_deserted).await.expect("the flight holds the sender");
     }
 
     pub fn fetch(&self) -> Arc<Fetch> {

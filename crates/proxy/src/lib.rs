@@ -29,6 +29,7 @@ mod proxy;
 mod read;
 mod relay;
 mod reply;
+mod resumption;
 mod rules;
 mod settings;
 mod shares;

@@ -13,10 +13,9 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::Proxy;
 use crate::cache::{Object, Resource};
 use crate::children::sparing_origin;
-use crate::fetch::FetchJob;
+use crate::fetch::{FetchJob, FetchKind};
 use crate::flight::{Flight, FlightKey, FlightOutcome};
 use crate::origin::OriginFailure;
 use crate::read::ReaderRequest;
@@ -24,6 +23,7 @@ use crate::reply::{self, ErrorReply, Response};
 use crate::rules::vary::Variant;
 use crate::rules::{credentials, fields};
 use crate::waiting::WaitingPlace;
+use crate::{Proxy, resumption};
 
 /// If a fetch seems lost, a reader who has waited less than this starts over. Others get an error.
 const TIME_FOR_ANOTHER_TRY: Duration = Duration::from_secs(1);
@@ -100,7 +100,7 @@ impl Miss {
         flight: &Flight,
         own: Option<oneshot::Receiver<Response>>,
     ) -> Option<Response> {
-        let _counted = Arc::clone(&flight.readers);
+        let _counted = flight.attend();
         // Another edge may well have a hit for this reader.
         let is_impatient = self.reason == Some(Reason::Unconfirmed);
         let outcome = tokio::select! {
@@ -113,7 +113,13 @@ impl Miss {
             }
         };
         match own {
-            _ if matches!(outcome, FlightOutcome::Failed { failure: OriginFailure::Outdated, .. }) => None,
+            _ if matches!(
+                outcome,
+                FlightOutcome::Failed { failure: OriginFailure::Outdated | OriginFailure::Abandoned, .. }
+            ) =>
+            {
+                None
+            }
             Some(own) => self.take_own(outcome, own.await.ok()),
             None => self.take_shared(outcome),
         }
@@ -155,7 +161,7 @@ impl Miss {
                 self.unchecked(held, now, reply::stale(detail, Occasion::Revalidating), &proxy.metrics.stale)
         {
             if !flights.contains_key(&key) {
-                flights.insert(key.clone(), self.begin(now, Some(key), false).0);
+                flights.insert(key.clone(), self.begin(now, Some(key), FetchKind::Whole).0);
             }
             return MissStep::Answer(response);
         }
@@ -173,8 +179,12 @@ impl Miss {
             return MissStep::Answer(self.fail(OriginFailure::Overloaded));
         }
 
-        let as_sent = held.is_none() && resource.is_unshared(&read.headers, now);
-        let step = if as_sent || held.is_some_and(|held| held.freshness.is_single_use()) {
+        let kind = match held {
+            None if resource.is_unshared(&read.headers, now) => FetchKind::AsSent,
+            None if read.wants_late_part() && !flights.contains_key(&key) => FetchKind::LatePart,
+            _ => FetchKind::Whole,
+        };
+        let step = if kind != FetchKind::Whole || held.is_some_and(|held| held.freshness.is_single_use()) {
             gate::ReaderStep::FetchAlone
         } else if let Some(flight) = flights.get(&key) {
             flight.step_for(&mut self.reader, now)
@@ -185,37 +195,34 @@ impl Miss {
             gate::ReaderStep::Join => MissStep::Join(flights[&key].join()),
             gate::ReaderStep::Gather(time) => MissStep::Gather(time),
             gate::ReaderStep::Lead => {
-                let (flight, own) = self.begin(now, Some(key.clone()), false);
+                let (flight, own) = self.begin(now, Some(key.clone()), FetchKind::Whole);
                 flights.insert(key, Arc::clone(&flight));
                 MissStep::Lead(flight, own)
             }
             gate::ReaderStep::FetchAlone => {
-                let (flight, own) = self.begin(now, None, as_sent);
+                let (flight, own) = self.begin(now, None, kind);
                 MissStep::Lead(flight, own)
             }
         }
     }
 
-    /// The fetch has its own task, so it goes on for the others if this reader hangs up.
     fn begin(
         &self,
         now: Time,
         listed: Option<FlightKey>,
-        as_sent: bool,
+        kind: FetchKind,
     ) -> (Arc<Flight>, oneshot::Receiver<Response>) {
         let flight = Flight::new(self.proxy.begin_fetch(&self.read, now));
-        let (leader, own) = oneshot::channel();
         let job = FetchJob {
             proxy: Arc::clone(&self.proxy),
             read: Arc::clone(&self.read),
             flight: Arc::clone(&flight),
             listed,
-            as_sent,
+            kind,
             had_copy: self.has_copy,
             is_confirmed: self.reader.is_confirmed_for(&flight.fetch()),
         };
-        tokio::spawn(job.run(leader));
-        (flight, own)
+        (flight, job.start())
     }
 
     /// Answers from the held copy. If the reader has already waited for the origin, it counts as collapsed and not as a
@@ -266,6 +273,7 @@ impl Miss {
     }
 
     fn wait_for_body(&mut self, object: &Object, response: Response) -> Response {
+        let response = resumption::allow(&self.proxy, &self.read, self.peer, object, response);
         match self.place.take_if(|_| object.content().is_none()) {
             Some(place) => place.keep_while_arriving(object, response),
             None => response,
@@ -290,7 +298,9 @@ impl Miss {
             }
             _ if self.read.child.is_some() => own,
             FlightOutcome::Void => None,
-            FlightOutcome::Unshared { origin_status, .. } | FlightOutcome::Declined { origin_status, .. } => {
+            FlightOutcome::Unshared { origin_status, .. }
+            | FlightOutcome::Partial { origin_status }
+            | FlightOutcome::Declined { origin_status, .. } => {
                 Some(reply::label(own?, self.forward(Some(origin_status))))
             }
             FlightOutcome::Shared { ref object, origin_status, stored, .. } => {
@@ -304,9 +314,10 @@ impl Miss {
     fn take_shared(&mut self, outcome: &FlightOutcome) -> Option<Response> {
         match *outcome {
             FlightOutcome::Failed { failure, had_credentials } => {
-                // A page for one account may fail where another's does not.
-                let may_differ = failure != OriginFailure::HeldBack
-                    && (had_credentials || credentials::are_in(&self.read.headers));
+                // An origin may hang up on one reader, and a page for one account may fail where another's does not.
+                let may_differ = failure == OriginFailure::BadReply
+                    || failure != OriginFailure::HeldBack
+                        && (had_credentials || credentials::are_in(&self.read.headers));
                 if !may_differ || std::mem::replace(&mut self.saw_failure, true) {
                     return Some(self.fail(failure));
                 }
@@ -334,7 +345,7 @@ impl Miss {
                 }
                 return Some(self.collapsed(sparing_origin(response), Some(origin_status)));
             }
-            FlightOutcome::Void => {}
+            FlightOutcome::Void | FlightOutcome::Partial { .. } => {}
             // Guests may still share a fetch of their own.
             FlightOutcome::Unshared { had_credentials: true, .. }
                 if !credentials::are_in(&self.read.headers) => {}
@@ -360,9 +371,16 @@ impl Miss {
         let forward = self.forward(None);
         let refusal = ErrorReply::of(failure, forward.reason).response();
         self.fallback().unwrap_or_else(|| match failure {
-            OriginFailure::Overloaded | OriginFailure::HeldBack | OriginFailure::Silent => {
-                self.describe(forward, sparing_origin(refusal))
+            // The origin may be idle behind a path that loses this edge's packets.
+            OriginFailure::HeldBack | OriginFailure::Silent
+                if self.proxy.origins.is_out_of_reach(&self.read) =>
+            {
+                reply::label(refusal, forward)
             }
+            OriginFailure::Overloaded
+            | OriginFailure::Abandoned
+            | OriginFailure::HeldBack
+            | OriginFailure::Silent => self.describe(forward, sparing_origin(refusal)),
             // The trouble may lie between this edge and the origin, so a child tries for itself.
             OriginFailure::Unreachable
             | OriginFailure::BadReply

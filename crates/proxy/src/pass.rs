@@ -112,11 +112,11 @@ async fn invalidate(proxy: &Proxy, read: &ReaderRequest, status: StatusCode, rep
     let pages = named.chain([read.url.clone()]).filter(|_| status.as_u16() < 400);
     let (mut keys, now) = (Vec::from_iter(pages.map(|url| read.publisher.url(&url))), proxy.clock.now());
     keys.iter().for_each(|&key| proxy.shields.detours.note(key, now));
+    let pages = keys.len();
     for groups in reply.get_all("cache-group-invalidation") {
         read.publisher.tags_in_header("cache-groups", groups.as_bytes(), &mut keys);
-        // Until a page has been fetched, its groups are not known.
-        proxy.shields.detours.note(read.publisher.everything(), now);
     }
+    keys[pages..].iter().for_each(|&group| proxy.shields.groups.note(group, now));
     proxy.gate.apply(keys.iter().map(|&key| Purge::new(key, false)), now);
     if let Some(disk) = &proxy.store.disk {
         keys.iter().for_each(|&key| disk.journal.note(key));

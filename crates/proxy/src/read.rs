@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use http::header::HOST;
+use http::header::{HOST, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE};
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
@@ -15,7 +15,7 @@ use crate::cache::{CacheKey, Object};
 use crate::children::AdmittedChild;
 use crate::forwarding::{self, Downstream};
 use crate::reply::ErrorReply;
-use crate::rules::credentials;
+use crate::rules::{credentials, range};
 
 /// The host and target, as the reader spelled them.
 pub struct Aim<'a> {
@@ -124,6 +124,23 @@ impl ReaderRequest {
     /// The key of its URL.
     pub fn page(&self) -> Fingerprint {
         self.publisher.url(&self.url)
+    }
+
+    /// The headers that ask for all that a copy holds. A child's range is part of its key, and so stays.
+    pub fn headers_for_whole(&self) -> HeaderMap {
+        let mut headers = self.headers.clone();
+        let of_range = [RANGE, IF_RANGE].into_iter().filter(|_| self.child.is_none());
+        for name in of_range.chain([IF_NONE_MATCH, IF_MODIFIED_SINCE]) {
+            headers.remove(name);
+        }
+        headers
+    }
+
+    /// Whether it could take minutes to read a whole reply up to the part that the reader wants.
+    pub fn wants_late_part(&self) -> bool {
+        self.method == Method::GET
+            && self.child.is_none()
+            && self.headers.get(RANGE).is_some_and(|it| !range::begins_early(it.as_bytes()))
     }
 
     pub fn disk_name(&self) -> CacheKey {

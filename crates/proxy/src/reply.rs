@@ -42,7 +42,7 @@ impl ErrorReply {
 
     pub fn of(failure: OriginFailure, reason: Reason) -> Self {
         match (failure, reason) {
-            (OriginFailure::Overloaded, _) => {
+            (OriginFailure::Overloaded | OriginFailure::Abandoned, _) => {
                 Self(StatusCode::SERVICE_UNAVAILABLE, "this edge has too many origin requests in progress")
             }
             (OriginFailure::HeldBack, _) => {
@@ -95,10 +95,15 @@ pub fn from_object(
     let body = object.open()?;
     let mut headers = object.headers.clone();
     headers.insert(AGE, object.freshness.age(object.elapsed(now)).into());
+    let mut response = if object.status.is_success() && !conditional::meets_precondition(request, &headers) {
+        ErrorReply(StatusCode::PRECONDITION_FAILED, "the page does not meet the precondition").response()
+    } else {
+        assemble(object.status, headers, body)
+    };
     if let Some(text) = cache_status {
-        headers.append(CACHE_STATUS, text);
+        response.headers_mut().append(CACHE_STATUS, text);
     }
-    Some(tailor(assemble(object.status, headers, body), method, request))
+    Some(tailor(response, method, request))
 }
 
 /// Cuts a whole reply down to what the reader asked for: a 304, the headers, or a range.

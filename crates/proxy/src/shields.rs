@@ -10,8 +10,8 @@ use futures_util::future::join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::{HOST, TE};
 use http::{HeaderMap, HeaderValue, Method};
-use larkspur_tier::{BadLabel, DEMAND_HEADER, Demand, LABEL_HEADER, ShieldLabel};
-use larkspur_types::Fingerprint;
+use larkspur_tier::{BadLabel, CopyProvenance, DEMAND_HEADER, Demand, LABEL_HEADER, ShieldLabel};
+use larkspur_types::{Fingerprint, Time};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use url::Url;
@@ -30,6 +30,8 @@ const BODY_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Shields {
     all: Vec<Arc<Shield>>,
     pub detours: Detours,
+    /// When each cache group was last invalidated at this edge alone.
+    pub groups: Detours,
 }
 
 pub struct Shield {
@@ -58,11 +60,22 @@ impl Shields {
             is_probing: AtomicBool::new(false),
             labels_from_elsewhere: AtomicU64::new(0),
         };
-        Self { all: urls.iter().map(shield).map(Arc::new).collect(), detours: Detours::default() }
+        Self {
+            all: urls.iter().map(shield).map(Arc::new).collect(),
+            detours: Detours::default(),
+            groups: Detours::default(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
+    }
+
+    /// Whether a shield's copy may be older than an invalidation of one of its groups. Its demand was made after `began`.
+    pub fn may_be_invalidated(&self, copy: &CopyProvenance, began: Time) -> bool {
+        // Either clock may be slewed by a tenth.
+        let validated = began - copy.held * 11 / 9;
+        copy.keys.iter().any(|&key| self.groups.last(key) >= Some(validated))
     }
 
     pub fn choose(&self, read: &ReaderRequest) -> Option<&Arc<Shield>> {
@@ -106,6 +119,7 @@ impl Shield {
                 failure @ (OriginFailure::Overloaded
                 | OriginFailure::HeldBack
                 | OriginFailure::Silent
+                | OriginFailure::Abandoned
                 | OriginFailure::Outdated),
             ) => {
                 return Ok(Err(failure));

@@ -1,6 +1,7 @@
 //! Requests to origins that a reader keeps open: unfinished uploads, unread replies, and requests that it has left. A
 //! reader chooses the publisher and the pace, so the publishers' shares do not bound these. One client may hold less than
-//! half of the room for requests in these ways, which leaves some for every publisher's misses.
+//! half of the room for requests in these ways, which leaves some for every publisher's misses. All clients
+//! together may hold three quarters of a publisher's share.
 
 use std::io;
 use std::net::SocketAddr;
@@ -18,15 +19,20 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::body::{Chunks, ProxyBody};
+use crate::origin::fetch_bytes;
 use crate::read::ReaderRequest;
+use crate::waiting::{pool_within, size_within};
 
 /// A body that ends within this time is never turned away for lack of room.
 const GRACE: Duration = Duration::from_millis(250);
-/// Requests whose readers have left share one part in this many of the room.
+/// Requests whose readers have left share one part in this many of the room, and such fetches another.
 const DEPARTED_PARTS: usize = 6;
 
 pub struct SlowReaders {
     stalls: Stalls,
+    stalled_by_publisher: FairPool<Fingerprint>,
+    /// Fetches that go on for the cache alone.
+    deserted: FairPool<Fingerprint>,
     /// These never give way, since their replies may have to invalidate pages.
     departed: Stalls,
     departed_by_publisher: FairPool<Fingerprint>,
@@ -38,6 +44,7 @@ struct Upload {
     readers: Arc<SlowReaders>,
     peer: SocketAddr,
     weight: usize,
+    share: PoolShare<Fingerprint>,
     eviction: CancellationToken,
     body: Chunks,
     /// From its first wait to its end, so that a running upload is never taken for a new one.
@@ -49,6 +56,8 @@ impl SlowReaders {
     pub fn new(room_bytes: usize, max_fetches: usize) -> Arc<Self> {
         Arc::new(Self {
             stalls: Stalls::default(),
+            stalled_by_publisher: pool_within(room_bytes / 4 * 3),
+            deserted: FairPool::new(room_bytes / DEPARTED_PARTS),
             departed: Stalls::default(),
             departed_by_publisher: FairPool::new(room_bytes / DEPARTED_PARTS),
             room_bytes: room_bytes.into(),
@@ -58,13 +67,18 @@ impl SlowReaders {
 
     pub fn resize(&self, room_bytes: usize) {
         self.room_bytes.store(room_bytes, Relaxed);
+        self.stalled_by_publisher.resize(size_within(room_bytes / 4 * 3));
+        self.deserted.resize(room_bytes / DEPARTED_PARTS);
         self.departed_by_publisher.resize(room_bytes / DEPARTED_PARTS);
     }
 
     /// Whether this client may begin a request that would go on without it.
     pub fn may_outlive(&self, peer: SocketAddr, read: &ReaderRequest) -> bool {
+        let (publisher, pool) = (read.publisher.everything(), &self.departed_by_publisher);
+        // Another publisher may have overdrawn the pool, so each is sure of a small part.
         !self.departed.has_client(peer)
-            || self.departed_by_publisher.open(read.publisher.everything()).has_room(0)
+            || pool.held_by(&publisher) <= self.room_bytes.load(Relaxed) / DEPARTED_PARTS / 8
+            || pool.open(publisher).has_room(0)
     }
 
     /// Counts a request whose reader has left, until the result is dropped.
@@ -72,6 +86,11 @@ impl SlowReaders {
         let mut share = self.departed_by_publisher.open(read.publisher.everything());
         share.overdraw(self.weight(read));
         (self.departed.enter(peer, share.amount(), CancellationToken::new()), share)
+    }
+
+    /// Counts a fetch whose readers have all left, until the result is dropped. `None` if it must end.
+    pub fn adopt(&self, read: &ReaderRequest) -> Option<PoolShare<Fingerprint>> {
+        self.deserted.lease(read.publisher.everything(), self.weight(read))
     }
 
     /// The same body. If it has to give way, it breaks off and `eviction` fires.
@@ -83,7 +102,8 @@ impl SlowReaders {
         eviction: CancellationToken,
     ) -> Chunks {
         let (readers, weight) = (Arc::clone(self), self.weight(read));
-        let upload = Upload { readers, peer, weight, eviction, body, stall: None, grace_ends: None };
+        let share = self.stalled_by_publisher.open(read.publisher.everything());
+        let upload = Upload { readers, peer, weight, share, eviction, body, stall: None, grace_ends: None };
         let next = |mut upload: Upload| async move {
             let chunk = upload.eviction.clone().run_until_cancelled(upload.next()).await;
             Ok(chunk.ok_or_else(gave_way)??.map(|chunk| (chunk, upload)))
@@ -98,11 +118,16 @@ impl SlowReaders {
         read: &ReaderRequest,
         body: ProxyBody,
     ) -> ProxyBody {
+        let ProxyBody::Stream(chunks) = body else { return body };
+        ProxyBody::Stream(self.watch_chunks(peer, read, chunks))
+    }
+
+    pub fn watch_chunks(self: &Arc<Self>, peer: SocketAddr, read: &ReaderRequest, chunks: Chunks) -> Chunks {
         struct ReplySource {
             chunks: Chunks,
             awaits_origin: bool,
         }
-        let ProxyBody::Stream(chunks) = body else { return body };
+        let mut share = self.stalled_by_publisher.open(read.publisher.everything());
         let source = Arc::new(Mutex::new(ReplySource { chunks, awaits_origin: false }));
         let (readers, weight, watched) = (Arc::clone(self), self.weight(read), Arc::downgrade(&source));
         let end = CancellationToken::new();
@@ -112,7 +137,7 @@ impl SlowReaders {
             while end.run_until_cancelled(sleep(GRACE)).await.is_some() {
                 if watched.upgrade().is_some_and(|source| !source.lock().awaits_origin) {
                     let stall = readers.stall(peer, weight, end.clone());
-                    readers.turn_away_if_full(&stall);
+                    readers.turn_away_if_full(&stall, &mut share, weight, &end);
                     end.cancelled().await;
                 }
             }
@@ -120,7 +145,7 @@ impl SlowReaders {
                 source.lock().chunks = stream::repeat_with(|| Err(gave_way())).boxed();
             }
         });
-        ProxyBody::stream(stream::poll_fn(move |context| {
+        Box::pin(stream::poll_fn(move |context| {
             let (mut source, _kept) = (source.lock(), &ends_with_body);
             let next = source.chunks.poll_next_unpin(context);
             source.awaits_origin = next.is_pending();
@@ -128,9 +153,11 @@ impl SlowReaders {
         }))
     }
 
-    /// Each also holds one of the requests to origins. With this least weight, one limit covers both.
+    /// Each also holds one of the requests to origins. With this least weight, one limit covers all.
     fn weight(&self, read: &ReaderRequest) -> usize {
-        read.held_bytes.max(self.room_bytes.load(Relaxed) / self.max_fetches)
+        read.held_bytes
+            .max(fetch_bytes(&read.origin_uri, &read.headers))
+            .max(self.room_bytes.load(Relaxed) / self.max_fetches)
     }
 
     fn stall(&self, peer: SocketAddr, weight: usize, eviction: CancellationToken) -> Stall {
@@ -139,10 +166,19 @@ impl SlowReaders {
         stall
     }
 
-    /// A crowd of modest clients may fill a publisher's share, which is half, but not the whole room.
-    fn turn_away_if_full(&self, stall: &Stall) {
+    /// A crowd of modest clients may hold more than one client, but not the whole of its publisher's share.
+    fn turn_away_if_full(
+        &self,
+        stall: &Stall,
+        share: &mut PoolShare<Fingerprint>,
+        weight: usize,
+        eviction: &CancellationToken,
+    ) {
         let room_bytes = self.room_bytes.load(Relaxed);
         stall.give_way_beyond(room_bytes / 3, room_bytes / 4 * 3);
+        if !eviction.is_cancelled() && !share.grow(weight) {
+            eviction.cancel();
+        }
     }
 }
 
@@ -160,7 +196,7 @@ impl Upload {
                 return chunk;
             }
             self.grace_ends = None;
-            self.readers.turn_away_if_full(stall);
+            self.readers.turn_away_if_full(stall, &mut self.share, self.weight, &self.eviction);
         }
         self.body.try_next().await
     }

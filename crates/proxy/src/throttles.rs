@@ -131,6 +131,7 @@ fn feedback(outcome: &Result<OriginReply, OriginFailure>) -> Feedback {
             OriginFailure::Overloaded
             | OriginFailure::HeldBack
             | OriginFailure::Silent
+            | OriginFailure::Abandoned
             | OriginFailure::Outdated,
         ) => Feedback::Unsent,
         Err(OriginFailure::Unreachable) => Feedback::Broken,

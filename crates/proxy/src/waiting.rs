@@ -15,6 +15,15 @@ use crate::read::ReaderRequest;
 use crate::reply::Response;
 use crate::shares::Shares;
 
+/// A pool in which one publisher may take half of `room`, and all together under three quarters. The rest is for hits.
+pub fn pool_within(room: usize) -> FairPool<Fingerprint> {
+    FairPool::with_ratio(size_within(room), 2)
+}
+
+pub fn size_within(room: usize) -> usize {
+    room - room / 4
+}
+
 pub struct Waiting {
     files: FairPool<Fingerprint>,
     memory: FairPool<Fingerprint>,
@@ -26,11 +35,11 @@ pub struct WaitingPlace {
 
 impl Waiting {
     pub fn new(shares: Shares) -> Self {
-        Self { files: FairPool::new(shares.reader_files), memory: FairPool::new(shares.readers) }
+        Self { files: pool_within(shares.reader_files), memory: pool_within(shares.readers) }
     }
 
     pub fn resize(&self, bytes: usize) {
-        self.memory.resize(bytes);
+        self.memory.resize(size_within(bytes));
     }
 
     pub fn admit(&self, read: &ReaderRequest) -> Option<WaitingPlace> {

@@ -13,6 +13,8 @@ pub struct FairPool<K>(Arc<Mutex<PoolUsage<K>>>);
 
 struct PoolUsage<K> {
     size: usize,
+    /// How many times what it leaves free an owner may hold.
+    ratio: usize,
     used: usize,
     by_owner: FxHashMap<K, usize>,
 }
@@ -26,12 +28,21 @@ pub struct PoolShare<K: Clone + Eq + Hash> {
 
 impl<K: Clone + Eq + Hash> FairPool<K> {
     pub fn new(size: usize) -> Self {
-        Self(Arc::new(Mutex::new(PoolUsage { size, used: 0, by_owner: FxHashMap::default() })))
+        Self::with_ratio(size, 1)
+    }
+
+    /// One in which an owner may hold `ratio` times what it leaves free.
+    pub fn with_ratio(size: usize, ratio: usize) -> Self {
+        Self(Arc::new(Mutex::new(PoolUsage { size, ratio, used: 0, by_owner: FxHashMap::default() })))
     }
 
     /// Leases already given stay valid.
     pub fn resize(&self, size: usize) {
         self.0.lock().size = size;
+    }
+
+    pub fn held_by(&self, owner: &K) -> usize {
+        self.0.lock().held(owner)
     }
 
     /// A lease of nothing, which can grow.
@@ -51,7 +62,7 @@ impl<K: Clone + Eq + Hash> PoolUsage<K> {
     }
 
     fn is_within_share(&self, owner: &K, more: usize) -> bool {
-        self.held(owner) + self.used + 2 * more <= self.size
+        (self.held(owner) + more).div_ceil(self.ratio) + self.used + more <= self.size
     }
 
     fn add(&mut self, owner: &K, more: usize) {
@@ -67,7 +78,7 @@ impl<K: Clone + Eq + Hash> PoolShare<K> {
         self.amount
     }
 
-    /// Whether the owner could take this much more, and still leave as much free as it holds.
+    /// Whether the owner could take this much more, and stay within its share.
     pub fn has_room(&self, more: usize) -> bool {
         self.pool.0.lock().is_within_share(&self.owner, more)
     }

@@ -1,23 +1,25 @@
 //! A body that is still arriving, which any number of readers stream at their own pace.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::ready;
+use futures_util::future::{join_all, ready};
 use futures_util::{Stream, StreamExt, stream};
-use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::sync::{SetOnce, mpsc, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::budget::{PartialBody, WholeBody};
-use crate::body::{Chunks, ProxyBody};
+use crate::body::{BodyPrefix, Chunks, ProxyBody};
 
 /// A reader copies this much at a time from a body that is still growing.
 const MAX_PIECE_BYTES: usize = 16 << 10;
-/// A reader that takes nothing for this long stops holding up the others.
+/// For how long in all one reader may keep others waiting.
+const MOST_DELAY: Duration = Duration::from_secs(2);
+/// A reader that takes nothing for this long is cut off.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Fill {
@@ -37,9 +39,35 @@ struct OverflowReader {
     sender: mpsc::Sender<Option<Bytes>>,
     /// How far its reader has come in the part from before the overflow.
     sent_bytes: Arc<AtomicUsize>,
+    /// What is left of [`MOST_DELAY`].
+    patience: Duration,
+    /// Set before `sender` is dropped, if the reader is left behind.
+    left_after: Arc<OnceLock<BodyPrefix>>,
 }
 
 impl OverflowReader {
+    /// Hands over what follows `sent`, and returns the reader if it has kept up. `taken` is when the first one took it.
+    async fn offer(
+        mut self,
+        chunk: Option<Bytes>,
+        sent: &BodyPrefix,
+        taken: &SetOnce<Instant>,
+    ) -> Option<Self> {
+        let is_end = chunk.is_none();
+        tokio::select! {
+            biased;
+            is_sent = self.send(chunk) => is_sent.then_some(())?,
+            () = async { sleep_until(*taken.wait().await + self.patience).await }, if !is_end => {
+                self.left_after.get_or_init(|| sent.clone());
+                return None;
+            }
+        }
+        if taken.set(Instant::now()).is_err() {
+            self.patience = self.patience.saturating_sub(taken.get()?.elapsed());
+        }
+        Some(self)
+    }
+
     /// False if the reader has gone or stalled.
     async fn send(&self, chunk: Option<Bytes>) -> bool {
         loop {
@@ -107,23 +135,36 @@ impl Fill {
         }
     }
 
-    /// Passes the rest to the present readers without keeping it, at the pace of the slowest.
+    /// Passes the rest to the present readers without keeping it. One who keeps the others waiting is left behind.
     pub async fn relay(self: Arc<Self>, first: Bytes, mut source: Chunks) {
-        let mut tails = Vec::new();
+        let (mut tails, mut sent) = (Vec::new(), BodyPrefix::default());
         self.progress.send_modify(|progress| tails = std::mem::take(&mut progress.tails));
+        while tails.len() > 1 && self.add_next_piece(&mut sent) {
+            tokio::task::consume_budget().await;
+        }
         drop(self);
         let mut next = Ok(Some(first));
         while let Ok(chunk) = next {
-            for tail in std::mem::take(&mut tails) {
-                if tail.send(chunk.clone()).await {
-                    tails.push(tail);
-                }
-            }
-            if chunk.is_none() || tails.is_empty() {
-                return;
+            let taken = SetOnce::new();
+            let offers = tails.drain(..).map(|tail| tail.offer(chunk.clone(), &sent, &taken));
+            tails = join_all(offers).await.into_iter().flatten().collect();
+            match chunk {
+                Some(chunk) if tails.len() > 1 => sent.add(&chunk),
+                Some(_) if tails.len() == 1 => {}
+                _ => return,
             }
             next = source.next().await.transpose();
         }
+    }
+
+    /// False once `prefix` covers all that is buffered.
+    fn add_next_piece(&self, prefix: &mut BodyPrefix) -> bool {
+        let progress = self.progress.borrow();
+        progress.partial.bytes()[prefix.bytes..]
+            .chunks(MAX_PIECE_BYTES)
+            .next()
+            .map(|it| prefix.add(it))
+            .is_some()
     }
 
     /// The whole body from its start, unless it has broken or overflowed. It ends in an error if late headers
@@ -143,7 +184,7 @@ impl Fill {
 
     fn chunks(self: Arc<Self>) -> Option<impl Stream<Item = io::Result<Bytes>>> {
         let (sender, tail) = mpsc::channel(1);
-        let sent_bytes = Arc::default();
+        let (sent_bytes, left_after) = (Arc::default(), Arc::default());
         let mut is_open = false;
         self.progress.send_if_modified(|progress| {
             is_open = matches!(progress.end, None | Some(FillEnd::Complete(_)));
@@ -151,11 +192,17 @@ impl Fill {
                 if progress.tails.len() == progress.tails.capacity() {
                     progress.tails.retain(|tail| !tail.sender.is_closed());
                 }
-                progress.tails.push(OverflowReader { sender, sent_bytes: Arc::clone(&sent_bytes) });
+                progress.tails.push(OverflowReader {
+                    sender,
+                    sent_bytes: Arc::clone(&sent_bytes),
+                    patience: MOST_DELAY,
+                    left_after: Arc::clone(&left_after),
+                });
             }
             false
         });
-        let cursor = FillCursor { shared: Some((self.progress.subscribe(), self)), sent_bytes, tail };
+        let cursor =
+            FillCursor { shared: Some((self.progress.subscribe(), self)), sent_bytes, tail, left_after };
         is_open.then(|| stream::try_unfold(cursor, FillCursor::advance))
     }
 }
@@ -165,6 +212,7 @@ struct FillCursor {
     shared: Option<(watch::Receiver<FillProgress>, Arc<Fill>)>,
     sent_bytes: Arc<AtomicUsize>,
     tail: mpsc::Receiver<Option<Bytes>>,
+    left_after: Arc<OnceLock<BodyPrefix>>,
 }
 
 impl FillCursor {
@@ -187,7 +235,10 @@ impl FillCursor {
             }
             self.shared = None;
         }
-        Ok(self.tail.recv().await.ok_or_else(broken)?.map(|chunk| (chunk, self)))
+        match self.tail.recv().await {
+            Some(chunk) => Ok(chunk.map(|chunk| (chunk, self))),
+            None => Err(self.left_after.get().cloned().map_or_else(broken, io::Error::other)),
+        }
     }
 }
 

@@ -23,6 +23,7 @@ use super::OriginFailure;
 use super::idle::IdleConnections;
 use super::metered::{HeadCount, Metered};
 use super::names::{DnsCache, Resolver};
+use super::reach::ConnectAttempts;
 use super::route::{OriginConnection, OriginRoute, PLAIN_BYTES};
 use crate::body::ProxyBody;
 use crate::rules::fields;
@@ -37,6 +38,7 @@ const KEEPALIVE: Duration = Duration::from_secs(10);
 
 pub struct Connections {
     names: DnsCache,
+    pub attempts: ConnectAttempts,
     idle: Arc<IdleConnections>,
     authorities: Authorities,
     /// For each request in progress, by publisher.
@@ -55,6 +57,7 @@ impl Connections {
     ) -> anyhow::Result<Self> {
         Ok(Self {
             names: DnsCache::new(resolver),
+            attempts: ConnectAttempts::default(),
             idle: IdleConnections::new(
                 shares.idle_origin_connections.min(shares.idle_origin_files.saturating_mul(PLAIN_BYTES)),
             ),
@@ -108,6 +111,7 @@ impl Connections {
         reply: Response<Incoming>,
     ) -> (Response<Incoming>, SocketAddr) {
         let peer = SocketAddr::new(connection.address, route.port());
+        self.attempts.succeed(&route.authority);
         let has_grown = connection.head.end();
         if !has_grown {
             tokio::spawn(Arc::clone(&self.idle).park(route, connection));
@@ -136,7 +140,9 @@ impl Connections {
             self.timeout
         }));
         let uri = Uri::try_from(format!("http://origin:{port}")).map_err(io::Error::other)?;
+        self.attempts.begin(&route.authority);
         let socket = connector.oneshot(uri).await.map_err(io::Error::other)?.into_inner();
+        self.attempts.succeed(&route.authority);
         let address = socket.peer_addr()?.ip();
         self.names.prefer(route.host(), address);
         if !route.is_tls {

@@ -10,6 +10,8 @@ pub enum OriginFailure {
     HeldBack,
     /// The reader has given up. Its request goes on, for the cache.
     Silent,
+    /// Its readers have all left, as have those of too many others.
+    Abandoned,
     /// The request was not sent, since the edge no longer knows that this is the host's origin.
     Outdated,
 }

@@ -5,6 +5,7 @@ mod failure;
 mod idle;
 mod metered;
 mod names;
+mod reach;
 mod route;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use larkspur_service::pool::{FairPool, PoolShare};
 use larkspur_tier::CopyProvenance;
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_types::Fingerprint;
+use prometheus_client::metrics::counter::Counter;
 use tokio::time::timeout;
 
 use self::connection::Connections;
@@ -34,7 +36,7 @@ use self::route::OriginRoute;
 use crate::EdgeSettings;
 use crate::body::{Chunks, ProxyBody};
 use crate::read::ReaderRequest;
-use crate::rules::fields;
+use crate::rules::{fields, freshness};
 use crate::shares::Shares;
 
 /// An unwanted body up to this size costs less to read than a new connection would.
@@ -73,6 +75,8 @@ pub struct OriginClient {
     slots: FairPool<Fingerprint>,
     timeout: Duration,
     clock: Clock,
+    /// Replies of 408, 429 or 5xx from origins.
+    pub errors: Counter,
 }
 
 impl OriginClient {
@@ -88,12 +92,18 @@ impl OriginClient {
             slots: FairPool::new(settings.max_fetches.min(shares.fetch_files)),
             timeout,
             clock,
+            errors: Counter::default(),
         })
     }
 
     /// Sets the memory for requests in progress.
     pub fn resize(&self, bytes: usize) {
         self.connections.memory.resize(bytes);
+    }
+
+    /// Whether connections to the request's origin have stopped opening.
+    pub fn is_out_of_reach(&self, read: &ReaderRequest) -> bool {
+        read.origin_uri.authority().is_some_and(|origin| self.connections.attempts.are_in_vain(origin))
     }
 
     /// Sends nothing once `is_current` is false.
@@ -107,7 +117,11 @@ impl OriginClient {
     ) -> Result<OriginReply, OriginFailure> {
         let version = read.child.as_ref().map_or(Version::HTTP_11, |child| child.version);
         let line = (method, &read.origin_uri, version);
-        self.send_in(read.publisher.everything(), line, headers, body, is_current).await
+        let reply = self.send_in(read.publisher.everything(), line, headers, body, is_current).await?;
+        if freshness::is_failure(reply.status) {
+            self.errors.inc();
+        }
+        Ok(reply)
     }
 
     pub async fn send_to(
@@ -135,9 +149,7 @@ impl OriginClient {
         }
         let target = uri.path_and_query().cloned();
         let route = OriginRoute::new(uri, method.is_safe() && body.is_end_stream());
-        // The head is held by the fetch, for a second attempt, and in the connection's buffer.
-        let head_bytes = fields::bytes(&headers) + target.as_ref().map_or(0, |target| target.as_str().len());
-        let bytes = route.connection_bytes() + 3 * head_bytes;
+        let bytes = fetch_bytes(uri, &headers);
         let leases = self.slots.lease(publisher, 1).zip(self.connections.memory.lease(publisher, bytes));
         let leases = Arc::new(leases.ok_or(OriginFailure::Overloaded)?);
         let (body, upload) = watch_upload(body, Arc::clone(&leases));
@@ -161,6 +173,7 @@ impl OriginClient {
         if headers.contains_key(TRANSFER_ENCODING) {
             headers.remove(CONTENT_LENGTH);
         }
+        state_length_once(&mut headers);
         fields::remove_hop_by_hop(&mut headers, fields::governs_caching);
         if fields::date(&headers, DATE).is_none() {
             headers.extend(
@@ -181,6 +194,22 @@ impl OriginClient {
             with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, leases);
         Ok(OriginReply { peer, status, headers, body, length, has_late_headers, shields_copy: None })
     }
+}
+
+/// The memory that a request in progress is charged.
+pub fn fetch_bytes(uri: &Uri, headers: &HeaderMap) -> usize {
+    // The head is held by the fetch, for a second attempt, and in the connection's buffer.
+    let head_bytes = fields::bytes(headers) + uri.path_and_query().map_or(0, |target| target.as_str().len());
+    OriginRoute::new(uri, true).connection_bytes() + 3 * head_bytes
+}
+
+/// Makes one value of a repeated length (RFC 9110, section 8.6). hyper has refused a body whose lengths differ.
+fn state_length_once(headers: &mut HeaderMap) {
+    let lengths = fields::list(headers, &CONTENT_LENGTH).map(fields::number);
+    match lengths.reduce(|first, next| first.filter(|_| first == next)).flatten() {
+        Some(length) => headers.insert(CONTENT_LENGTH, length.into()),
+        None => headers.remove(CONTENT_LENGTH),
+    };
 }
 
 type Leases = Arc<(PoolShare<Fingerprint>, PoolShare<Fingerprint>)>;

@@ -1,8 +1,8 @@
 //! Validators: asking an origin about a copy, and answering a reader about theirs.
 
 use http::header::{
-    AGE, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, DATE, ETAG, IF_MODIFIED_SINCE, IF_NONE_MATCH,
-    IF_RANGE, LAST_MODIFIED,
+    AGE, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, DATE, ETAG, IF_MATCH, IF_MODIFIED_SINCE,
+    IF_NONE_MATCH, IF_RANGE, IF_UNMODIFIED_SINCE, LAST_MODIFIED,
 };
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use larkspur_gate::validators::{Trust, Usable, Validators};
@@ -51,6 +51,16 @@ pub fn reader_has(request: &HeaderMap, reply: &HeaderMap) -> bool {
         return fields::list(request, &IF_NONE_MATCH).any(|tag| tag == b"*" || Some(opaque(tag)) == current);
     }
     fields::date(request, IF_MODIFIED_SINCE).is_some_and(|since| validators(reply).is_unmodified_since(since))
+}
+
+/// Whether this reply meets the reader's `If-Match`, or else its `If-Unmodified-Since` (RFC 9110, section 13.2.2).
+pub fn meets_precondition(request: &HeaderMap, reply: &HeaderMap) -> bool {
+    if request.contains_key(IF_MATCH) {
+        let strong_tag = reply.get(ETAG).map(HeaderValue::as_bytes).filter(|tag| !tag.starts_with(b"W/"));
+        return fields::list(request, &IF_MATCH).any(|tag| tag == b"*" || Some(tag) == strong_tag);
+    }
+    fields::date(request, IF_UNMODIFIED_SINCE)
+        .is_none_or(|since| fields::date(reply, LAST_MODIFIED).is_none_or(|modified| modified <= since))
 }
 
 /// Whether a part of this reply belongs with the parts that the reader has.

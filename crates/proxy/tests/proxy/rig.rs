@@ -49,6 +49,11 @@ pub fn publishers(origin: &str, owners: [&str; 2]) -> Publishers {
     Publishers::new([publisher(0), publisher(1)]).unwrap()
 }
 
+/// No fetch times out, however busy the machine.
+pub fn patient() -> EdgeSettings {
+    EdgeSettings { origin_timeout_ms: 3_600_000, ..EdgeSettings::default() }
+}
+
 pub fn keys() -> PublisherKeys {
     FINGERPRINTER.publisher("p0")
 }

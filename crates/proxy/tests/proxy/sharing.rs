@@ -1,0 +1,141 @@
+//! What one reader asks for, or how its request ends, changes nothing for the others.
+
+use futures_util::future::try_join_all;
+use http_body_util::BodyExt;
+use larkspur_proxy::EdgeSettings;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::outages::answer_all;
+use crate::rig::{DATED, FRESH, Got, Rig, patient};
+
+#[tokio::test]
+async fn a_range_request_does_not_use_up_a_link_that_works_once() {
+    let rig = Rig::with(patient()).await;
+    let reader = rig.send("GET", "/film?ticket=1", "Range: bytes=0-");
+    rig.asked().await.reply(200, "Cache-Control: private, no-store", "film").await;
+    let got = answer_all(&rig, vec![reader], 410, "Cache-Control: no-store").await.remove(0);
+    assert_ne!(got.status, 410, "the edge has used up the link");
+    assert_eq!(got.body, "film");
+}
+
+#[tokio::test]
+async fn a_late_range_of_a_private_file_is_asked_for_once() {
+    let rig = Rig::with(patient()).await;
+    for (page, range) in ["-4", "5000000-", "0-1,3-4"].into_iter().enumerate() {
+        let reader = rig.send("GET", &format!("/{page}"), &format!("Range: bytes={range}"));
+        let asked = rig.asked().await;
+        assert!(asked.head.contains(&format!("range: bytes={range}")));
+        asked
+            .reply(206, "Cache-Control: private\nContent-Range: bytes 5000000-5000003/5000004", "part")
+            .await;
+        assert_eq!(reader.await.unwrap().body, "part");
+    }
+    assert_eq!(rig.metric("origin_requests"), 3);
+}
+
+#[tokio::test]
+async fn a_late_range_of_a_public_file_brings_the_whole_into_the_cache() {
+    let rig = Rig::with(patient()).await;
+    let reader = rig.send("GET", "/", "Range: bytes=-4");
+    rig.asked().await.reply(206, &format!("{FRESH}\nContent-Range: bytes 4-7/8"), "film").await;
+    assert_eq!(reader.await.unwrap().body, "film");
+    rig.asked().await.reply(200, FRESH, "the film").await;
+    assert_eq!(rig.send("GET", "/", "Range: bytes=-6").await.unwrap().body, "e film");
+    assert_eq!(rig.metric("origin_requests"), 2);
+}
+
+#[tokio::test]
+async fn a_hang_up_on_one_reader_does_not_fail_those_who_joined_its_fetch() {
+    let rig = Rig::with(patient()).await;
+    let _crawler = rig.send("GET", "/", "User-Agent: crawler");
+    let unwanted = rig.asked().await;
+    let mut browsers = try_join_all((0..3).map(|_| rig.send("GET", "/", "User-Agent: browser")));
+    rig.until_forwarded(4).await;
+    drop(unwanted);
+    let statuses = loop {
+        tokio::select! {
+            got = &mut browsers => break Vec::from_iter(got.unwrap().iter().map(|got| got.status)),
+            asked = rig.asked() => if !asked.head.contains("crawler") {
+                asked.reply(200, FRESH, "page").await;
+            },
+        }
+    };
+    assert_eq!(statuses, [200; 3], "the crawler's failure has reached the others");
+}
+
+/// RFC 9110, section 8.6, lets a proxy refuse such a header or make one value of it.
+#[tokio::test]
+async fn a_length_stated_twice_is_mended_in_a_reply_that_is_not_stored() {
+    let rig = Rig::with(patient()).await;
+    let (mut reader, mut reply) = (TcpStream::connect(rig.edge).await.unwrap(), String::new());
+    reader.write_all(b"GET / HTTP/1.1\r\nHost: p0.example\r\nConnection: close\r\n\r\n").await.unwrap();
+    let mut origin = rig.asked().await;
+    origin.write("HTTP/1.1 200 OK\r\nCache-Control: private\r\nContent-Length: 4, 4\r\n\r\npage").await;
+    let end = reader.read_to_string(&mut reply).await;
+    assert!(!reply.is_empty(), "the reader got no reply: {end:?}");
+    let is_mended = reply.contains("content-length: 4\r\n") && reply.ends_with("page");
+    assert!(is_mended || reply.starts_with("HTTP/1.1 502"), "{reply}");
+}
+
+#[tokio::test]
+async fn one_readers_403_leaves_the_copy_that_stands_in_for_an_error() {
+    let rig = Rig::with(patient()).await;
+    rig.miss("/", "Cache-Control: max-age=10, stale-if-error=3600\nAge: 20", "old").await;
+    assert_eq!(rig.read("User-Agent: crawler", "/", 403, "").await.0.status, 403);
+    assert_eq!(rig.read("User-Agent: browser", "/", 503, "").await.0.body, "old", "the stale copy is gone");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a reader has forced a fetch")]
+async fn known_issue_a_precondition_that_holds_sends_a_read_past_a_fresh_copy() {
+    let rig = Rig::with(patient()).await;
+    let headers = format!("{FRESH}\n{DATED}");
+    rig.miss("/", &headers, "page").await;
+    for condition in ["If-Match: *", "If-Unmodified-Since: Tue, 05 Jan 2021 10:00:00 GMT"] {
+        assert_eq!(rig.read(condition, "/", 200, &headers).await.0.status, 200);
+    }
+    assert_eq!(rig.metric("origin_requests"), 1, "a reader has forced a fetch");
+}
+
+#[tokio::test]
+async fn a_new_no_cache_page_under_its_old_date_reaches_its_reader() {
+    let mut statuses = Vec::new();
+    for caching in ["no-cache", "max-age=0"] {
+        let (rig, headers) = (Rig::with(patient()).await, format!("Cache-Control: {caching}\n{DATED}"));
+        rig.miss("/", &headers, "old").await;
+        let condition = DATED.replace("Last-Modified", "If-Modified-Since");
+        statuses.push(rig.read(&condition, "/", 200, &headers).await.0.status);
+    }
+    assert_eq!(statuses, [200; 2], "the origin's new page became a 304");
+}
+
+#[tokio::test]
+async fn a_paused_download_holds_up_nobody_and_goes_on_only_if_a_new_fetch_begins_alike() {
+    // More than the sockets' buffers can hold.
+    let body = String::from_iter((0..32_000).map(|number| format!("{number:>1000}")));
+    let download = async |again: String| {
+        let rig = Rig::with(EdgeSettings { memory_mib: 1, ..patient() }).await;
+        let (first, head) = (rig.stream("/"), format!("{FRESH}\nTransfer-Encoding: chunked"));
+        let mut origin = rig.asked().await;
+        origin.start(200, &head).await;
+        let (paused, other) = (first.await.unwrap(), tokio::spawn(Got::read(rig.stream("/").await.unwrap())));
+        origin.chunk(&body).await;
+        origin.chunk("").await;
+        assert!(other.await.unwrap().body == body);
+        let resumed = tokio::spawn(paused.collect());
+        rig.asked().await.reply(200, FRESH, &again).await;
+        resumed.await.unwrap().ok().map(|got| got.to_bytes() == body)
+    };
+    let outcomes = tokio::join!(download(body.clone()), download(body.replacen('1', "2", 1)));
+    assert_eq!(outcomes, (Some(true), None));
+}
+
+#[tokio::test]
+async fn an_origins_errors_are_counted() {
+    let rig = Rig::with(patient()).await;
+    for status in [503, 404, 500] {
+        rig.read("", &format!("/{status}"), status, "").await;
+    }
+    assert_eq!(rig.metric("origin_errors"), 2);
+}

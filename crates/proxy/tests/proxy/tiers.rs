@@ -1,0 +1,81 @@
+//! What a real shield and its children cost the origin, and what they do when they lose it.
+
+use futures_util::future::try_join_all;
+use larkspur_proxy::EdgeSettings;
+use tokio::net::{TcpSocket, TcpStream};
+
+use crate::child::child_of;
+use crate::rig::{FRESH, Rig, patient, publishers, tag};
+
+/// Reads `/` at a child, from an origin whose page never changes.
+async fn read_through(shield: &Rig, child: &Rig, headers: &str) {
+    let mut reader = child.get("/");
+    loop {
+        tokio::select! {
+            got = &mut reader => return assert_eq!(got.unwrap().body, "page"),
+            asked = shield.asked() => {
+                let (status, body) = if asked.head.contains("\nif-none-match") { (304, "") } else { (200, "page") };
+                asked.reply(status, headers, body).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_shield_that_lacks_a_page_regains_it_at_a_childs_revalidation() {
+    let (shield, mut children) = (Rig::with(patient()).await, Vec::new());
+    for _ in 0..5 {
+        // A child that cannot name its purges fills from the origin, so the shield has no copy.
+        let child = child_of(shield.edge, patient()).await;
+        child.holdings.unsettle();
+        child.miss("/", FRESH, "page").await;
+        child.holdings.settle();
+        children.push(child);
+    }
+    children.iter().chain([&shield]).for_each(|rig| rig.purge(tag("t"), true));
+    for child in &children {
+        read_through(&shield, child, FRESH).await;
+    }
+    // One may answer the first child's question, and one bring the page.
+    let requests = shield.metric("origin_requests");
+    assert!(requests <= 2, "the shield has not regained the page in {requests} requests");
+}
+
+#[tokio::test]
+async fn a_group_invalidated_at_a_child_leaves_its_shields_other_groups_alone() {
+    let shield = Rig::with(patient()).await;
+    for _ in 0..3 {
+        let child = child_of(shield.edge, patient()).await;
+        let writer = child.send("POST", "/comments", "");
+        let mut origin = child.asked().await;
+        origin.start(204, "Cache-Group-Invalidation: \"comments\"").await;
+        assert_eq!(writer.await.unwrap().status, 204);
+        read_through(&shield, &child, &format!("{FRESH}\nCache-Groups: \"images\"")).await;
+    }
+    assert_eq!(shield.metric("origin_requests"), 1, "a page of another group was fetched again");
+}
+
+#[tokio::test]
+async fn children_ask_the_origin_if_their_shields_connections_to_it_never_open() {
+    let shield = Rig::with(EdgeSettings { origin_timeout_ms: 2000, ..EdgeSettings::default() }).await;
+    // A listener whose queue is full drops packets, as a broken route does.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let deaf = socket.listen(0).unwrap();
+    let _queued = TcpStream::connect(deaf.local_addr().unwrap()).await.unwrap();
+    let wanted = publishers(&format!("http://{}", deaf.local_addr().unwrap()), ["p0", "p1"]);
+    let old = shield.publishers.current();
+    shield.publishers.replace(old.after(2, &old.plan_replacement(0, &wanted).unwrap()).unwrap());
+
+    let child = child_of(shield.edge, patient()).await;
+    for pages in [0..1, 1..4] {
+        let mut readers = try_join_all(pages.map(|page| child.get(&format!("/{page}"))));
+        let replies = loop {
+            tokio::select! {
+                replies = &mut readers => break replies.unwrap(),
+                asked = child.asked() => asked.reply(200, FRESH, "page").await,
+            }
+        };
+        assert!(replies.iter().all(|got| got.body == "page"), "the shield has spared an idle origin");
+    }
+}
