@@ -196,7 +196,7 @@ impl Swarm {
         }
         (self.view, self.delivered_bytes) = (view, 0);
         self.uploads.make_way(self.view.pushed_bytes_per_s);
-        self.downloads.limit_far(self.view.spare_bytes_per_s);
+        self.downloads.limit_far(now, self.view.spare_bytes_per_s);
         self.peers.note_round_trips(&self.view.around);
         self.tracker.review(now, self.view.around.feeders.iter().copied().chain([self.settings.address]));
         self.relays.expire(now);

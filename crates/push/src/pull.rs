@@ -148,9 +148,15 @@ impl Puller {
         self.spacings = spacings;
     }
 
-    pub fn set_link(&mut self, bytes_per_s: Option<u32>, spare_bytes_per_s: Option<u32>, queue: Duration) {
+    pub fn set_link(
+        &mut self,
+        now: Time,
+        bytes_per_s: Option<u32>,
+        spare_bytes_per_s: Option<u32>,
+        queue: Duration,
+    ) {
         (self.link_bytes_per_s, self.queue) = (bytes_per_s, queue);
-        self.budget.set_rate(spare_bytes_per_s.map_or(u64::MAX, u64::from), LONGEST_QUEUE / 2);
+        self.budget.reprice(now, spare_bytes_per_s.map_or(u64::MAX, u64::from), LONGEST_QUEUE / 2);
     }
 
     /// So many bytes of repairs have come from another city.

@@ -57,9 +57,9 @@ impl<Name: Clone + PartialEq> Downloads<Name> {
     }
 
     /// Takes no more than this from other cities.
-    pub fn limit_far(&mut self, bytes_per_s: Option<u32>) {
+    pub fn limit_far(&mut self, now: Time, bytes_per_s: Option<u32>) {
         self.is_far_limited = bytes_per_s.is_some();
-        self.far_limit.set_rate(bytes_per_s.map_or(u64::MAX, u64::from), BULK_BURST);
+        self.far_limit.reprice(now, bytes_per_s.map_or(u64::MAX, u64::from), BULK_BURST);
     }
 
     pub fn bytes(&self) -> usize {

@@ -143,6 +143,21 @@ fn a_blob_arrives_although_most_is_lost() {
 }
 
 #[test]
+fn a_download_goes_on_as_soon_as_a_low_limit_is_raised() {
+    for raised in [None, Some(1_000_000)] {
+        let mut pair = Pair::new(200_000, 0);
+        pair.downloads.limit_far(pair.now, Some(100));
+        while pair.now - Time::ZERO < Duration::from_secs(1) {
+            pair.step();
+        }
+        assert!((1..=8).contains(&pair.pieces_sent), "{} pieces", pair.pieces_sent);
+        pair.downloads.limit_far(pair.now, raised);
+        assert!(pair.finish().is_some());
+        assert!(pair.now - Time::ZERO < Duration::from_secs(2), "{:?}", pair.now);
+    }
+}
+
+#[test]
 fn a_thin_link_is_used_but_not_flooded() {
     let mut pair = Pair { piece_time: Duration::from_millis(1), ..Pair::new(5_000_000, 0) };
     assert!(pair.finish().is_some());

@@ -26,6 +26,17 @@ impl TokenBucket {
         (self.per_s, self.burst) = (per_s, burst);
     }
 
+    /// What is still owed is paid at the new rate. A rate that follows an estimate needs this, or one spend at a
+    /// mistaken rate would hold up all others long after the mistake.
+    pub fn reprice(&mut self, now: Time, per_s: u64, burst: Duration) {
+        if self.paid_at > now {
+            let owed = (self.paid_at - now).as_nanos() * u128::from(self.per_s.max(1));
+            let left_ns = u64::try_from(owed / u128::from(per_s.max(1))).unwrap_or(u64::MAX);
+            self.paid_at = now + Duration::from_nanos(left_ns);
+        }
+        self.set_rate(per_s, burst);
+    }
+
     pub fn ready_at(&self) -> Time {
         self.paid_at - self.burst
     }

@@ -158,8 +158,8 @@ impl Multicast {
             * u32::from(link.is_some() || self.puller.leaves_backlog && overlay.is_some());
         self.deep_queue_ticks =
             if queue >= LONGEST_QUEUE { 50 } else { self.deep_queue_ticks.saturating_sub(1) };
-        self.puller.set_link(link, for_pulls, queue);
-        self.responder.limit_far(self.push.site_bytes_per_s.map(|share| share / 8));
+        self.puller.set_link(now, link, for_pulls, queue);
+        self.responder.limit_far(now, self.push.site_bytes_per_s.map(|share| share / 8));
         self.spare_bytes_per_s = spare;
     }
 

@@ -25,8 +25,8 @@ impl Responder {
         }
     }
 
-    pub fn limit_far(&mut self, bytes_per_s: Option<u32>) {
-        self.far_budget.set_rate(bytes_per_s.map_or(u64::MAX, u64::from), 4 * REPAIR_BURST);
+    pub fn limit_far(&mut self, now: Time, bytes_per_s: Option<u32>) {
+        self.far_budget.reprice(now, bytes_per_s.map_or(u64::MAX, u64::from), 4 * REPAIR_BURST);
     }
 
     /// What is over budget is dropped, and the asker tries elsewhere. The newest go first, as they can still be on time.

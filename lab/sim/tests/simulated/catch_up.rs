@@ -92,6 +92,22 @@ fn an_edge_that_is_reading_well_finishes_late_rather_than_empty_its_cache() {
     assert!((25.0..60.0).contains(&run.report.catch_up_s.0), "{}", run.report);
 }
 
+/// Such loss passes for a link of a few kilobits. Nothing that was charged at that rate may outlast it.
+#[test]
+fn servers_catch_up_promptly_after_their_links_lost_nearly_everything() {
+    for seed in [0, 7] {
+        let mut trial = Trial::lasting(13).args(|args| args.seed = seed);
+        trial = trial.and_load(
+            "purges_per_s = 40000, batch = 1000, from = 'washington', distinct = true, from_s = 6, to_s = 11",
+        );
+        for (place, percent) in [("sa", 94), ("oc", 95), ("af", 93), ("singapore", 96)] {
+            trial = trial.fault("loss", 1.0..12.0, &format!("where = '{place}', percent = {percent}"));
+        }
+        let run = trial.run();
+        assert!(run.passes(&["catch-up"]).report.catch_up_s.0 < 6.0, "{}", run.report);
+    }
+}
+
 /// How many purges are not acknowledged within a second, after 17 s in which hardly a frame was saved.
 pub fn late_after_heavy_loss(seed: u64) -> u64 {
     let trial = Trial::lasting(22).args(|it| (it.servers, it.settle, it.seed) = (Some(6), Some(0.0), seed));
