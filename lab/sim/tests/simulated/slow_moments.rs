@@ -25,3 +25,15 @@ fn a_city_that_loses_all_but_one_server_is_soon_fed_again() {
         assert_tail_within(&(0..5).filter(|&server| server != survivor).fold(trial, kill).run(), 500.0);
     }
 }
+
+/// Every city wants a place at Sydney, and Johannesburg's way round takes 161 ms in place of 85.
+#[test]
+fn no_toll_keeps_a_city_on_a_detour_that_breaks_the_promise() {
+    for seed in 0..4 {
+        let trial = Trial::lasting(4).args(|args| {
+            (args.seed, args.servers, args.settle, args.rate) = (seed, Some(24), Some(0.0), Some(3000.0));
+            args.intakes = ["sydney", "tokyo", "osaka"].map(String::from).into();
+        });
+        trial.run().passes(&["fast"]);
+    }
+}

@@ -177,6 +177,18 @@ impl Overlay {
         [weight(cost_us) + INTAKE_WEIGHT * f32::from(seeker.is_intake), total]
     }
 
+    /// The deadline, if a peer with an ample link offers a route that keeps it with time to spare. With less to spare, the
+    /// site is heavy enough to win its place.
+    fn latest_us(&self, now: Time, seeker: &Seeker) -> u32 {
+        let deadline_us = DEADLINE.as_micros() as u32;
+        let is_ample = |peer: &&OverlayPeer| {
+            !peer.is_silent(now) && peer.profile.as_ref().is_some_and(|it| it.link_bytes_per_s.is_none())
+        };
+        let mut offers = self.peers.all.values().filter(is_ample).filter_map(|peer| seeker.offer(peer));
+        let has_time = offers.any(|offer| offer.cost_us <= deadline_us - LARGE_GAIN_US as u32);
+        if has_time { deadline_us } else { u32::MAX }
+    }
+
     /// Lowers each peer's place in `shortfalls` to what it is in this stream.
     fn choose(&mut self, now: Time, stream: u8, shortfalls: &mut [Option<f32>], cx: &mut Context) {
         let (city, way, is_lossy, is_intake) =
@@ -189,6 +201,7 @@ impl Overlay {
             is_lossy,
             ran_dry: self.flows[usize::from(stream)].ran_dry(now),
             weight: 1.0,
+            latest_us: u32::MAX,
             gain_us: 0.0,
             beside: None,
         };
@@ -201,7 +214,7 @@ impl Overlay {
         // One that is heavy enough for a spare leaves it to that to go through other cities.
         let mut beside =
             self.fellows_route(stream).filter(|_| way.index > 0 && weight < SPARE_FROM_WEIGHTS[0]).cloned();
-        let mut taken = None;
+        let (latest_us, mut taken) = (self.latest_us(now, &seeker), None);
         for (slot, gain_us) in GAINS_US.into_iter().enumerate() {
             let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);
             let is_spare = slot > 0 && way != Way::ONLY;
@@ -212,7 +225,8 @@ impl Overlay {
                 break;
             }
             let weight = if is_spare { weight * SPARE_SHARE } else { weight };
-            let seeker = Seeker { weight, beside: beside.as_ref(), gain_us, ..seeker };
+            let latest_us = if slot == 0 { latest_us } else { u32::MAX };
+            let seeker = Seeker { weight, latest_us, beside: beside.as_ref(), gain_us, ..seeker };
             let peers =
                 self.peers.all.values().enumerate().filter(|(_, it)| Some(it.contact.address) != taken);
             // A second parent is not worth overloading a thin link for.

@@ -33,6 +33,9 @@ const INTAKE_US: u32 = 3000;
 const MOVE_US: f32 = 2000.0;
 /// Added to a hop from a lossy site, unless the child is lossy too. Then its own link may be what ails its peers.
 const LOSSY_US: u32 = 20_000;
+/// Each microsecond beyond a seeker's latest counts so many times more. A site's weight goes by its fastest route, so
+/// tolls would otherwise keep a near site on a detour that breaks the promise.
+const LATE_FACTOR: f32 = 64.0;
 
 /// How one way of a stream reaches this node.
 #[derive(Clone, Default)]
@@ -64,6 +67,8 @@ pub(super) struct Seeker<'a> {
     /// When the stream ran dry, if that was lately.
     pub ran_dry: Option<Time>,
     pub weight: f32,
+    /// A route that costs more is too late, and needlessly so.
+    pub latest_us: u32,
     /// What a move must gain at least.
     pub gain_us: f32,
     /// The route of the site's first way, if this is the second.
@@ -123,7 +128,8 @@ impl Seeker<'_> {
             + SHARED_US * shared;
         let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
         let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
-        let score_us = cost_us as f32 + handicap_us as f32 + toll_us / self.weight;
+        let late_us = LATE_FACTOR * cost_us.saturating_sub(self.latest_us) as f32;
+        let score_us = cost_us as f32 + late_us + handicap_us as f32 + toll_us / self.weight;
         let gain_us = self.gain_us + MOVE_US / self.weight.max(1.0);
         let bar_us = score_us
             - gain_us
