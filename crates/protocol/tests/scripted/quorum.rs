@@ -94,6 +94,19 @@ fn it_is_refused_promptly_if_that_majority_turns_out_to_be_deaf() {
     net.run_until(ms(600), |net| net.outcome(request) == Some(Err(Refusal::NoMajority)));
 }
 
+/// The reports that it hears again still echo one that it sent a moment ago.
+#[test]
+fn it_is_refused_within_two_seconds_if_a_one_way_cut_turns_round() {
+    let mut net = Net::new(3);
+    (1..3).for_each(|peer| net.cut_one_way(peer, 0));
+    net.run(secs(4));
+    let request = net.submit(0, 1);
+    net.run(ms(400));
+    net.heal();
+    (1..3).for_each(|peer| net.cut_one_way(0, peer));
+    net.run_until(ms(1200), |net| net.outcome(request) == Some(Err(Refusal::NoMajority)));
+}
+
 #[test]
 fn a_starting_intake_holds_requests_only_if_it_is_the_only_one() {
     for (intakes, outcome) in [(3, Some(Err(Refusal::Recovering))), (1, None)] {

@@ -93,6 +93,8 @@ impl PeerAnswer {
 #[derive(Default)]
 struct IntakePeer {
     latest: Option<(Report, Time)>,
+    /// Since when its reports have come without a break, and have all echoed the same one of this intake's.
+    same_echo_since: Time,
     /// The newest answer whose frames this intake has synced too.
     met: Option<PeerAnswer>,
     /// An answer that waits for frames. Later ones do not displace it, or under load none would be met.
@@ -395,6 +397,13 @@ impl Quorum {
             Some((latest, _)) if latest.nonce.sent >= report.nonce.sent => return false,
             _ => {}
         }
+        let echoed = |report: &Report| report.echo.map(|echo| echo.sent);
+        let is_news = |(latest, heard): &(Report, Time)| {
+            echoed(latest) != echoed(report) || now - *heard >= INTAKE_UNHEARD_AFTER
+        };
+        if peer.latest.as_ref().is_none_or(is_news) {
+            peer.same_echo_since = now;
+        }
         peer.latest = Some((report.clone(), now));
         self.homes[index].hear(sender, report.recovered);
         if let Some(echo) = echo.filter(|_| is_answer) {
@@ -558,7 +567,9 @@ impl Quorum {
         self.makes_majority(heard.map(|(report, _)| report.index))
     }
 
+    /// A peer that has stopped hearing this intake is missed as soon as one that has stopped being heard.
     pub fn has_majority(&self, now: Time) -> bool {
-        self.makes_majority(self.working_peers(now))
+        let listens = |&peer: &u8| now - self.peers[usize::from(peer)].same_echo_since < INTAKE_UNHEARD_AFTER;
+        self.makes_majority(self.working_peers(now).filter(listens))
     }
 }
