@@ -31,8 +31,10 @@ pub const GOSSIP_BURST: Duration = ms(500);
 pub const TRAIN_INTERVAL: Duration = secs(5);
 /// A train is made short enough to take about this long on a thin link.
 pub const TRAIN_TIME: Duration = ms(4);
-/// Jitter and a thread's own work can spread a train by this much.
+/// A sound path's jitter and the sender's own work can spread a train by this much.
 pub const LEAST_TRAIN_SPREAD: Duration = Duration::from_micros(400);
+/// A network card gathers datagrams for up to about this long before their arrival is noted.
+pub const ARRIVAL_ERROR: Duration = Duration::from_micros(64);
 /// An answer or a frame that takes this much longer than the quickest has met a queue, jitter or a stall.
 pub const LATE_AFTER: Duration = ms(20);
 /// No queue on a link between cities is this long, and no common stall.

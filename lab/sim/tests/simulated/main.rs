@@ -6,6 +6,7 @@ mod catch_up;
 mod chaos;
 mod clocks;
 mod edges;
+mod jitter;
 mod known_issues;
 mod large;
 mod liars;

@@ -14,8 +14,8 @@ use larkspur_base::{Event, Network, Tuning};
 use larkspur_types::Time;
 use larkspur_wire::{Body, Context, GossipAnswer, GossipAsk, OverlayMessage, OverlayRole, Profile, Way};
 
-use super::link::{CAR_PADDING, MOST_CARS};
 use super::peers::OverlayPeer;
+use super::train::{CAR_PADDING, MOST_CARS};
 use super::{DueAsk, Overlay};
 use crate::contact::Contact;
 
@@ -109,10 +109,11 @@ impl Overlay {
         }
     }
 
+    /// The message reached the machine at about `came`.
     pub fn handle(
         &mut self,
         now: Time,
-        _came: Time,
+        came: Time,
         from: SocketAddr,
         message: OverlayMessage,
         cx: &mut Context,
@@ -133,7 +134,7 @@ impl Overlay {
                 }
             }
             OverlayMessage::TrainWanted { .. } => {}
-            OverlayMessage::Car => self.link.hear_car(now, from),
+            OverlayMessage::Car => self.link.hear_car(now, came, from),
         }
     }
 

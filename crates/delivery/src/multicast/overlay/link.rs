@@ -1,8 +1,6 @@
 //! What a feeder or an intake knows of its site's link to other cities: its capacity, its queue and its loss.
 //!
-//! The capacity comes from *trains*: small datagrams that a peer sends back to back, and that the narrowest link on
-//! the way spaces by its sending time. A busy host reads them in bunches, and a long or lossy path does not spread
-//! them, so none of those passes for a thin link. The link is taken to be as wide outwards as inwards.
+//! The capacity comes from [trains](super::train). The link is taken to be as wide outwards as inwards.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -13,15 +11,11 @@ use larkspur_base::timing::{
 };
 use larkspur_types::{Time, TokenBucket};
 
+use super::train::{CAR_BYTES, LEAST_CARS, MOST_CARS, PacketTrain};
 use crate::contact::Contact;
 
-pub(super) const CAR_PADDING: [u8; 480] = [0; _];
-/// With all headers.
-const CAR_BYTES: f32 = 545.0;
-pub(super) const MOST_CARS: u8 = 20;
-const LEAST_CARS: u8 = 6;
 /// A link is thin once so many trains in a row say so, since each may have met its sender's link instead. The fastest
-/// counts, unless it is far faster than the others. A busy host may have read that one in a bunch.
+/// counts, unless it is far faster than the others. Jitter may have scattered that one.
 const TRAINS_KEPT: usize = 3;
 
 /// The share of lost answers is an average over about so many.
@@ -29,48 +23,6 @@ const ANSWERS_AVERAGED: f32 = 32.0;
 /// A link is lossy from the first of these shares until it is back under the second. At 10% loss each way a fifth of
 /// the answers is lost, and at 30% half.
 const LOSSY_SHARES: [f32; 2] = [0.4, 0.28];
-
-struct PacketTrain {
-    from: SocketAddr,
-    asked: Time,
-    cars: ArrayVec<Time, { MOST_CARS as usize }>,
-}
-
-impl PacketTrain {
-    /// The shortest first.
-    fn gaps(&self) -> Vec<Duration> {
-        let mut gaps = Vec::from_iter(self.cars.windows(2).map(|pair| pair[1] - pair[0]));
-        gaps.sort_unstable();
-        gaps
-    }
-
-    fn is_exact(&self) -> bool {
-        self.gaps().array_windows::<8>().any(|[least, .., most]| *most < *least * 9 / 8)
-    }
-
-    fn has_ended(&self, now: Time) -> bool {
-        self.cars.last().map_or(now - self.asked > PEER_STALE_AFTER, |&last| now - last > TICK)
-    }
-
-    /// In bytes a second. It is infinite if the cars came too close together to be timed, or too unevenly for a link.
-    fn rate(&self, known: f32) -> Option<f32> {
-        let mut gaps = self.gaps();
-        // A stall may have split the train.
-        let mean = gaps.iter().sum::<Duration>().checked_div(gaps.len() as u32)?;
-        gaps.pop_if(|longest| *longest > 2 * mean);
-        let spread: Duration = gaps.iter().sum();
-        let is_even = gaps[gaps.len() * 7 / 8] <= 2 * gaps[0] + 3 * LEAST_TRAIN_SPREAD;
-        if spread >= LEAST_TRAIN_SPREAD && is_even {
-            return (gaps.len() >= 2).then(|| gaps.len() as f32 * CAR_BYTES / spread.as_secs_f32());
-        }
-        if !is_even || gaps.len() >= usize::from(MOST_CARS) / 2 {
-            return Some(f32::INFINITY);
-        }
-        // A few cars show only the least that the link carries.
-        Some(gaps.len() as f32 * CAR_BYTES / LEAST_TRAIN_SPREAD.as_secs_f32())
-            .filter(|&least| least > known && gaps.len() > 2)
-    }
-}
 
 pub(super) struct SiteLink {
     /// Who was asked for a train lately, and when. The latest is last.
@@ -156,9 +108,9 @@ impl SiteLink {
         }
     }
 
-    pub fn hear_car(&mut self, now: Time, from: SocketAddr) {
+    pub fn hear_car(&mut self, now: Time, came: Time, from: SocketAddr) {
         let Some(index) = self.arriving.iter().position(|train| train.from == from) else { return };
-        if self.arriving[index].cars.try_push(now).is_err() || self.arriving[index].cars.is_full() {
+        if self.arriving[index].cars.try_push(came).is_err() || self.arriving[index].cars.is_full() {
             self.judge(now, index);
         }
     }

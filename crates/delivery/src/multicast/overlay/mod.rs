@@ -10,6 +10,7 @@ mod lookups;
 mod parents;
 mod peers;
 mod routes;
+mod train;
 
 use std::net::SocketAddr;
 
