@@ -255,7 +255,7 @@ class Phases:
         await self.faults.restart_edges([self.faults.city_of[dead]], 0.3)
 
     async def lose_every_disk(self) -> None:
-        """Beyond the guarantees, with the documented remedy: restart every edge, and approve the publishers."""
+        """Beyond the guarantees, with the documented remedy: restart every edge, approve, and release receipts."""
         cities = sorted({self.faults.city_of[edge] for edge in self.clients.edges})
         for kind in ("rollback", "wipe"):
             async with self.faults.signalled(signal.SIGKILL, list(self.faults.city_of)):
@@ -265,6 +265,7 @@ class Phases:
                 self.faults.restart_edges(cities, 0.5),
             )
             await self.table.larkspur(self.clients.intakes[0], "publisher", "approve")
+            await self.table.larkspur(self.clients.intakes[0], "node", "give-up", "--unlisted")
             await self.clients.settle()
             await asyncio.sleep(5)
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use larkspur_gate::{Gate, Quota};
 use larkspur_keys::Fingerprinter;
-use larkspur_protocol::Edge;
+use larkspur_protocol::{Config, Edge, GOODBYE_TIMEOUT};
 use larkspur_runtime::{Clock, FreezeWatch, Protocol, Seams};
 use larkspur_service::inquiry::{PageState, RequestedPage};
 use larkspur_service::{
@@ -25,6 +25,7 @@ use crate::checkpoints::CheckpointThread;
 use crate::holdings::HoldingsOwner;
 use crate::inquiries::{self, Look};
 use crate::kept_gate::KeptGate;
+use crate::kept_lease::KeptLease;
 use crate::late::LateEffects;
 use crate::machine::{EdgeMachine, Effects, FinishedWork};
 use crate::origin_lease::OriginLease;
@@ -72,9 +73,13 @@ pub struct Agent {
     holdings: Arc<Holdings>,
     keys: Arc<RwLock<CacheKeys>>,
     origin_lease: OriginLease,
+    kept_lease: Option<Arc<Mutex<KeptLease>>>,
     spool_folder: PathBuf,
     look: Option<Look>,
     ended: Option<u64>,
+    outlived: Vec<u64>,
+    /// Where the lock is lost in a reboot, the [`crate::lineage`] is kept beside this file.
+    pub(crate) lasting_file: Option<PathBuf>,
     draining: Arc<AtomicBool>,
 }
 
@@ -93,10 +98,13 @@ impl Agent {
             keys,
             gate,
             kept: None,
+            kept_lease: None,
             holdings: Arc::default(),
             spool_folder: config.spool.clone(),
             look: None,
             ended: None,
+            outlived: Vec::new(),
+            lasting_file: None,
             draining: Arc::default(),
         })
     }
@@ -114,15 +122,32 @@ impl Agent {
     /// process's `gate` is unconfirmed, if it had one in shared memory.
     pub fn succeed(&mut self, lock: &Path, gate: Option<&Path>) {
         // `machine` is a hash of the boot's ID.
-        match crate::tenure::take(lock, gate, self.node.protocol.machine, self.node.protocol.incarnation) {
-            Ok((lock, ended)) => {
+        let Config { machine, incarnation, address, .. } = self.node.protocol;
+        match crate::tenure::take(lock, gate, machine, incarnation) {
+            Ok((held, ended)) => {
+                let lineage = self.lasting_file.as_deref().unwrap_or(lock).with_added_extension("lineage");
+                let outlived =
+                    crate::lineage::extend(&lineage, gate.unwrap_or(lock), machine, address, incarnation);
+                self.outlived = ended.into_iter().chain(outlived).collect();
+                self.outlived.dedup();
                 // Only the end of the process may release it.
-                std::mem::forget(lock);
+                std::mem::forget(held);
                 self.ended = ended;
+                if gate.is_none() {
+                    self.keep_lease(lock);
+                }
             }
             Err(error) => {
                 tracing::warn!(%error, file = %lock.display(), "after a crash, receipts will wait for a lease")
             }
+        }
+    }
+
+    fn keep_lease(&mut self, lock: &Path) {
+        let (lease, clock) = (self.origin_lease.clone(), self.node.clock.clone());
+        match KeptLease::open(lock, self.ended, self.node.protocol.incarnation, lease, clock) {
+            Ok(kept) => self.kept_lease = Some(Arc::new(kept.into())),
+            Err(error) => tracing::warn!(%error, "after a crash in a split, this edge will answer 503"),
         }
     }
 
@@ -174,6 +199,10 @@ impl Agent {
             }
         };
         _ = tokio::time::timeout(START_PATIENCE, self.node.shutdown.run_until_cancelled(first_lease)).await;
+        if let Some(kept) = self.kept_lease.clone() {
+            let live = self.node.publishers.clone();
+            tokio::task::spawn_blocking(move || kept.lock().borrow(&live)).await?;
+        }
         Ok(running)
     }
 
@@ -203,18 +232,29 @@ impl Agent {
             observer: observer.clone(),
         };
         self.node.chunk_host = Some(Box::new(late));
-        let effects = Effects { gate, holder, installer, stopwatch, clock, observer, origin_lease };
+        let effects = Effects {
+            gate,
+            holder,
+            installer,
+            stopwatch,
+            clock,
+            observer,
+            origin_lease,
+            kept_lease: self.kept_lease.clone(),
+        };
         let mut core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
         if effects.origin_lease.is_some() {
             core.use_origins();
         }
         self.ended.into_iter().for_each(|ended| core.succeed(ended));
+        core.outlive(&self.outlived);
         if let Some(claim) = self.node.remembered_table {
             core.recall_table(claim);
         }
         if let Some((network, roster)) = self.node.remembered_roster.clone() {
             core.recall_roster(self.node.clock.now(), network, roster);
         }
+        self.kept_lease.iter().for_each(|kept| kept.lock().enter_network(core.network()));
         let protocol = self.node.run_with(
             protocol,
             EdgeMachine {
@@ -228,7 +268,7 @@ impl Agent {
             admin,
         )?;
         inquiries::answer(&self.node, self.look.take());
-        Ok(Running { protocol, keeper: None })
+        Ok(Running { protocol, keeper: None, kept_lease: self.kept_lease.clone() })
     }
 
     fn start_installer(
@@ -240,9 +280,11 @@ impl Agent {
     ) -> std::io::Result<Installer> {
         let Guard { clock, publishers: live, fingerprinter, .. } = self.guard();
         let (observer, expecting) = (self.node.observer.clone(), Arc::clone(&holder));
+        let (kept_before, kept_after) = (self.kept_lease.clone(), self.kept_lease.clone());
         Installer::start(
             live.clone(),
             move |old, new| {
+                kept_before.iter().for_each(|kept| kept.lock().expect_table(new.version()));
                 expecting.update(&mut |holdings| holdings.expect_through(HeldStream::Table, new.version()));
                 gate.prepare(&fingerprinter, old, new, clock.now());
                 OwnBounds::follow(&bounds, old, new);
@@ -256,6 +298,7 @@ impl Agent {
             move |snapshot| {
                 let version = live.current().version();
                 holder.installed(version);
+                kept_after.iter().for_each(|kept| kept.lock().keep_table(Arc::clone(&live.current())));
                 observer.iter().for_each(|observer| observer.installed(version));
                 protocol.send(FinishedWork::TableInstalled(snapshot));
             },
@@ -266,6 +309,7 @@ impl Agent {
 pub struct Running {
     protocol: Protocol<EdgeMachine>,
     keeper: Option<CheckpointThread>,
+    kept_lease: Option<Arc<Mutex<KeptLease>>>,
 }
 
 impl Running {
@@ -284,8 +328,26 @@ impl Running {
     /// Tells the network that receipts need no longer wait for this server. Call it only when the cache can
     /// serve no more copies. If the process just ends, receipts wait for its lease to run out, which is safe.
     pub async fn leave(self) {
+        self.protocol.call(|machine, _| machine.core.end_origin_lease()).await;
+        let heard = async {
+            while self.protocol.call(|machine, _| machine.core.are_goodbyes_heard()).await == Some(false) {
+                tokio::time::sleep(HAND_OVER_POLL).await;
+            }
+        };
+        if tokio::join!(self.hand_over(), tokio::time::timeout(GOODBYE_TIMEOUT, heard)).1.is_err() {
+            tracing::warn!(
+                "no majority of intakes has answered this server's goodbye, so changes of origin may wait for it. \
+                 Start it again, or use `larkspur node give-up`"
+            );
+        }
+        self.leave_cache_running().await;
+    }
+
+    /// As [`Self::leave`], for a cache that runs on unconfirmed. It keeps its origin lease, and so may serve stale.
+    pub(crate) async fn leave_cache_running(self) {
         self.hand_over().await;
         self.protocol.stop().await;
+        self.kept_lease.iter().for_each(|kept| kept.lock().discard());
         self.keeper.into_iter().for_each(CheckpointThread::finish);
     }
 }

@@ -9,7 +9,7 @@ use larkspur_gate::Quota;
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, Seams};
 use larkspur_service::{NodeConfig, RoleSettings};
-use larkspur_shm::{GateWriter, Inheritance, Layout, Purger};
+use larkspur_shm::{Attendance, GateWriter, Inheritance, Layout, Purger};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
@@ -117,10 +117,12 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
     let mut agent = Agent::open(config, seams)?;
     let fingerprinter = agent.guard().fingerprinter;
     let writer = open_gate(config, &fingerprinter)?;
+    let listeners = open_listeners(&config.role)?;
+    agent.lasting_file = Some(listeners.into());
     agent.succeed(&config.role.gate.with_added_extension("process"), Some(&config.role.gate));
     writer.set_name(&agent.guard().name);
     let gate = Arc::new(SharedGateOwner::new(writer, fingerprinter));
-    CacheWatch::start(&gate, open_listeners(&config.role)?, config.role.gate.with_added_extension("knocks"))?;
+    CacheWatch::start(&gate, listeners, config.role.gate.with_added_extension("knocks"))?;
     let keyed = Arc::clone(&gate);
     follow_keys(agent.node_keys(), move |keys| {
         let writer = keyed.writer.lock();
@@ -160,6 +162,8 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
             reason,
             "the cache serves on without the gate, so no receipt is done until an agent here finds it mended or stopped"
         );
+    } else if is_deleted || !matches!(gate.writer.lock().attendance(), Attendance::Absent) {
+        running.leave_cache_running().await;
     } else {
         running.leave().await;
     }

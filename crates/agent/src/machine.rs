@@ -16,6 +16,7 @@ use larkspur_tier::Holdings;
 use larkspur_types::Time;
 
 use crate::holdings::{Editions, HoldingsOwner};
+use crate::kept_lease::KeptLease;
 use crate::origin_lease::OriginLease;
 use crate::sink::Sink;
 use crate::vitals::Vitals;
@@ -32,7 +33,7 @@ pub struct EdgeMachine {
 impl EdgeMachine {
     /// Call it before anything that may confirm the cache.
     fn watch_for_freeze(&mut self, now: Time, outbox: &mut SocketOutbox) {
-        self.freezes.check(|| self.core.handle_lost_time(now, &mut AgentIo(&self.effects, outbox)));
+        self.freezes.measure(|lost| self.core.handle_freeze(now, lost, &mut AgentIo(&self.effects, outbox)));
     }
 }
 
@@ -45,6 +46,7 @@ pub struct Effects {
     pub observer: Option<Arc<dyn Observer>>,
     /// `None` for a cache that has origins of its own.
     pub origin_lease: Option<OriginLease>,
+    pub kept_lease: Option<Arc<parking_lot::Mutex<KeptLease>>>,
 }
 
 /// Work that another thread has finished.
@@ -79,6 +81,7 @@ impl Machine for EdgeMachine {
         self.watch_for_freeze(now, outbox);
         match done {
             FinishedWork::TableInstalled(snapshot) => {
+                self.vitals.follow_drains(&self.core, &*self.effects.gate);
                 self.core.handle_table_installed(now, snapshot, &mut AgentIo(&self.effects, outbox));
             }
         }
@@ -155,6 +158,7 @@ impl EdgeHost for AgentIo<'_> {
     }
 
     fn enter_network(&mut self, network: NetworkId, has_left: bool) {
+        self.0.kept_lease.iter().for_each(|kept| kept.lock().enter_network(network));
         self.0.holder.update(&mut |holdings| holdings.enter(network.0));
         if has_left {
             self.0.holder.update(&mut Holdings::forget);
@@ -183,6 +187,9 @@ impl EdgeHost for AgentIo<'_> {
     }
 
     fn lease_origins(&mut self, until: Time) {
-        self.0.origin_lease.iter().for_each(|lease| lease.set_end(until));
+        match &self.0.kept_lease {
+            Some(kept) => kept.lock().set_end(until),
+            None => self.0.origin_lease.iter().for_each(|lease| lease.set_end(until)),
+        }
     }
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::time::Duration;
 
 use larkspur_runtime::boot_time;
 use larkspur_types::{RECONFIRMATION_WAIT, Time};
@@ -30,6 +31,14 @@ impl OriginLease {
         if end != Time::ZERO {
             self.end.store(end.as_nanos(), Release);
         } else if self.end.load(Acquire) != 0 {
+            self.give_up();
+        }
+    }
+
+    /// The clock has lost at most this much, or else an unknown time. The protocol may take it off once more.
+    pub fn shorten(&self, now: Time, lost: Option<Duration>) {
+        let rest = |end| Some(Time::from_nanos(end) - lost?).filter(|&end| end > now).map(Time::as_nanos);
+        if self.end.fetch_update(AcqRel, Acquire, rest).is_err() {
             self.give_up();
         }
     }

@@ -57,17 +57,23 @@ impl Vitals {
         Self { publishers, city, draining, ..Self::default() }
     }
 
-    pub fn check(&mut self, now: Time, edge: &mut Edge, gate: &dyn Sink) {
-        if now < self.next_check {
-            return;
-        }
-        self.next_check = now + CHECK_INTERVAL;
+    /// Call it before the protocol hears that a table is installed, and so before that confirms the cache.
+    pub fn follow_drains(&self, edge: &Edge, gate: &dyn Sink) {
         // Until it has a table, a cache goes by what the last agent told it.
         if let Some(table) = Some(self.publishers.current()).filter(|table| table.version() > 0) {
             let is_draining = table.drains.cover(&edge.keys().name, &self.city);
             self.draining.store(is_draining, Ordering::Relaxed);
             gate.set_draining(is_draining);
         }
+    }
+
+    pub fn check(&mut self, now: Time, edge: &mut Edge, gate: &dyn Sink) {
+        if now < self.next_check {
+            return;
+        }
+        self.next_check = now + CHECK_INTERVAL;
+        // New keys bring another name.
+        self.follow_drains(edge, gate);
         let tightest = self.bounds.lock().tightest;
         // Once the default lease has ended too, the edge is reported as unconfirmed instead.
         if let Some(bound) = tightest

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::Duration;
 
 use larkspur_types::HARMLESS_FREEZE;
 use memmap2::{MmapOptions, MmapRaw};
@@ -34,12 +35,6 @@ impl VmClock {
     }
 }
 
-/// Changes with the hypervisor's marker, and with each leap of the real-time clock.
-#[inline]
-fn disruptions(vmclock: Option<&VmClock>, leaps: &AtomicU64) -> u64 {
-    vmclock.map_or(0, VmClock::marker).wrapping_add(leaps.load(Acquire))
-}
-
 /// Looks for three signs: the hypervisor's marker has changed, the real-time clock has leapt, or the wall clock has been
 /// stepped forward, which is how a guest agent or a time daemon makes up for a freeze.
 pub struct FreezeWatch {
@@ -47,6 +42,7 @@ pub struct FreezeWatch {
     vmclock: Option<&'static VmClock>,
     leaps: &'static AtomicU64,
     marker: AtomicU64,
+    leapt_ns: AtomicU64,
     wall_offset_ns: AtomicI64,
     /// The coarse wall clock at the last look. While it stands, nobody has stepped the wall clock.
     looked_at: AtomicU64,
@@ -59,7 +55,8 @@ impl FreezeWatch {
 
     fn with(clock: Clock, vmclock: Option<&'static VmClock>, leaps: &'static AtomicU64) -> Self {
         Self {
-            marker: disruptions(vmclock, leaps).into(),
+            marker: vmclock.map_or(0, VmClock::marker).into(),
+            leapt_ns: leaps.load(Acquire).into(),
             wall_offset_ns: clock.wall_offset_ns().into(),
             looked_at: 0.into(),
             vmclock,
@@ -71,18 +68,28 @@ impl FreezeWatch {
     /// Calls `withdraw` if there has been a sign since the last check. No thread gets past a sign until one has.
     #[inline]
     pub fn check(&self, withdraw: impl FnOnce()) {
-        let (tick, marker) = (read_nanos(ClockId::RealtimeCoarse), disruptions(self.vmclock, self.leaps));
+        self.measure(|_| withdraw());
+    }
+
+    /// The same, with the most time that the sign shows to be lost. The marker sets no limit.
+    #[inline]
+    pub fn measure(&self, withdraw: impl FnOnce(Option<Duration>)) {
+        let (tick, marker) = (read_nanos(ClockId::RealtimeCoarse), self.vmclock.map_or(0, VmClock::marker));
+        let (known_ns, leapt_ns) = (self.leapt_ns.load(Acquire), self.leaps.load(Acquire));
+        let leap = Duration::from_nanos(leapt_ns.wrapping_sub(known_ns));
         let is_disrupted = marker != self.marker.load(Acquire);
-        if tick == self.looked_at.load(Acquire) && !is_disrupted {
+        if tick == self.looked_at.load(Acquire) && !is_disrupted && leap.is_zero() {
             return;
         }
         let offset_ns = self.clock.wall_offset_ns();
         let step_ns = offset_ns.saturating_sub(self.wall_offset_ns.load(Relaxed));
-        if is_disrupted || step_ns > HARMLESS_FREEZE.as_nanos() as i64 {
-            withdraw();
+        let step = Duration::from_nanos(step_ns.max(0) as u64);
+        if is_disrupted || !leap.is_zero() || step > HARMLESS_FREEZE {
+            withdraw((!is_disrupted).then_some(step.max(leap)));
         }
         self.wall_offset_ns.store(offset_ns, Release);
         self.marker.store(marker, Release);
+        self.leapt_ns.store(leapt_ns, Release);
         self.looked_at.store(tick, Release);
     }
 }
@@ -91,7 +98,7 @@ impl FreezeWatch {
 mod tests {
     use std::os::unix::fs::FileExt;
     use std::sync::Arc;
-    use std::time::{Duration, SystemTime};
+    use std::time::SystemTime;
 
     use larkspur_types::Time;
 
@@ -145,6 +152,10 @@ mod tests {
         assert!(!withdraws(&watch));
         LEAPS.fetch_add(1, Relaxed);
         assert_eq!([withdraws(&watch), withdraws(&watch)], [true, false]);
+        LEAPS.fetch_add(7, Relaxed);
+        let mut lost = None;
+        watch.measure(|most| lost = most);
+        assert_eq!(lost, Some(Duration::from_nanos(7)));
     }
 
     #[test]

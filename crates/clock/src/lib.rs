@@ -128,7 +128,7 @@ impl Clock {
     }
 
     /// NTP slews both of these alike, and both count a sleep.
-    fn wall_offset_ns(&self) -> i64 {
+    pub fn wall_offset_ns(&self) -> i64 {
         let real = || read_nanos(ClockId::Realtime).wrapping_sub(read_nanos(ClockId::Boottime)) as i64;
         self.0.as_ref().map_or_else(real, |source| source.wall_offset_ns())
     }

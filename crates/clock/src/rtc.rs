@@ -16,7 +16,7 @@ const READ_INTERVAL: Duration = Duration::from_millis(100);
 const DRIFT_DIVISOR: i128 = 1000;
 const SECOND_NS: i128 = 1_000_000_000;
 
-/// How often the real-time clock has leapt ahead of the node's, if this process watches it.
+/// The most nanoseconds by which the real-time clock has leapt ahead of the node's in all, if this process watches it.
 pub(crate) static LEAPS: AtomicU64 = AtomicU64::new(0);
 
 /// From now on, every [`crate::FreezeWatch`] of this process takes a leap of the real-time clock for a sign.
@@ -36,8 +36,9 @@ fn watch(path: PathBuf, leaps: &'static AtomicU64) {
     let work = move || {
         loop {
             std::thread::sleep(READ_INTERVAL);
+            let least_ns = lead.least_ns;
             if read().is_some_and(|next| lead.follow(next)) {
-                leaps.fetch_add(1, Release);
+                leaps.fetch_add((lead.most_ns - least_ns) as u64, Release);
             }
         }
     };
@@ -111,5 +112,6 @@ mod tests {
             assert!(boot_time() < deadline, "the leap was not counted");
             std::thread::sleep(READ_INTERVAL);
         }
+        assert!(Duration::from_nanos(COUNT.load(Acquire)) > Duration::from_secs(3500));
     }
 }

@@ -41,13 +41,14 @@ impl DoneTracker {
         TableProgress {
             table_done: intake.table_done(),
             routes_done: intake.routes_done(),
+            restore_awaits: intake.restore_awaits(),
             last_revocation: self.revoked.1,
         }
     }
 
     pub fn positions(&self, intake: &Intake, now: Time, publisher: &str, is_soft: bool) -> Positions {
         let (terms, table) = (self.terms(publisher), self.publishers.current());
-        let mut done = intake.done_for_readers(now, terms, table.rerouted_at(publisher));
+        let mut done = intake.done_for_readers(now, terms, self.rerouted_at(intake, publisher));
         let seconds = table.by_id(publisher).and_then(|publisher| publisher.serve_stale_s);
         let present = seconds.map(|seconds| intake.grace_over(now, seconds, terms, is_soft));
         former_graces(&table, intake, now, publisher).chain(present).for_each(|over| done.lower_to(&over));
@@ -66,21 +67,22 @@ impl DoneTracker {
             now,
             id,
             &self.positions(intake, now, publisher, is_soft),
-            self.rerouted_at(publisher),
+            self.rerouted_at(intake, publisher),
         )
     }
 
-    fn rerouted_at(&self, publisher: &str) -> u64 {
-        self.publishers.current().rerouted_at(publisher)
+    fn rerouted_at(&self, intake: &Intake, publisher: &str) -> u64 {
+        self.publishers.current().rerouted_at(publisher).max(intake.restore_awaits().unwrap_or(0))
     }
 
-    /// Adds what the latest change of origin waits for.
+    /// Adds what a restore or the latest change of origin waits for.
     pub fn add_to(&self, intake: &Intake, status: &mut IntakeStatus) {
         let table = self.publishers.current();
-        status.misrouting = intake.misrouting(table.last_rerouted_at());
-        status.misrouting_for_s = intake.misrouting_for(table.last_rerouted_at()).as_secs();
+        let awaited = table.last_rerouted_at().max(intake.restore_awaits().unwrap_or(0));
+        status.misrouting = intake.misrouting(awaited);
+        status.misrouting_for_s = intake.misrouting_for(awaited).as_secs();
         // Later versions that change no origin have nothing to wait for.
-        if status.routes_done >= table.last_rerouted_at() {
+        if status.routes_done >= awaited {
             status.routes_done = table.version();
         }
     }

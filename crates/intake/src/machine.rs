@@ -13,9 +13,9 @@ use larkspur_history::{Claim, Recorder};
 use larkspur_log::VoteFile;
 use larkspur_protocol::{
     Batch, CityStatus, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, NetworkId,
-    Positions, PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal, ServerStatus,
-    SignedRoster, SilentServers, Standing, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate,
-    VoteRecord,
+    OperatorsWord, Positions, PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal,
+    ServerStatus, SignedRoster, SilentServers, Standing, TableBatch, TableContent, TableHost, TableRefusal,
+    TableUpdate, VoteRecord,
 };
 use larkspur_runtime::{CoreReport, Machine, SocketOutbox};
 use larkspur_service::{Bulk, Installer, LivePublishers, Stopwatch, table_content};
@@ -274,7 +274,10 @@ impl IntakeMachine {
             .confirmation
             .in_force
             .send_if_modified(|shown| std::mem::replace(shown, in_force) != in_force);
-        self.waiters.connected.raise(self.intake.connected());
+        // A purge that is done counts as connected too.
+        let mut connected = self.intake.connected().clone();
+        connected.raise_to(&self.marked_done);
+        self.waiters.connected.raise(&connected);
         let has_risen = self.announced_done != *self.intake.done();
         if has_risen {
             self.announced_done.clone_from(self.intake.done());
@@ -282,7 +285,7 @@ impl IntakeMachine {
         }
         if has_risen || now >= self.next_own_bounds_check {
             self.next_own_bounds_check = now + OWN_BOUNDS_INTERVAL;
-            let done = self.intake.done_for_readers(now, None, 0);
+            let done = self.intake.done_for_readers(now, None, self.intake.restore_awaits().unwrap_or(0));
             self.receipt_times.end(now, &done);
             if !self.marked_done.covers(&done) {
                 self.recorder.note_done(&done, self.done.exceptions(&self.intake, now));
@@ -294,6 +297,10 @@ impl IntakeMachine {
 
     pub fn trust_disks(&mut self) {
         self.intake.trust_disks();
+    }
+
+    pub fn take_word(&mut self, now: Time, number: u64, word: OperatorsWord) -> bool {
+        self.intake.take_word(now, number, word)
     }
 
     pub fn change_roster(&mut self, now: Time, change: RosterChange) -> Result<(), RosterRefusal> {

@@ -5,9 +5,10 @@
 
 use std::collections::VecDeque;
 
+use larkspur_base::timing::SERVER_SILENT_AFTER;
 use larkspur_credentials::EdgeId;
 use larkspur_types::position::Progress;
-use larkspur_types::{STALENESS_BOUND, Time};
+use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use rustc_hash::FxHashMap;
 
 use crate::holders::Leaseholders;
@@ -38,6 +39,8 @@ struct AskHistory {
     arrivals: VecDeque<AskTimes>,
     /// The latest date that it has said its lease has.
     dated: Time,
+    /// It has said that its lease has run out, so it may be getting no answers. Until then its asks keep it in touch no longer.
+    lapsed_until: Time,
 }
 
 impl AskHistory {
@@ -77,11 +80,16 @@ impl Granter {
 
     /// Takes an authentic ask, in which the asker says what it has applied and how its lease is `dated`.
     pub fn hear(&mut self, now: Time, asker: EdgeProcess, sent: Time, progress: &Progress, dated: Time) {
-        self.holders.hear(&asker, now, progress, dated);
-        let arrival = AskTimes { sent, came: now };
+        let (arrival, mut is_in_touch) = (AskTimes { sent, came: now }, true);
         let processes = self.processes.entry(asker.edge).or_default();
         if let Some(process) = processes.iter_mut().find(|it| it.incarnation == asker.incarnation) {
             process.dated = process.dated.max(dated);
+            // A short ask gives no date.
+            if dated != Time::ZERO {
+                let has_lapsed = sent - process.dated > lease_term(STALENESS_BOUND);
+                process.lapsed_until = if has_lapsed { now + SERVER_SILENT_AFTER } else { Time::ZERO };
+            }
+            is_in_touch = process.lapsed_until <= now;
             if sent > process.newest().sent {
                 // An intake that only hears of the edge uses none up, and needs a recent one when the edge turns to it.
                 if process.arrivals.len() == MAX_ARRIVALS {
@@ -90,8 +98,14 @@ impl Granter {
                 process.arrivals.push_back(arrival);
             }
         } else if processes.len() < MAX_PROCESSES {
-            processes.push(AskHistory { incarnation: asker.incarnation, arrivals: [arrival].into(), dated });
+            processes.push(AskHistory {
+                incarnation: asker.incarnation,
+                arrivals: [arrival].into(),
+                dated,
+                lapsed_until: Time::ZERO,
+            });
         }
+        self.holders.hear(&asker, if is_in_touch { now } else { Time::ZERO }, progress, dated);
     }
 
     /// Takes the word of a later process of the same edge that this one serves no more. It counts as a goodbye.
@@ -124,7 +138,8 @@ impl Granter {
         let arrival = process.last_before(as_of).filter(|arrival| arrival.sent > process.dated)?;
         self.holders.enrol(asker, arrival.came, arrival.sent);
         // An edge that asks two intakes is dropped and enrolled here again and again, and must not lag for that.
-        self.holders.hear(&asker, process.newest().came, progress, Time::ZERO);
+        let heard = Some(process.newest().came).filter(|&came| process.lapsed_until <= came);
+        self.holders.hear(&asker, heard.unwrap_or(Time::ZERO), progress, Time::ZERO);
         debug_assert!(arrival.came < as_of, "a lease is dated after its confirmation began");
         debug_assert!(self.holders.holds(&asker), "receipts would not wait for a leaseholder");
         Some(arrival.sent)

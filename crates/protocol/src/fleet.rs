@@ -17,7 +17,7 @@ use larkspur_lease::Receipts;
 use larkspur_replication::PurgeId;
 use larkspur_types::position::{Position, Progress};
 use larkspur_types::{Drains, STALENESS_BOUND, Time};
-use larkspur_wire::{About, Nonce, Sighting, Symptom};
+use larkspur_wire::{ANY_TABLE, About, HolderId, Nonce, OriginHolder, Sighting, Symptom};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +117,8 @@ struct KnownCity {
 pub(crate) struct Fleet {
     cities: BTreeMap<String, KnownCity>,
     homes: FxHashMap<EdgeId, String>,
+    /// Each server's last process that said goodbye, and when. Other intakes may have missed that.
+    stopped: FxHashMap<EdgeId, (u64, Time)>,
     hearing: Hearing,
     /// When this process first had a majority, through which it hears of every server.
     in_touch_since: Option<Time>,
@@ -137,6 +139,7 @@ impl Fleet {
             if same.is_some() {
                 self.remove(edge);
             }
+            self.stopped.insert(edge, (nonce.incarnation, now));
             return;
         }
         // Asks come by several ways, and overtake each other.
@@ -187,6 +190,36 @@ impl Fleet {
             SilentServer { edge, nonce: it.nonce, silence: now - it.heard, progress, about }
         };
         SilentServers { servers: silent.map(last_word).collect(), known: self.count() as u32 }
+    }
+
+    pub fn hears(&self, now: Time, (edge, incarnation): HolderId) -> bool {
+        self.server(edge).is_some_and(|it| it.nonce.incarnation == incarnation && it.is_live(now))
+    }
+
+    pub fn silent_processes(&self, now: Time) -> impl Iterator<Item = HolderId> {
+        let servers = self.cities.values().flat_map(|city| &city.servers);
+        servers.filter(move |(_, it)| !it.is_live(now)).map(|(&edge, it)| (edge, it.nonce.incarnation))
+    }
+
+    pub fn has_stopped(&self, (edge, incarnation): HolderId) -> bool {
+        self.stopped.get(&edge).is_some_and(|it| it.0 == incarnation)
+    }
+
+    /// That process has gone. A cache that skips the gate does not go with it.
+    pub fn forget(&mut self, (edge, incarnation): HolderId) {
+        if self.process_mut(edge, incarnation).is_some_and(|it| !it.holds_receipts) {
+            self.remove(edge);
+        }
+    }
+
+    /// Every server, as if it had an origin lease with no steps left.
+    pub fn as_holders(&self) -> impl Iterator<Item = OriginHolder> {
+        self.cities.values().flat_map(|city| &city.servers).map(|(&edge, it)| OriginHolder {
+            id: (edge, it.nonce.incarnation),
+            address: it.about.address,
+            table: if it.about.asks_origins { it.progress.table } else { ANY_TABLE },
+            steps: 0,
+        })
     }
 
     /// The silence keeps its length, so that every intake forgets the server at the same time.
@@ -337,6 +370,7 @@ impl Fleet {
     /// A city that is cut off is remembered for longer than a server that is missing from its city.
     pub fn keep_house(&mut self, now: Time) {
         let mut forgotten = Vec::new();
+        self.stopped.retain(|_, (_, at)| now - *at <= CITY_FORGOTTEN_AFTER);
         self.sound_servers = 0;
         for city in self.cities.values_mut() {
             let sound = city.servers.values().filter(|server| server.is_live(now) && server.obeys()).count();

@@ -65,7 +65,7 @@ mod liar;
 mod node;
 mod status;
 
-pub use larkspur_base::timing::{BEAT, BULK_BURST, next_beat};
+pub use larkspur_base::timing::{BEAT, BULK_BURST, GOODBYE_TIMEOUT, next_beat};
 pub use larkspur_base::{
     BULK_MARKS, City, Config, Counters, Event, EventCursor, Events, HeadCause, InNetwork, IntakeConfig,
     IntakeState, MAX_CITY_NAME_BYTES, MAX_DATAGRAM_BYTES, Member, Network, NetworkId, PATIENT_MARK, Roster,
@@ -92,7 +92,8 @@ pub use larkspur_transport as bulk;
 pub use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
 pub use larkspur_types::span::{Span, SpanSet};
 pub use larkspur_wire::{
-    Branch, CHUNK_FRAMES, ClockReading, Fence, FormerTable, Home, Homes, ReportSource, Symptom, message_kind,
+    Branch, CHUNK_FRAMES, ClockReading, Fence, FormerTable, Home, Homes, IDS_IN_A_MESSAGE, OperatorsWord,
+    ReportSource, ServerName, Symptom, message_kind,
 };
 
 pub use catch_up::{Brief, ChunkWorker, Note};

@@ -91,6 +91,9 @@ pub struct IntakeStatus {
     /// The daemon sets it, while that change is not done: about how long it can still take.
     #[serde(default)]
     pub misrouting_for_s: u64,
+    /// No receipt is done, since a server may still hold an origin lease from before a restore.
+    #[serde(default)]
+    pub awaits_lost_leases: bool,
     /// It has yet to copy those of an intake that is up.
     #[serde(default)]
     pub is_copying_origin_leases: bool,

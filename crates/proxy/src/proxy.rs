@@ -75,9 +75,9 @@ impl Proxy {
         is_tls: bool,
     ) -> Response {
         // Reads that queued during a freeze may be handled before the protocol has run.
-        self.freezes.check(|| {
+        self.freezes.measure(|lost| {
             self.gate.withdraw_confirmation();
-            self.origin_lease.give_up();
+            self.origin_lease.shorten(self.clock.now(), lost);
         });
         // The slow paths are boxed, so that a hit does not move their large futures about.
         while self.origin_lease.was_just_given_up() && !self.gate.is_confirmed(self.clock.now()) {

@@ -337,6 +337,25 @@ fn debt_messages() -> [(&'static str, Body); 4] {
     ]
 }
 
+fn departure_messages() -> [(&'static str, Body); 8] {
+    use crate::{Departure, DepartureMessage, DepartureTopic, Goodbye, OperatorsWord};
+    let (id, voters) = ((EdgeId(5), 6), Voters::new(3, 4, 0..3));
+    let goodbye: Goodbye = postcard::from_bytes(&[&[5, 2, 6, 7][..], &[9; 32]].concat()).unwrap();
+    let of = |topic| Body::Departures(Box::new(DepartureMessage { index: 1, voters, topic }));
+    let word = |word| of(DepartureTopic::Word { number: 7, incarnation: 8, word });
+    let departures = [Departure::Stopped, Departure::GivenUp, Departure::Ended];
+    [
+        ("goodbye", Body::Goodbye(Box::new(goodbye.clone()))),
+        ("goodbye_heard", Body::GoodbyeHeard { intake: 1, mac: goodbye.mac }),
+        ("silent", of(DepartureTopic::Silent(vec![id]))),
+        ("departed", of(DepartureTopic::Departed(departures.map(|it| (id, it)).into()))),
+        ("word_are_off", word(OperatorsWord::AreOff(vec![id]))),
+        ("word_unlisted_are_off", word(OperatorsWord::UnlistedAreOff)),
+        ("word_files_are_current", word(OperatorsWord::FilesAreCurrent)),
+        ("heeded", of(DepartureTopic::Heeded { number: 7 })),
+    ]
+}
+
 /// Every kind with its tail, and every variant of the types inside them.
 fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let mut batches = Batches::new(usize::MAX);
@@ -451,6 +470,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         .chain(with_tails)
         .chain(bundles)
         .chain(debt_messages().map(|(name, body)| (name, body, Vec::new())))
+        .chain(departure_messages().map(|(name, body)| (name, body, Vec::new())))
         .collect()
 }
 

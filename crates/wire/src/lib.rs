@@ -19,6 +19,7 @@ mod city;
 #[cfg(test)]
 mod compatibility;
 mod context;
+mod departures;
 mod digest;
 mod envelope;
 mod exchange;
@@ -44,6 +45,9 @@ pub use ask_batch::{AskBatch, AskTally, PackedAsks};
 pub use bequest::{BequeathedFrame, BequestMessage};
 pub use city::{CityId, CityView, Join, LINE, MemberReport, NEIGHBOURS, NearestSites, Placement};
 pub use context::Context;
+pub use departures::{
+    Departure, DepartureMessage, DepartureTopic, Goodbye, IDS_IN_A_MESSAGE, OperatorsWord, ServerName,
+};
 pub use digest::{Digest, StreamDigest};
 pub use envelope::{Undecodable, append};
 pub use exchange::{GossipAnswer, GossipAsk, Nonce, Pulse};

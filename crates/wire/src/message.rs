@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_base::{NetworkId, RosterProof, Voters};
+use larkspur_credentials::Mac;
 use larkspur_table::{Parcel, Registers, TableMessage, TableParcel, TablePiece, TableRequest};
 use larkspur_transport::PieceRequest;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::ask_batch::AskBatch;
 use crate::bequest::BequestMessage;
 use crate::city::Join;
+use crate::departures::{DepartureMessage, Goodbye};
 use crate::envelope::{Envelope, Undecodable};
 use crate::exchange::{GossipAnswer, GossipAsk, Nonce};
 use crate::fence::Fence;
@@ -82,6 +84,12 @@ pub enum Body {
     Origins(Box<OriginMessage>),
     Bequest(BequestMessage),
     RepeatInquiry(Box<RepeatInquiry>),
+    Goodbye(Box<Goodbye>),
+    GoodbyeHeard {
+        intake: u8,
+        mac: Mac,
+    },
+    Departures(Box<DepartureMessage>),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -219,6 +227,7 @@ impl Body {
         match self {
             Self::Report(_) | Self::Sightings(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
             Self::Blank(_) | Self::Origins(_) | Self::Bequest(_) | Self::RepeatInquiry(_) => true,
+            Self::Departures(_) => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
             Self::TableFetch(fetch) => fetch.name.has_secrets,
@@ -254,7 +263,10 @@ impl Body {
                     && lengths == [intakes; 5]
                     && progress.positions.len().max(settled.positions.len()) <= intakes
             }
-            Self::Forward { intake: stream, .. } => exists(*stream),
+            Self::Departures(message) => exists(message.index),
+            Self::Forward { intake: stream, .. } | Self::GoodbyeHeard { intake: stream, .. } => {
+                exists(*stream)
+            }
             _ => true,
         }
     }

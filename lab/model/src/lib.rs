@@ -2,6 +2,7 @@
 //! [`publishers`], of [`shields`], and of what power cuts and restores do to [`networks`]. README.md says what they cover.
 
 mod bounds;
+pub mod departures;
 pub mod disks;
 pub mod graces;
 mod invariants;

@@ -167,6 +167,8 @@ pub struct ChangeRecord {
     pub saved: Option<Save>,
     /// When an intake first said that it was in force everywhere.
     pub done_us: Option<Micros>,
+    /// When one first said that no edge asks an origin by an earlier table. Only the simulator records it.
+    pub routes_done_us: Option<Micros>,
 }
 
 /// The try that was acknowledged.

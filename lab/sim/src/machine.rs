@@ -33,6 +33,8 @@ pub struct Machine {
     kept: Option<Kept>,
     /// Of the last process since the machine booted.
     incarnation: Option<u64>,
+    /// All its processes so far, newest first. It keeps its address and folder, so even a reboot proves their end.
+    lineage: Vec<u64>,
     backlog: Backlog,
     /// When the protocol thread's next turn is due.
     due_ns: u64,
@@ -69,6 +71,7 @@ impl Machine {
             is_agent,
             kept: None,
             incarnation: None,
+            lineage: Vec::new(),
             platform: Platform {
                 nic: Nic::new(node),
                 bulk_cpu: cpu.clone(),
@@ -337,9 +340,11 @@ impl Machine {
                 let new = || Kept { cache: is_read.then(|| Cache::new(env.now_ns)), bookmark: None };
                 let kept = self.kept.take().unwrap_or_else(new);
                 let ended = self.incarnation.replace(config.incarnation);
+                self.lineage.insert(0, config.incarnation);
                 let mut process = Process::edge(config, now, kept, self.is_agent, &self.platform.host(env));
-                if let (Process::Edge(edge), Some(ended)) = (&mut process, ended) {
-                    edge.core.succeed(ended);
+                if let Process::Edge(edge) = &mut process {
+                    ended.into_iter().for_each(|ended| edge.core.succeed(ended));
+                    edge.core.outlive(&self.lineage[1..]);
                 }
                 Some(process)
             }

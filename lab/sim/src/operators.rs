@@ -58,6 +58,7 @@ impl<'plan> Operators<'plan> {
             sent_us: it.at_us,
             saved: None,
             done_us: None,
+            routes_done_us: None,
         };
         let records = plan.table.changes.iter().enumerate().map(record).collect();
         Self {
@@ -161,6 +162,13 @@ impl<'plan> Operators<'plan> {
             if record.saved.is_some_and(|saved| saved.version <= version) {
                 record.done_us.get_or_insert(now_us);
             }
+        }
+    }
+
+    /// An intake says that changes of origin are done through this version.
+    pub fn hear_routes_done(&mut self, now_us: Micros, version: u64) {
+        for record in self.records.iter_mut().filter(|it| it.saved.is_some_and(|it| it.version <= version)) {
+            record.routes_done_us.get_or_insert(now_us);
         }
     }
 

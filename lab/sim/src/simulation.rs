@@ -145,11 +145,13 @@ impl<'run> Simulation<'run> {
         notices.into_iter().for_each(|timed| self.publishers.hear(timebase, end_ns, timed));
         let intakes =
             self.machines().take(shared.plan.world.intakes().len()).filter_map(|it| it.intake(end_ns));
-        let mut done_version = 0;
+        let (mut done_version, mut routes_done) = (0, 0);
         for (intake, _) in intakes {
             shared.acknowledged.write().mark_done(intake.core.done(), end_ns);
             done_version = done_version.max(intake.core.table_done());
+            routes_done = routes_done.max(intake.core.routes_done());
         }
+        self.publishers.operators.hear_routes_done(timebase.harness_us(end_ns), routes_done);
         self.publishers.operators.hear_done(timebase.harness_us(end_ns), done_version);
         self.publishers.receipts.ask(shared, timebase.harness_us(end_ns), |intake, id, owner| {
             let place = shared.places[intake];

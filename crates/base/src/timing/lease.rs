@@ -64,6 +64,12 @@ pub const ORIGIN_FETCH_RETRY: Duration = ms(400);
 pub const ORIGIN_PROGRESS_INTERVAL: Duration = ms(200);
 /// The rest between two writes of the file, for each holder in it. So it takes under half a megabyte a second.
 pub const ORIGIN_WRITE_SPACING: Duration = Duration::from_micros(100);
+/// An edge that stops waits this long for a majority to hear its goodbye. One that runs on then repeats it slowly.
+pub const GOODBYE_TIMEOUT: Duration = secs(5);
+pub const GOODBYE_RETRY: Duration = ms(200);
+pub const SLOW_GOODBYE_RETRY: Duration = secs(2);
+/// How long an intake passes on an operator's word.
+pub const WORD_REPEATED_FOR: Duration = secs(5);
 
 // Peers' clocks are remembered for no longer.
 fits!(ORIGIN_STEP => STALENESS_BOUND);

@@ -42,6 +42,8 @@ pub(crate) struct TableProgress {
     pub table_done: u64,
     /// Changes of origin are done through this version.
     pub routes_done: u64,
+    /// See [`larkspur_protocol::Intake::restore_awaits`].
+    pub restore_awaits: Option<u64>,
     pub last_revocation: Option<EdgeRevocation>,
 }
 

@@ -76,7 +76,15 @@ impl Machines {
         }
     }
 
+    /// The guide's last steps.
     pub fn approve(&self) {
+        self.approve_publishers();
+        eventually("no other server is awaited", || {
+            self.site.run(&self.on(0, "node give-up --unlisted")).status.success()
+        });
+    }
+
+    pub fn approve_publishers(&self) {
         eventually("it is approved", || {
             self.site.run(&self.on(0, "publisher approve --no-wait")).status.success()
         });

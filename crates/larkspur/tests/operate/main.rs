@@ -3,6 +3,7 @@
 mod approval;
 #[path = "../common/mod.rs"]
 mod common;
+mod departures;
 mod history;
 mod intake_key;
 mod intakes;

@@ -126,9 +126,25 @@ fn an_edge_that_is_cut_off_asks_the_origin_for_its_lease_and_then_refuses() {
 }
 
 #[test]
-fn an_edge_that_starts_in_a_split_asks_no_origin_whatever_table_or_file_it_has() {
+fn an_edge_that_crashes_in_a_split_goes_on_asking_the_origin() {
     let mut machines = start(Machines::prepare());
-    stop_edge(&mut machines, Signal::KILL);
+    let table = machines.site.path().join(format!("{0}/data/{0}/edge.process.table", NODES[EDGE]));
+    eventually("it has saved its table", || table.exists());
+    machines.site.await_status(EDGE, |status| status["edge"]["awaits_origin_lease"] != true);
+    machines.daemons[..EDGE].fill_with(|| None);
+    for _ in 0..2 {
+        stop_edge(&mut machines, Signal::KILL);
+        machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
+        machines.site.await_status(EDGE, |status| status["ready"] == false);
+        let page = machines.change_pages();
+        assert_eq!(machines.read("a.example"), Ok(page));
+    }
+}
+
+#[test]
+fn an_edge_that_starts_in_a_split_after_its_goodbye_asks_no_origin_whatever_table_or_file_it_has() {
+    let mut machines = start(Machines::prepare());
+    stop_edge(&mut machines, Signal::TERM);
     (machines.daemons[0], machines.daemons[1]) = (None, None);
     machines
         .site
@@ -287,12 +303,12 @@ fn restore(machines: &mut Machines, backup: &str) {
         fs::remove_dir_all(machines.site.path().join(NODES[intake]).join("data")).unwrap();
         machines.put_file(intake, backup);
     }
-    machines.restore();
+    machines.start_intakes();
+    machines.approve_publishers();
 }
 
 #[test]
-#[should_panic = "the receipt is done"]
-fn known_issue_a_restore_waits_for_no_origin_that_came_and_went_after_its_backup() {
+fn a_restore_waits_for_an_origin_that_came_and_went_after_its_backup() {
     let mut machines = start(Machines::prepare());
     machines.run(0, "publisher pull");
     let backup = machines.file(0);
@@ -300,8 +316,43 @@ fn known_issue_a_restore_waits_for_no_origin_that_came_and_went_after_its_backup
     machines.signal(EDGE, Signal::STOP);
     machines.run(0, &format!("publisher set a --origin {} --no-wait", machines.origin));
     restore(&mut machines, &backup);
-    let receipt = machines.purge(0, &machines.tokens[0], "a.example");
-    assert_ne!(receipt["done"], true, "the receipt is done, though the edge may ask the lost origin");
+    let url = format!("http://{}:7402/v1/purges", machines.site.ip(0));
+    let ask = |request: RequestBuilder| -> Value {
+        request.bearer_auth(&machines.tokens[0]).send().unwrap().json().unwrap()
+    };
+    let mut id = Value::Null;
+    eventually("a purge is saved", || {
+        id = ask(client().post(&url).body(r#"{"all": true}"#))["id"].take();
+        id.is_string()
+    });
+    let id = id.as_str().unwrap();
+    let are_done = || {
+        let listed = ask(client().get(format!("{url}?id={id}")))["purges"][0].take();
+        [ask(client().get(format!("{url}/{id}"))), listed].map(|it| it["done"] == true)
+    };
+    // Once a later change is in force, only origin leases are left to wait for.
+    machines.run(0, "token add b");
+    let no_stale = machines.on(0, "publisher set b --serve-stale-s 0");
+    assert_eq!(machines.site.run(&format!("{no_stale} --timeout-s 2")).status.code(), Some(1));
+    assert_eq!(are_done(), [false; 2], "the edge may ask the lost origin");
+    let findings = client().get(format!("http://{}:7401/readyz", machines.site.ip(0))).send().unwrap();
+    assert!(findings.text().unwrap().contains("node give-up --unlisted"));
+
+    machines.signal(EDGE, Signal::KILL);
+    machines.run(1, "node give-up --unlisted");
+    eventually("it is done on the operator's word", || are_done() == [true; 2]);
+    machines.site.ok(&no_stale);
+}
+
+#[test]
+fn the_operators_word_ends_a_restores_wait_for_a_former_serve_stale_too() {
+    let mut machines = start(Machines::prepare());
+    [3600, 0].iter().for_each(|it| _ = machines.run(0, &format!("publisher set a --serve-stale-s {it}")));
+    machines.run(0, "publisher pull");
+    let backup = machines.file(0);
+    restore(&mut machines, &backup);
+    machines.run(0, "node give-up --unlisted");
+    machines.purge(0, &machines.tokens[0], "a.example");
 }
 
 #[test]

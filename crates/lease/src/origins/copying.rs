@@ -79,9 +79,11 @@ impl Copying {
     }
 
     /// Whether the finished passes and this intake's `own` knowledge include every lease that a majority has noted.
-    pub fn suffices(&self, voters: Voters, own: (u8, Knowledge)) -> bool {
+    pub fn suffices(&self, voters: Voters, own: (u8, Knowledge), trusts_files: bool) -> bool {
         let finished = self.passes.iter().filter(|(_, pass)| pass.lanes.is_empty());
-        let read = Vec::from_iter(finished.map(|(&index, pass)| (index, pass.source.1)).chain([own]));
+        let read = finished.map(|(&index, pass)| (index, pass.source.1)).chain([own]);
+        let read =
+            Vec::from_iter(read.map(|(index, it)| (index, if trusts_files { it.trusted() } else { it })));
         Knowledge::suffices(voters, &read)
     }
 }

@@ -4,9 +4,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use larkspur_credentials::EdgeId;
 use larkspur_types::position::Progress;
-use larkspur_wire::{HolderId, OriginHolder};
+use larkspur_wire::{Departure, HolderId, OriginHolder, ServerName};
 
 use super::stored::EARLIER_RELEASE;
 
@@ -26,6 +25,8 @@ struct NotedLease {
     /// The step at which this process last heard that it has a lease, and what it has applied since. Neither is stored.
     raised: u64,
     applied: Progress,
+    /// By an operator. It is then neither waited for, copied nor stored, until its process is heard again.
+    is_given_up: bool,
 }
 
 #[derive(Default)]
@@ -59,6 +60,7 @@ impl Holders {
             writing: 0,
             raised: 0,
             applied: Progress::default(),
+            is_given_up: false,
         };
         let entry = self.entries.entry(id).or_insert(new);
         entry.raised = self.step;
@@ -70,24 +72,21 @@ impl Holders {
     pub fn note(&mut self, holder: OriginHolder) -> bool {
         let step = self.step;
         let entry = self.raise(holder);
-        entry.noted = Some(step);
+        (entry.noted, entry.is_given_up) = (Some(step), false);
         entry.stored >= holder.steps
     }
 
-    /// Some process of the edge has this version. That speaks for all of its processes at the address: an earlier one
-    /// has ended, and a later one is not confirmed without the version.
-    pub fn advance(&mut self, edge: EdgeId, address: SocketAddr, table: u64) {
-        for (_, entry) in self.entries.range_mut((edge, 0)..=(edge, u64::MAX)) {
-            if entry.address == address {
-                entry.table = entry.table.max(table);
-            } else if entry.address == EARLIER_RELEASE {
-                entry.table = u64::MAX;
-            }
+    /// The process has this version. It speaks for no other, since two machines can have the same keys and address.
+    /// Returns whether it had been given up.
+    pub fn advance(&mut self, id: HolderId, table: u64, applied: &Progress) -> bool {
+        if let Some(entry) = self.entries.get_mut(&(id.0, 0)).filter(|it| it.address == EARLIER_RELEASE) {
+            entry.table = u64::MAX;
         }
-    }
-
-    pub fn record(&mut self, id: HolderId, applied: &Progress) {
-        self.entries.entry(id).and_modify(|entry| entry.applied.raise_to(applied));
+        self.entries.get_mut(&id).is_some_and(|entry| {
+            entry.table = entry.table.max(table);
+            entry.applied.raise_to(applied);
+            std::mem::take(&mut entry.is_given_up)
+        })
     }
 
     /// Lowers `progress` to what all have applied whose leases were renewed in the last `steps`. A lease that outlasts
@@ -95,7 +94,7 @@ impl Holders {
     pub fn applied(&self, mut progress: Progress, steps: u32, full: u32) -> Progress {
         let renewed = |entry: &NotedLease| entry.raised.max(entry.ends.saturating_sub(full.into()));
         let is_recent = |entry: &&NotedLease| self.step <= renewed(entry) + u64::from(steps);
-        let staying = self.entries.values().filter(|entry| entry.table != u64::MAX);
+        let staying = self.entries.values().filter(|entry| entry.departure().is_none());
         staying.filter(is_recent).for_each(|entry| progress.lower_to(&entry.applied));
         progress
     }
@@ -114,6 +113,25 @@ impl Holders {
             .is_some_and(|entry| std::mem::replace(&mut entry.table, u64::MAX) != u64::MAX)
     }
 
+    /// Returns whether that ends a wait.
+    pub fn give_up(&mut self, id: HolderId) -> bool {
+        let entry = self.entries.get_mut(&id).filter(|entry| entry.departure().is_none());
+        entry.map(|entry| entry.is_given_up = true).is_some()
+    }
+
+    pub fn departure(&self, id: HolderId) -> Option<Departure> {
+        self.entries.get(&id)?.departure()
+    }
+
+    /// Those that are given up are included, so that the operator's request can be repeated.
+    pub fn processes_of(&self, name: ServerName) -> Vec<HolderId> {
+        let named = self.entries.iter().filter(|(id, entry)| match name {
+            ServerName::Enrolled(edge) => id.0 == edge,
+            ServerName::Address(address) => entry.address == address,
+        });
+        named.filter(|(_, entry)| entry.table != u64::MAX).map(|(&id, _)| id).collect()
+    }
+
     /// Another process of the same edge at the same address, which has not said goodbye.
     pub fn predecessor(&self, id @ (edge, _): HolderId) -> Option<u64> {
         let address = self.entries.get(&id)?.address;
@@ -123,7 +141,10 @@ impl Holders {
 
     /// In the order of their IDs.
     pub fn from(&self, first: HolderId) -> impl Iterator<Item = OriginHolder> {
-        self.entries.range(first..).map(|(&id, entry)| entry.holder(id, self.step))
+        self.entries
+            .range(first..)
+            .filter(|(_, entry)| !entry.is_given_up)
+            .map(|(&id, entry)| entry.holder(id, self.step))
     }
 
     pub fn all(&self) -> impl Iterator<Item = OriginHolder> {
@@ -139,10 +160,11 @@ impl Holders {
             if entry.noted.is_some_and(|noted| step - noted <= recent) {
                 holder.steps = holder.steps.max(full);
             }
-            (entry.writing, entry.stored) = (holder.steps, entry.stored.min(holder.steps));
-            holder
+            entry.writing = if entry.is_given_up { 0 } else { holder.steps };
+            entry.stored = entry.stored.min(entry.writing);
+            (!entry.is_given_up).then_some(holder)
         };
-        self.entries.iter_mut().map(store).collect()
+        self.entries.iter_mut().filter_map(store).collect()
     }
 
     pub fn end_write(&mut self) {
@@ -151,6 +173,12 @@ impl Holders {
 }
 
 impl NotedLease {
+    fn departure(&self) -> Option<Departure> {
+        (self.table == u64::MAX)
+            .then_some(Departure::Ended)
+            .or(self.is_given_up.then_some(Departure::GivenUp))
+    }
+
     fn holder(&self, id: HolderId, step: u64) -> OriginHolder {
         OriginHolder { id, address: self.address, table: self.table, steps: (self.ends - step) as u32 }
     }

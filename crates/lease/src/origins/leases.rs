@@ -9,8 +9,8 @@ use larkspur_base::{NetworkId, Voters};
 use larkspur_types::position::{MAX_INTAKES, Progress};
 use larkspur_types::{Time, grace_wait};
 use larkspur_wire::{
-    ANY_TABLE, GraceReport, HolderId, Knowledge, OriginGrant, OriginHolder, OriginMessage, OriginTopic,
-    RUNGS_S, Recall, Rungs,
+    ANY_TABLE, Departure, GraceReport, HolderId, Knowledge, OriginGrant, OriginHolder, OriginMessage,
+    OriginTopic, RUNGS_S, Recall, Rungs, ServerName,
 };
 
 use super::copying::{self, Copying};
@@ -52,6 +52,8 @@ pub struct OriginLeases {
     voters: Voters,
     /// Whether the table has shown that an earlier network had these keys.
     is_restored: bool,
+    /// A version of the table that is no older than that restore.
+    restored_by: Option<u64>,
     /// Until it has recovered: whether its disk is from a release that granted none.
     predates_leases: bool,
     knowledge: Knowledge,
@@ -64,7 +66,11 @@ pub struct OriginLeases {
     /// present voters, earlier ones may still grant such leases.
     unknown_since: Option<u64>,
     copying: Option<Copying>,
-    /// The intakes that have lately said that they know every lease, and when.
+    /// What an operator has vouched for since it began to copy.
+    trusts_files: bool,
+    trusts_list: bool,
+    /// The intakes that it has lately heard, and those that said that they know every lease, each with the time.
+    heard: BTreeMap<u8, Time>,
     known_by: BTreeMap<u8, Time>,
     /// The processes whose last word, under these voters, was that they have nothing more to copy.
     copied_by: BTreeMap<u8, Option<u64>>,
@@ -72,6 +78,8 @@ pub struct OriginLeases {
     copies_until: u64,
     /// Whether the file on disk has the present voters, and whether the one being written does.
     has_stored_voters: [bool; 2],
+    /// The same for every lease.
+    has_stored_all: [bool; 2],
     /// The number of the file that it started with, and the highest ever given.
     written: u64,
     last_write: u64,
@@ -106,6 +114,7 @@ impl OriginLeases {
             network: NetworkId::default(),
             voters: Voters::default(),
             is_restored: false,
+            restored_by: None,
             predates_leases: false,
             knowledge: Knowledge::default(),
             holders: Holders::default(),
@@ -113,10 +122,14 @@ impl OriginLeases {
             restore_noticed: Time::ZERO,
             unknown_since: None,
             copying: None,
+            trusts_files: false,
+            trusts_list: false,
+            heard: BTreeMap::new(),
             known_by: BTreeMap::new(),
             copied_by: BTreeMap::new(),
             copies_until: 0,
             has_stored_voters: [false; 2],
+            has_stored_all: [false; 2],
             written: 0,
             last_write: 0,
             rounds: Rounds::default(),
@@ -214,6 +227,7 @@ impl OriginLeases {
     fn begin_copying(&mut self, knowledge: Knowledge) {
         (self.knowledge, self.copying, self.rounds) = (knowledge, None, Rounds::default());
         (self.unknown_since, self.copies_until) = (None, self.holders.step + COPYING_STEPS);
+        (self.trusts_files, self.trusts_list) = (false, false);
         self.unanswered.clear();
         self.released.clear();
         self.graces_released.clear();
@@ -227,6 +241,35 @@ impl OriginLeases {
             self.restore_noticed = now;
             self.begin_copying(Knowledge::default());
         }
+    }
+
+    /// The intake is confirmed, and has this version.
+    pub fn notice_version(&mut self, version: u64) {
+        if self.is_restored && version > 0 {
+            self.restored_by.get_or_insert(version);
+        }
+    }
+
+    /// While a server may hold a lease of a lost network: a version that is not done, and that all receipts wait for.
+    pub fn restore_awaits(&self) -> Option<u64> {
+        let version = self.restored_by.unwrap_or(self.done + 1);
+        (self.is_restored && self.knowledge.complete_to.is_none() && self.done < version).then_some(version)
+    }
+
+    /// Takes an operator's word that no intake which is left has an old file.
+    pub fn trust_files(&mut self) {
+        self.trusts_files = true;
+    }
+
+    /// Takes an operator's word that no server runs but those `listed`. Each of them may hold a lease that it does not
+    /// know of. Returns whether its file now has every lease.
+    pub fn trust_list(&mut self, listed: impl Iterator<Item = OriginHolder>) -> bool {
+        if !self.knows_all() {
+            let steps = self.unknown_steps().max(1);
+            listed.for_each(|holder| self.holders.merge(OriginHolder { steps, ..holder }));
+            self.trusts_list = true;
+        }
+        self.knows_all() && self.has_stored_all[0]
     }
 
     /// This index has had no earlier process, the voters are the first, and the disks were blank.
@@ -245,9 +288,8 @@ impl OriginLeases {
 
     /// Takes an ask that came to any intake, and as much of its progress as that intake has checked.
     pub fn hear_edge(&mut self, ask: &OriginAsk, applied: &Progress) {
-        self.holders.record(ask.id, applied);
         let has_left = ask.sent == Time::NEVER && ask.asks_origins;
-        self.holders.advance(ask.id.0, ask.address, ask.table);
+        self.has_news_for_disk |= self.holders.advance(ask.id, ask.table, applied);
         for ended in ask.predecessor.into_iter().chain(has_left.then_some(ask.id.1)) {
             self.has_news_for_disk |= self.holders.leave((ask.id.0, ended), ask.address);
         }
@@ -256,6 +298,20 @@ impl OriginLeases {
     /// That process has given up its lease, and can get no other.
     pub fn end_lease(&mut self, id: HolderId) {
         self.has_news_for_disk |= self.holders.leave_if_known(id);
+    }
+
+    /// Takes an operator's word that the process is off.
+    pub fn give_up(&mut self, id: HolderId) {
+        self.has_news_for_disk |= self.holders.give_up(id);
+    }
+
+    pub fn departure(&self, id: HolderId) -> Option<Departure> {
+        self.holders.departure(id)
+    }
+
+    /// Those whose leases have not ended.
+    pub fn processes_of(&self, name: ServerName) -> Vec<HolderId> {
+        self.holders.processes_of(name)
     }
 
     /// Takes an ask that this intake answers.
@@ -283,6 +339,7 @@ impl OriginLeases {
         if voters != self.voters {
             return;
         }
+        self.heard.insert(index, now);
         self.known_by.extend(knowledge.is_whole(voters).then_some((index, now)));
         if let Some(copying) = self.copying.as_mut().filter(|_| index != self.index) {
             copying.meet(index, (incarnation, knowledge), &mut self.rng);
@@ -342,12 +399,19 @@ impl OriginLeases {
             self.unknown_since.get_or_insert(self.holders.step);
         }
         let mut topics = self.rounds.tick(now, outlook, &mut self.rng);
+        self.heard.retain(|_, heard| now - *heard < INTAKE_DOWN_AFTER);
         self.known_by.retain(|_, heard| now - *heard < INTAKE_DOWN_AFTER);
         let may_copy = self.restore_noticed == Time::ZERO || self.restore_noticed < outlook.lease_horizon;
         if !self.knows_all() && may_copy {
             let copying = self.copying.get_or_insert_default();
             topics.extend(copying.take_fetches(now));
-            if copying.suffices(self.voters, (self.index, self.knowledge)) || self.unknown_steps() == 0 {
+            // An operator's word stands in only for what cannot be read.
+            let has_read_all = self.voters.are_most(self.heard.keys().copied())
+                && self.heard.keys().all(|&it| it == self.index || copying.has_read(it));
+            if copying.suffices(self.voters, (self.index, self.knowledge), self.trusts_files && has_read_all)
+                || self.trusts_list && has_read_all
+                || self.unknown_steps() == 0
+            {
                 self.know_all();
             }
         }
@@ -457,7 +521,7 @@ impl OriginLeases {
         }
         (self.has_news_for_disk, self.next_write) = (false, Time::NEVER);
         self.last_write += 1;
-        self.has_stored_voters[1] = true;
+        (self.has_stored_voters[1], self.has_stored_all[1]) = (true, self.knows_all());
         let recent = steps_in(2 * renewal_interval(self.term)).into();
         let holders = self.holders.begin_write(recent, self.full_steps());
         let Self { network, voters, is_restored, knowledge, done, last_write: writes, .. } = *self;
@@ -477,6 +541,7 @@ impl OriginLeases {
         debug_assert_eq!(self.next_write, Time::NEVER, "no write was under way");
         self.next_write = now + ORIGIN_WRITE_SPACING * self.holders.count() as u32;
         self.has_stored_voters[0] = self.has_stored_voters[1];
+        self.has_stored_all[0] = self.has_stored_all[1];
         self.holders.end_write();
         for ((from, round), holders) in std::mem::take(&mut self.unanswered) {
             self.note(now, from, round, holders);

@@ -5,11 +5,14 @@
 //!
 //! 1. A lease is granted only once a majority of intakes has *noted* it on disk, and is adopted only by a confirmed edge.
 //! 2. An intake *releases* a version of the table once no edge without it can be confirmed, and each lease that it has
-//!    noted has run out, or its holder has the version or has said goodbye.
+//!    noted has run out, or its holder has the version, has said goodbye or has been given up by an operator.
+//!    Another process says that goodbye only with proof that the holder has ended.
 //! 3. An intake releases nothing until it knows every lease that its index has noted. It proves its file, or copies the
-//!    others', or else waits until they have run out.
+//!    others', or else waits until they have run out or an operator vouches that it lists every server.
 //!
 //! Any two majorities meet, so a version that a majority has released is *done*: no edge asks an origin by an earlier one.
+//!
+//! After a restore, leases of the lost network may cover any origin and any grace. So no purge is done until rule 3 is met.
 //!
 //! An unconfirmed cache serves stale only on such a lease too, so agents hold them as well. Purges are released in the same
 //! way: see [`crate::graces::Graces`].

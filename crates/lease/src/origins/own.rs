@@ -27,8 +27,7 @@ pub struct OwnOriginLease {
     /// Only a later grant is adopted.
     date: Time,
     renewal: Time,
-    /// From the last grant. Asks pass it on, as a goodbye for that process.
-    pub predecessor: Option<u64>,
+    end: Time,
 }
 
 impl OwnOriginLease {
@@ -44,11 +43,11 @@ impl OwnOriginLease {
     /// Returns when the lease is overdue and ends, if it is adopted. Call it only while the edge is confirmed, and so has every version
     /// that an intake released before it noted the lease.
     pub fn adopt(&mut self, now: Time, grant: OriginGrant) -> Option<(Time, Time)> {
-        let OriginGrant { date, term_s, predecessor } = grant;
+        let OriginGrant { date, term_s, .. } = grant;
         let term = Duration::from_secs(term_s.into());
         (self.date < date && date <= now).then(|| {
-            (self.date, self.renewal, self.predecessor) = (date, date + renewal_interval(term), predecessor);
-            (date + overdue_after(term), date + length(term))
+            (self.date, self.renewal, self.end) = (date, date + renewal_interval(term), date + length(term));
+            (date + overdue_after(term), self.end)
         })
     }
 
@@ -58,6 +57,14 @@ impl OwnOriginLease {
 
     /// Gives up the lease, and every grant that is dated up to now.
     pub fn void(&mut self, now: Time) {
-        (self.date, self.renewal) = (self.date.max(now), Time::ZERO);
+        (self.date, self.renewal, self.end) = (self.date.max(now), Time::ZERO, Time::ZERO);
+    }
+
+    /// The same for the grants, since the clock has lost this much. Returns when the rest of the lease ends.
+    pub fn shorten(&mut self, now: Time, lost: Duration) -> Option<Time> {
+        let end = Some(self.end - lost).filter(|&end| end > now)?;
+        self.void(now);
+        self.end = end;
+        Some(end)
     }
 }

@@ -1,6 +1,7 @@
 //! An edge's side of its lease: what it asks, what it makes of the answers, and its work as a courier.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_base::timing::{ABOUT_INTERVAL, FEEDER_ABOUT_INTERVAL, QUIET_ABOUT_INTERVAL};
 use larkspur_base::{Event, Network};
@@ -34,22 +35,28 @@ impl Edge {
 
     pub(super) fn void_origin_lease(&mut self, now: Time, host: &mut impl EdgeHost) {
         self.origin_lease.void(now);
-        self.hand_on_origin_lease((Time::ZERO, Time::ZERO), host);
+        self.hand_on_origin_lease(now, (Time::ZERO, Time::ZERO), host);
     }
 
     fn adopt_origin_lease(&mut self, now: Time, grant: OriginGrant, host: &mut impl EdgeHost) {
         if self.node.lease.is_valid(now)
+            && !self.past.goodbyes.has_said(self.holder_id())
             && let Some(times) = self.origin_lease.adopt(now, grant)
         {
-            self.hand_on_origin_lease(times, host);
+            self.hand_on_origin_lease(now, times, host);
         }
     }
 
-    fn hand_on_origin_lease(&self, (overdue, until): (Time, Time), host: &mut impl EdgeHost) {
+    fn hand_on_origin_lease(&mut self, now: Time, (overdue, until): (Time, Time), host: &mut impl EdgeHost) {
         host.lease_grace(overdue, until);
         if self.origin_lease.asks_origins {
             host.lease_origins(until);
         }
+        self.past.goodbyes.say_all(now);
+    }
+
+    fn wants_origin_lease(&self, now: Time) -> bool {
+        self.origin_lease.is_due(now) && !self.past.goodbyes.has_said(self.holder_id())
     }
 
     pub(super) fn symptoms(&self) -> Vec<Symptom> {
@@ -58,8 +65,23 @@ impl Edge {
 
     /// The machine has been frozen together with its clock, so the lease may be much older than it looks.
     pub fn handle_lost_time(&mut self, now: Time, host: &mut impl EdgeHost) {
+        self.handle_freeze(now, None, host);
+    }
+
+    /// The same, by a sign that may show the most that was `lost`. Only that much is taken off the origin lease.
+    pub fn handle_freeze(&mut self, now: Time, lost: Option<Duration>, host: &mut impl EdgeHost) {
         host.withdraw_confirmation();
-        self.void_origin_lease(now, host);
+        match lost
+            .filter(|_| self.origin_lease.asks_origins)
+            .and_then(|it| self.origin_lease.shorten(now, it))
+        {
+            Some(until) => {
+                // A grace can be shorter than the error in that measure.
+                host.lease_grace(Time::ZERO, Time::ZERO);
+                host.lease_origins(until);
+            }
+            None => self.void_origin_lease(now, host),
+        }
         if self.node.lease.is_valid(now) {
             self.node.cx.events.emit(now, Event::TimeLost);
         }
@@ -68,7 +90,7 @@ impl Edge {
 
     /// Asks unbidden if that is due, and gives the courier its tick.
     pub(super) fn ask_for_lease(&mut self, now: Time, network: &mut impl Network) {
-        let state = (self.node.lease.is_valid(now), self.remarks.health, self.origin_lease.is_due(now));
+        let state = (self.node.lease.is_valid(now), self.remarks.health, self.wants_origin_lease(now));
         let has_news = std::mem::replace(&mut self.remarks.announced, state) != state;
         if let Some(courier) =
             self.schedule.take_turn(now, self.node.cx.address(), self.city.couriers(), has_news)
@@ -175,7 +197,7 @@ impl Edge {
     /// The description of this edge that the next ask should carry, if one is due.
     fn take_about(&mut self, now: Time) -> Option<About> {
         let longest_gap = match self.city.is_feeder() {
-            _ if self.origin_lease.is_due(now) || !self.node.lease.is_valid(now) => ABOUT_INTERVAL,
+            _ if self.wants_origin_lease(now) || !self.node.lease.is_valid(now) => ABOUT_INTERVAL,
             true if self.node.table.aged() != self.remarks.aged_table => ABOUT_INTERVAL,
             true => FEEDER_ABOUT_INTERVAL,
             false => QUIET_ABOUT_INTERVAL,
@@ -201,9 +223,9 @@ impl Edge {
             health: self.remarks.health,
             name: self.keys().name.clone(),
             release: RELEASE.map(|number| number.parse().unwrap_or(u16::MAX)),
-            wants_origin_lease: self.origin_lease.is_due(now),
+            wants_origin_lease: self.wants_origin_lease(now),
             ended: self.past.ended,
-            predecessor: self.origin_lease.predecessor,
+            predecessor: self.unheard_predecessor(),
             asks_origins: self.origin_lease.asks_origins,
         }
     }

@@ -1,11 +1,12 @@
-//! A planned stop, or a revocation.
+//! A planned stop, a revocation, and the end of earlier origin leases.
 
 use larkspur_base::Network;
 use larkspur_base::timing::HAND_OVER_TIMEOUT;
 use larkspur_credentials::EdgeId;
+use larkspur_delivery::courier;
 use larkspur_push::Subscription;
 use larkspur_types::Time;
-use larkspur_wire::{Body, GossipAsk};
+use larkspur_wire::{Body, Goodbye, GossipAsk, HolderId, IDS_IN_A_MESSAGE};
 
 use super::Edge;
 use crate::host::EdgeHost;
@@ -33,6 +34,57 @@ impl Edge {
             self.void_origin_lease(now, host);
             self.node.cx.incarnation()
         })
+    }
+
+    /// Ends the origin leases of earlier processes, newest first, once this one has replaced its cache's. Call it only with
+    /// proof that they have ended, and that each had this very cache or one that has ended too.
+    pub fn outlive(&mut self, incarnations: &[u64]) {
+        for incarnations in incarnations.chunks(IDS_IN_A_MESSAGE) {
+            self.past.goodbyes.owe(Goodbye::new(incarnations.into(), self.keys()));
+        }
+    }
+
+    /// Gives up the origin lease under its present keys for good, at the next tick.
+    pub fn end_origin_lease(&mut self) {
+        self.past.goodbyes.owe(Goodbye::new(vec![self.node.cx.incarnation()], self.keys()));
+    }
+
+    /// Whether a majority has heard every goodbye that it will say. One that never found its network has nobody to tell.
+    pub fn are_goodbyes_heard(&self) -> bool {
+        let (goodbyes, voters) = (&self.past.goodbyes, self.node.cx.roster().voters());
+        !goodbyes.awaits_no_lease(self.holder_id())
+            && (self.started.is_none() || goodbyes.unheard(voters).next().is_none())
+    }
+
+    /// Call it before the keys change. The former name's lease serves until the new name has one.
+    pub(super) fn change_name(&mut self, new: EdgeId) {
+        if new != self.keys().id {
+            self.end_origin_lease();
+            self.past.goodbyes.cancel((new, self.node.cx.incarnation()));
+        }
+    }
+
+    pub(super) fn holder_id(&self) -> HolderId {
+        (self.keys().id, self.node.cx.incarnation())
+    }
+
+    /// Asks say this goodbye too, since couriers find their way round a broken path.
+    pub(super) fn unheard_predecessor(&self) -> Option<u64> {
+        let ((edge, own), voters) = (self.holder_id(), self.node.cx.roster().voters());
+        let unheard = self.past.goodbyes.unheard(voters).filter(|goodbye| goodbye.edge == edge);
+        unheard.flat_map(|goodbye| goodbye.incarnations.iter().copied()).find(|&it| it != own)
+    }
+
+    pub(super) fn repeat_goodbyes(&mut self, now: Time, host: &mut impl EdgeHost) {
+        if self.past.goodbyes.awaits_no_lease(self.holder_id()) {
+            self.void_origin_lease(now, host);
+        }
+        let (overlay, cx) = (self.city.overlay(), &mut self.node.cx);
+        for goodbye in self.past.goodbyes.take_due(now, cx.roster().voters()) {
+            let intakes = (0..self.node.streams.count() as u8).filter(|&intake| cx.roster().has(intake));
+            let intakes = Vec::from_iter(intakes.map(|intake| courier::intake_address(intake, overlay, cx)));
+            host.send(&intakes, cx.outbox.encode(&Body::Goodbye(Box::new(goodbye)), &[]));
+        }
     }
 
     /// Tells receipts not to wait for this edge. Call it only once the cache has stopped serving for good.

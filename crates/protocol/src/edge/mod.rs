@@ -7,6 +7,7 @@
 //! 3. Whenever the edge skips frames, it empties the cache.
 
 mod asks;
+mod goodbyes;
 mod leases;
 mod leaving;
 mod network;
@@ -122,6 +123,7 @@ impl Edge {
             Body::Join(join) => city.handle_join(now, from, join, message, &mut node.cx, host),
             Body::Welcome(head) => city.handle_welcome(now, from, head, &mut node.cx),
             Body::Leave { .. } => city.handle_leave(from),
+            Body::GoodbyeHeard { intake, mac } => self.past.goodbyes.hear_answer(intake, mac),
             Body::LeaseAsk(consignment) => self.courier.take(now, from, *consignment),
             Body::LeaseAsks(batch) => courier::pass_up(now, from, batch, city.overlay(), &mut node.cx, host),
             Body::LeaseGrants(batch) => self.handle_grants(now, batch, host),
@@ -308,6 +310,7 @@ impl Edge {
             overlay.tick(now, &mut self.node.cx, host);
         }
         self.send_asks(now, host);
+        self.repeat_goodbyes(now, host);
         self.ask_for_lease(now, host);
         self.tell_of_former_table(now, host);
         self.tick_catch_up(now);
@@ -327,6 +330,7 @@ impl Edge {
         if drops_signatures {
             self.node.set_network(self.network());
         }
+        self.change_name(keys.id);
         self.node.cx.set_edge_keys(keys);
         // If the former keys were revoked, the cache has given up the lease that they got.
         self.origin_lease.renew_at_once();

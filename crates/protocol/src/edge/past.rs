@@ -2,6 +2,8 @@ use larkspur_base::NetworkId;
 use larkspur_types::Time;
 use larkspur_wire::FormerTable;
 
+use super::goodbyes::Goodbyes;
+
 /// What an edge knows of the networks that it has been in.
 #[derive(Default)]
 pub(super) struct Past {
@@ -16,4 +18,5 @@ pub(super) struct Past {
     /// The host still has another network's table, under which it may be fetching from other origins.
     pub has_foreign_table: bool,
     pub ended: Option<u64>,
+    pub goodbyes: Goodbyes,
 }

@@ -9,6 +9,7 @@
 //!
 //! Besides, it grants leases only while it is recovered and holds one itself, from a majority's answers.
 
+mod departures;
 mod holds;
 mod leases;
 mod network;
@@ -18,6 +19,7 @@ mod receipts;
 mod roster;
 mod routes;
 mod table;
+mod tellings;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -61,6 +63,7 @@ pub struct Intake {
     aliases: Aliases,
     early_claims: EarlyClaims,
     origins: OriginLeases,
+    departures: tellings::Departures,
     places: places::Places,
     unguarded: Unguarded,
     fleet: Fleet,
@@ -115,6 +118,7 @@ impl Intake {
             aliases: Aliases::default(),
             early_claims: EarlyClaims::default(),
             origins: OriginLeases::new(own.index, incarnation, own.origin_lease),
+            departures: Default::default(),
             places: Default::default(),
             unguarded: Unguarded::default(),
             fleet: Fleet::default(),
@@ -145,6 +149,8 @@ impl Intake {
     /// intake and the majority that it hears then go on whatever their disks are, and the table takes changes again.
     pub fn trust_disks(&mut self) {
         self.replication.trust_disks();
+        // Nobody waits for the answers, so the number need not be new.
+        self.take_word(self.next_tick, 0, larkspur_wire::OperatorsWord::FilesAreCurrent);
     }
 
     /// Takes an authenticated message. `now` is read after it was received. It reached the machine at about `came`,
@@ -179,6 +185,8 @@ impl Intake {
             Body::LeaseAsks(batch) => self.handle_lease_asks(now, from, batch, host),
             Body::Sightings(sightings) => self.handle_sightings(now, sightings),
             Body::Origins(message) => self.hear_of_origins(now, *message),
+            Body::Goodbye(goodbye) => self.hear_goodbye(from, *goodbye, host),
+            Body::Departures(message) => self.hear_of_departures(now, *message, host),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
             Body::Overlay(message) => overlay.handle(now, came, from, message, &mut node.cx, host),
             Body::Queueing { delay_us } => self.capacity.hear(from, Duration::from_micros(delay_us.into())),
@@ -499,6 +507,7 @@ impl Intake {
         self.send_asks(now, host);
         self.share_sightings(now, host);
         self.tick_origins(now);
+        self.tick_departures(now, host);
         self.tick_holds(now);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
@@ -590,6 +599,7 @@ impl Intake {
             routes_done: self.routes_done(),
             misrouting: Vec::new(),
             misrouting_for_s: 0,
+            awaits_lost_leases: self.restore_awaits().is_some(),
             is_copying_origin_leases: self.is_copying_origin_leases(),
         }
     }

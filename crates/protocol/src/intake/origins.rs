@@ -1,5 +1,6 @@
 //! Connects an intake's origin leases to its quorum, its edges and its host.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_base::Network;
@@ -17,6 +18,12 @@ impl Intake {
     /// No edge asks an origin that this version of the table, or an earlier one, has replaced. It only rises.
     pub fn routes_done(&self) -> u64 {
         self.origins.done()
+    }
+
+    /// After a restore, a server that is cut off may go by any origin or grace that the backup lacks. Until that is over,
+    /// every publisher must count as rerouted at this version, which is not done.
+    pub fn restore_awaits(&self) -> Option<u64> {
+        self.origins.restore_awaits()
     }
 
     /// Where edges may still ask origins by a table from before this version.
@@ -96,6 +103,12 @@ impl Intake {
         report.filter(|(report, _)| report.recovered).map(|(report, _)| report.nonce.incarnation)
     }
 
+    /// The recovered process at each index, as far as this one knows.
+    pub(super) fn processes(&self) -> BTreeMap<u8, u64> {
+        let others = self.overlay.other_intakes().filter_map(|index| Some((index, self.process_at(index)?)));
+        others.chain([(self.replication.index(), self.node.cx.incarnation())]).collect()
+    }
+
     pub(super) fn hear_of_origins(&mut self, now: Time, message: OriginMessage) {
         if self.replication.is_recovered() && self.process_at(message.index) == Some(message.incarnation) {
             self.origins.hear(now, message);
@@ -107,10 +120,9 @@ impl Intake {
             return;
         }
         let (quorum, clocks) = (self.replication.quorum(), &self.node.clocks);
-        let others = self.overlay.other_intakes().filter_map(|index| Some((index, self.process_at(index)?)));
         let outlook = QuorumView {
             voters: quorum.voters(),
-            processes: others.chain([(quorum.index(), self.node.cx.incarnation())]).collect(),
+            processes: self.processes(),
             confirmed_as_of: quorum.confirmed_as_of(now),
             table_done: self.table_done(),
             step_horizon: clocks.horizon(now, ORIGIN_STEP),
@@ -119,6 +131,9 @@ impl Intake {
         let is_first_network = self.has_fresh_keys || self.has_first_table && !self.began_with_table;
         if is_first_network && quorum.epoch() == 1 && outlook.voters.since == 0 {
             self.origins.notice_birth();
+        }
+        if self.node.lease.is_valid(now) {
+            self.origins.notice_version(self.node.table.installed());
         }
         self.origins.tick(now, &outlook);
         self.origins.graces.tick(now, quorum.saved(), self.receipts.done(), clocks);

@@ -18,6 +18,8 @@ pub struct Machine {
     pub intake_config: Option<IntakeConfig>,
     /// Whether an edge stands for the built-in one.
     pub uses_origins: bool,
+    /// The earlier processes that its folder proves to have ended, newest first.
+    pub lineage: Vec<u64>,
     pub host: Host,
     /// While set, the process does nothing and its packets queue. Its clock runs on.
     pub is_paused: bool,
@@ -46,6 +48,7 @@ impl Machine {
             config,
             intake_config,
             uses_origins: true,
+            lineage: Vec::new(),
             is_paused: false,
             clock,
             process: Process::Stopped,
@@ -92,9 +95,13 @@ impl Machine {
 
     /// Shows an edge a sign that its machine has been frozen.
     pub fn lose_time(&mut self) {
+        self.lose_at_most(None);
+    }
+
+    pub fn lose_at_most(&mut self, lost: Option<Duration>) {
         let now = self.now();
         let Process::Edge(edge) = &mut self.process else { panic!("it is no running edge") };
-        edge.handle_lost_time(now, &mut self.host);
+        edge.handle_freeze(now, lost, &mut self.host);
     }
 
     pub fn jump_clock(&mut self, by: Duration) {
@@ -135,6 +142,11 @@ impl Machine {
             ))),
             None => Process::Edge(Box::new(Edge::resume(config, now, bookmark))),
         };
+        if let Process::Edge(edge) = &mut self.process {
+            self.lineage.truncate(32);
+            edge.outlive(&self.lineage);
+            self.lineage.insert(0, incarnation);
+        }
         if let Process::Edge(edge) = &mut self.process
             && self.uses_origins
         {

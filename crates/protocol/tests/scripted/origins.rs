@@ -1,5 +1,6 @@
 //! When a change of origin is done. The network fails any script in which an edge has an origin lease without such a change.
 
+mod departures;
 mod graces;
 
 use std::time::Duration;

@@ -2,7 +2,7 @@
 
 use larkspur_protocol::Receipt;
 
-use crate::network::{Net, NodeId, Ticket, ms, secs};
+use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
 
 fn two_cities() -> (Net, [NodeId; 3], [NodeId; 3]) {
     let mut net = Net::new(3);
@@ -28,6 +28,21 @@ fn a_dead_server_is_soon_out_of_touch_and_is_counted_as_pending_at_every_intake(
     for intake in 0..3 {
         let Receipt { done, connected, applied, pending, .. } = receipt(&net, intake, purge);
         assert_eq!((done, connected, applied, pending), (false, true, 5, 1));
+    }
+}
+
+#[test]
+fn a_server_that_can_only_send_is_out_of_touch_once_its_lease_has_run_out() {
+    let (mut net, _, [.., deaf]) = two_cities();
+    let grants = [kind::LEASE_GRANT, kind::LEASE_GRANTS];
+    net.drop_if(move |packet| {
+        packet.to == deaf && (packet.carries_frames() || grants.contains(&packet.kind()))
+    });
+    net.run_until(secs(10), |net| !net.is_serving(deaf));
+    net.run(secs(1));
+    for intake in 0..3 {
+        let purge = net.acknowledged_purge(intake);
+        net.run_until(ms(400), |net| receipt(net, intake, purge).connected);
     }
 }
 

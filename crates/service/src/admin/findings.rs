@@ -39,7 +39,17 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
     );
     let unknown =
         (intake.misrouting_for_s > 0 && intake.misrouting.is_empty()).then(|| "an unknown place".to_owned());
-    add("former_origin", &advice, intake.misrouting.iter().chain(&unknown).collect());
+    let places = intake.misrouting.iter().chain(&unknown).collect();
+    if intake.awaits_lost_leases {
+        let advice = format!(
+            "a server that is cut off may go by an origin or `serve_stale_s` from before the restore. No receipt is done for up \
+             to {} more minutes. If every server that runs is in `larkspur status --servers`, use `larkspur node give-up --unlisted`",
+            intake.misrouting_for_s.div_ceil(60)
+        );
+        add("lost_leases", &advice, places);
+    } else {
+        add("former_origin", &format!("{advice}, or until `larkspur node give-up`"), places);
+    }
     let advice = "an intake is missing, and may hold a change to the publishers that the others have lost. No purge or change is \
                   taken until it is back. If it is gone for good, make sure that it is off and use `larkspur intakes give-up`";
     let awaits_table = intake.is_table_frozen || intake.state == IntakeState::LacksTable;

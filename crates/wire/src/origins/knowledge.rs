@@ -41,6 +41,11 @@ impl Knowledge {
         Self { recall: self.recall.min(Recall::Stored), ..self }
     }
 
+    /// On an operator's word that the file is no old copy.
+    pub fn trusted(self) -> Self {
+        Self { recall: if self.recall == Recall::Stored { Recall::Intact } else { self.recall }, ..self }
+    }
+
     /// For the intake at `index`, once its voters have gone from `old` to `new`, which may be the same.
     pub fn under(mut self, index: u8, old: Voters, new: Voters) -> Self {
         if old != new {

@@ -98,7 +98,13 @@ impl Operators {
         let record = |(change, &saved): (usize, &Option<Save>)| {
             let done = showings.iter().filter(|it| saved.is_some_and(|saved| it.done >= saved.version));
             let sent_us = self.stage.to_local_us(changes[change].at_us);
-            ChangeRecord { change, sent_us, saved, done_us: done.map(|it| it.at_us).min() }
+            ChangeRecord {
+                change,
+                sent_us,
+                saved,
+                done_us: done.map(|it| it.at_us).min(),
+                routes_done_us: None,
+            }
         };
         let changes = saves.borrow().iter().enumerate().map(record).collect();
         let sighting =

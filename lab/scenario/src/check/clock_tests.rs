@@ -210,7 +210,8 @@ fn its_time_begins_again_from_the_last_goodbye_and_only_with_the_first_ask_after
         let settings =
             format!("seconds = 100\nload = [{{purges_per_s = 1}}]\nstaleness_bounds_s = [2]\n{change}");
         let mut story = Story::with_intakes(&["washington"], &settings, &[leave]);
-        let sent = ChangeRecord { change: 0, sent_us: us(42.0), saved: None, done_us: None };
+        let sent =
+            ChangeRecord { change: 0, sent_us: us(42.0), saved: None, done_us: None, routes_done_us: None };
         story.record.changes.extend((!change.is_empty()).then_some(sent));
         let request = story.purge(INTAKE, 20.0).request;
         story.record.receipts.push(Receipt { request, done_us: Some(us(done_s)) });

@@ -28,8 +28,8 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         .and(no_former_origin(evidence, &done_us))
 }
 
-/// Once a purge that followed a change of origin is done, no server answers by a table from before that change. An agent's
-/// cache has origins of its own.
+/// Once a change of origin is done, or a purge that followed it, no server answers by a table from before that change. An
+/// agent's cache has origins of its own.
 fn no_former_origin(evidence: &Evidence, done_us: &FxHashMap<u64, Micros>) -> Verdict {
     let (Evidence { plan, record, tenures, .. }, mut verdict) = (evidence, Verdict::default());
     // It is more than a lease with its time for renewal, or the wait for one.
@@ -43,7 +43,8 @@ fn no_former_origin(evidence: &Evidence, done_us: &FxHashMap<u64, Micros>) -> Ve
         let later = record.attempts.iter().filter(|it| it.publisher == site && it.sent_us > save.at_us);
         let owners =
             later.filter(|it| it.saved().is_some() && tenures.has_one_owner(site, it.sent_us, it.ended_us));
-        let Some(&due_us) = owners.filter_map(|it| done_us.get(&it.request)).min() else { continue };
+        let said_us = owners.filter_map(|it| done_us.get(&it.request)).chain(&change.routes_done_us);
+        let Some(&due_us) = said_us.min() else { continue };
         let reads = evidence.reads.iter().filter(|read| {
             read.reply.is_some()
                 && read.started_us > due_us
@@ -59,7 +60,7 @@ fn no_former_origin(evidence: &Evidence, done_us: &FxHashMap<u64, Micros>) -> Ve
             verdict.judge(tenures.version_at(read.server, read.ended_us) >= save.version, is_excused, || {
                 let due_s = seconds(due_us);
                 format!(
-                    "{}, by a former origin, though a later purge was done at {due_s:.3} s",
+                    "{}, by a former origin, though the change or a later purge was done at {due_s:.3} s",
                     evidence.describe(read)
                 )
             });

@@ -23,6 +23,7 @@ fn changing(bound_s: u32, changes: &[(&str, f64, f64)], faults: &[&str]) -> Stor
         let saved =
             Some(Save { intake: 0, sent_us: us(at_s), at_us: us(at_s + 0.1), version: change as u64 + 2 });
         story.record.changes.push(ChangeRecord {
+            routes_done_us: None,
             change,
             sent_us: us(at_s),
             saved,

@@ -17,6 +17,8 @@ use crate::service::Service;
 const ABSENT_AFTER: Duration = Duration::from_secs(4);
 const ABSENT: &str =
     "Edges that are out of touch serve nothing from cache until they have it. See `larkspur status`.";
+const LOST_LEASES: &str = "Purges apply, but no receipt is done while a server may hold an origin lease from before the \
+                           restore. `larkspur status` says how to end that wait.";
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Awaited {
@@ -26,6 +28,8 @@ pub struct Awaited {
     revoked_since: Option<u64>,
     /// What such an edge goes by until it hears of its revocation.
     graces_if_revoked: Vec<FormerGrace>,
+    /// It sets an origin or a grace, and a restored table cannot tell what that replaces.
+    sets_terms: bool,
 }
 
 impl Awaited {
@@ -35,7 +39,13 @@ impl Awaited {
             return Self::all(table);
         }
         let bars_edges = operations.iter().any(|it| matches!(it, Operation::RevokeEdges { .. }));
-        Self::new(table, table.former_terms_of(operations, routes_done), bars_edges.then_some(0))
+        let sets_terms = operations.iter().any(|it| {
+            matches!(it, Operation::Set { fields, .. } if fields.origin.is_some() || fields.serve_stale_s.is_some())
+        });
+        Self {
+            sets_terms,
+            ..Self::new(table, table.former_terms_of(operations, routes_done), bars_edges.then_some(0))
+        }
     }
 
     /// A file that changed nothing may have been pushed before under another key, so it waits for all that is saved.
@@ -52,16 +62,23 @@ impl Awaited {
 
     fn new(table: &Publishers, terms: FormerTerms, revoked_since: Option<u64>) -> Self {
         let graces_if_revoked = revoked_since.map(|_| table.all_graces()).unwrap_or_default();
-        Self { version: table.version(), terms, revoked_since, graces_if_revoked }
+        Self { version: table.version(), terms, revoked_since, graces_if_revoked, sets_terms: false }
     }
 
     pub async fn follow(self, service: &Service, patience: Duration) -> Result<Changed, EditError> {
-        let Self { version, terms: FormerTerms { rerouted_at, graces }, revoked_since, graces_if_revoked } =
-            self;
+        let Self {
+            version,
+            terms: FormerTerms { rerouted_at, graces },
+            revoked_since,
+            graces_if_revoked,
+            sets_terms,
+        } = self;
         let Service { clock, confirmation, protocol, shutdown, .. } = service;
         let (saved_at, mut progress) = (clock.now(), confirmation.in_force.subscribe());
         loop {
-            let TableProgress { table_done, routes_done, last_revocation } = *progress.borrow_and_update();
+            let TableProgress { table_done, routes_done, restore_awaits, last_revocation } =
+                *progress.borrow_and_update();
+            let rerouted_at = rerouted_at.max(restore_awaits.filter(|_| sets_terms).unwrap_or(0));
             let revocation =
                 last_revocation.filter(|it| revoked_since.is_some_and(|since| since <= it.version));
             let mut graces = graces.clone();
@@ -76,7 +93,8 @@ impl Awaited {
             // A revoked edge is granted no lease that it asked for after the save.
             let has_leases = revocation.is_some_and(|it| now < it.saved_by + lease_wait(STALENESS_BOUND));
             if table_done >= version && routes_done >= rerouted_at && !has_leases && grace_s.is_none() {
-                let message = (now - saved_at > ABSENT_AFTER && revocation.is_none()).then(|| ABSENT.into());
+                let message = (now - saved_at > ABSENT_AFTER && revocation.is_none()).then_some(ABSENT);
+                let message = restore_awaits.map(|_| LOST_LEASES).or(message).map(String::from);
                 return Ok(Changed { version, error: None, message });
             }
             if now >= saved_at + patience {

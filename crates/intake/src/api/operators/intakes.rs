@@ -127,11 +127,11 @@ pub async fn ask<T: Send + 'static>(
         .map_err(conflict)
 }
 
-fn conflict(error: anyhow::Error) -> ApiError {
+pub fn conflict(error: anyhow::Error) -> ApiError {
     ApiError::Other(StatusCode::CONFLICT, "conflict", format!("{error:#}"))
 }
 
-async fn pause(visit: &OperatorRequest<'_>, deadline: Time) -> Result<(), ApiError> {
+pub async fn pause(visit: &OperatorRequest<'_>, deadline: Time) -> Result<(), ApiError> {
     if visit.service.clock.now() >= deadline {
         let text = "the intakes have yet to do that; ask again";
         return Err(ApiError::Other(StatusCode::GATEWAY_TIMEOUT, "not_in_force", text.into()));

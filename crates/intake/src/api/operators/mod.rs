@@ -89,6 +89,8 @@ pub async fn answer(
         (_, ["intakes", _]) => only("PUT, DELETE"),
         ("GET", ["servers"]) => servers::list(visit).await,
         ("POST", ["servers"]) => servers::join(visit, body).await,
+        ("POST", ["servers", "give-up"]) => servers::give_up(visit, body).await,
+        (_, ["servers", "give-up"]) => only("POST"),
         (_, ["servers"]) => only("GET, POST"),
         ("GET", ["drains"]) => servers::list_drains(visit).await,
         ("PUT" | "DELETE", ["drains", "servers", name]) => {

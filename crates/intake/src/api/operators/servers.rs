@@ -1,11 +1,14 @@
 //! `/v1/servers` and `/v1/drains`.
 
+use anyhow::anyhow;
 use http::{Method, StatusCode};
-use larkspur_protocol::Standing;
+use larkspur_protocol::{EdgeId, IDS_IN_A_MESSAGE, OperatorsWord, ServerName, Standing};
 use larkspur_publishers::{AuditAction, Operation, OperatorRole, check_edge_name};
 use larkspur_service::servers::{ServerPage, ServerQuery, page_size};
 use larkspur_service::{IntakeEntry, Secrets, random_u64};
 use larkspur_types::{Drain, DrainKind};
+use serde::Deserialize;
+use serde_json::json;
 
 use super::intakes;
 use super::visit::OperatorRequest;
@@ -62,6 +65,54 @@ pub async fn join(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result
         StatusCode::OK,
         &JoinedServer { secrets, intakes, seen_at: visit.head.peer.to_canonical() },
     ))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GivenUp {
+    server: Option<String>,
+    #[serde(default)]
+    unlisted: bool,
+}
+
+/// Takes an operator's word that servers are off, and waits until a majority no longer waits for their origin leases.
+pub async fn give_up(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result<ApiReply, ApiError> {
+    visit.require(OperatorRole::Administrator)?;
+    let (deadline, given_up) = (visit.came + visit.patience()?, visit.json(body).await?);
+    visit.require_majority()?;
+    let (words, whom) = match given_up {
+        GivenUp { server: None, unlisted: true } => {
+            (vec![OperatorsWord::UnlistedAreOff], "every unlisted server".into())
+        }
+        GivenUp { server: Some(name), unlisted: false } => {
+            (words_for(visit, &name).await?, format!("{name:?}"))
+        }
+        _ => return Err(ApiError::BadRequest("give either `server` or `\"unlisted\": true`".into())),
+    };
+    // Intakes of 0.5.0 could not read a new action.
+    visit.note(AuditAction::ChangeIntakes, format!("asked to give up {whom}")).await?;
+    for word in words {
+        let number = random_u64();
+        let tell =
+            |word| intakes::ask(visit, move |machine, now| Some(Ok(machine.take_word(now, number, word))));
+        while !tell(word.clone()).await? {
+            intakes::pause(visit, deadline).await?;
+        }
+    }
+    Ok(json_reply(StatusCode::OK, &json!({})))
+}
+
+async fn words_for(visit: &OperatorRequest<'_>, name: &str) -> Result<Vec<OperatorsWord>, ApiError> {
+    let name = name.parse().map_or_else(|_| ServerName::Enrolled(EdgeId::named(name)), ServerName::Address);
+    match intakes::ask(visit, move |machine, now| Some(Ok(machine.core().lease_holders(now, name)))).await? {
+        (silent, _) if !silent.is_empty() => {
+            Ok(silent.chunks(IDS_IN_A_MESSAGE).map(|ids| OperatorsWord::AreOff(ids.into())).collect())
+        }
+        (_, true) => Err(intakes::conflict(anyhow!("that server has been heard in the last few seconds"))),
+        (_, false) => Err(ApiError::NotFound(
+            "this intake waits for no server of that name or address: see `larkspur status` on each intake",
+        )),
+    }
 }
 
 pub async fn list_drains(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {

@@ -1,4 +1,4 @@
-//! `status --servers`, `node drain` and `node undrain`.
+//! `status --servers`, `node drain`, `node undrain` and `node give-up`.
 
 use std::process::ExitCode;
 
@@ -76,5 +76,35 @@ impl DrainArgs {
         operator.print_json(&changed)?;
         eprintln!("{}", changed.error.as_deref().unwrap_or("That is in force everywhere."));
         Ok(u8::from(changed.error.is_some()).into())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct GiveUpArgs {
+    /// Its name or address, as `larkspur status` shows it. Its cache must be off too
+    #[arg(required_unless_present = "unlisted", conflicts_with = "unlisted")]
+    server: Option<String>,
+    /// Every server that `larkspur status --servers` does not list, as after a restore
+    #[arg(long)]
+    unlisted: bool,
+    /// How long to wait until the intakes have taken your word. After that, exit 1
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    timeout_s: u32,
+    #[command(flatten)]
+    operator: Operator,
+}
+
+impl GiveUpArgs {
+    pub fn send(self) -> Result<ExitCode> {
+        const DONE: &str = "The intakes have taken your word. If such a server still runs, it can serve a former origin's \
+                            pages, or stale ones, after receipts say done, until its origin lease ends.";
+        let Self { server, unlisted, timeout_s, operator } = self;
+        let body = json!({"server": server, "unlisted": unlisted}).to_string().into();
+        let reply = operator.intakes()?.ask(Method::POST, "/v1/servers/give-up?", body, timeout_s)?;
+        let reply: serde_json::Value = reply.with_context(|| operator.no_intake())?;
+        let error = reply["error"].as_str();
+        operator.print_json(&json!({"in_force": error.is_none()}))?;
+        eprintln!("{}", error.unwrap_or(DONE));
+        Ok(u8::from(error.is_some()).into())
     }
 }

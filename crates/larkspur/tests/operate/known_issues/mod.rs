@@ -2,4 +2,3 @@
 
 mod configs;
 mod reports;
-mod reroutes;

@@ -1,4 +1,4 @@
-//! A change of origin waits for a lease that no edge holds any longer.
+//! A change of origin waits for no lease of an edge that has gone.
 
 use std::fs;
 
@@ -39,8 +39,7 @@ fn assert_reroute_is_done(machines: &Machines) {
 }
 
 #[test]
-#[should_panic(expected = "the change of origin hangs")]
-fn known_issue_a_goodbye_that_one_intake_missed_hangs_a_change_of_origin() {
+fn a_goodbye_that_one_intake_missed_hangs_no_change_of_origin() {
     let mut machines = start_intakes();
     // Without Chicago, London must know every lease for this change to be done, and must store the edge's.
     machines.daemons[2] = None;
@@ -56,8 +55,7 @@ fn known_issue_a_goodbye_that_one_intake_missed_hangs_a_change_of_origin() {
 }
 
 #[test]
-#[should_panic(expected = "the change of origin hangs")]
-fn known_issue_new_keys_for_a_running_edge_hang_a_change_of_origin() {
+fn new_keys_for_a_running_edge_hang_no_change_of_origin() {
     let mut machines = start_intakes();
     start_edge(&mut machines);
     let site = &machines.site;
@@ -69,8 +67,7 @@ fn known_issue_new_keys_for_a_running_edge_hang_a_change_of_origin() {
 }
 
 #[test]
-#[should_panic(expected = "the change of origin hangs")]
-fn known_issue_a_crashed_edge_at_a_new_address_hangs_a_change_of_origin() {
+fn a_crashed_edge_at_a_new_address_hangs_no_change_of_origin() {
     let mut machines = start_intakes();
     start_edge(&mut machines);
     stop_edge(&mut machines, Signal::KILL);
@@ -80,4 +77,26 @@ fn known_issue_a_crashed_edge_at_a_new_address_hangs_a_change_of_origin() {
     let _edge = site.start(&name);
     site.await_status(4, |status| status["ready"] == true);
     assert_reroute_is_done(&machines);
+}
+
+#[test]
+fn a_dead_edge_that_is_given_up_hangs_no_change_of_origin() {
+    let mut machines = start_intakes();
+    start_edge(&mut machines);
+    assert!(machines.site.refused(&machines.on(0, "node give-up lima-9")).contains("no server of that name"));
+    stop_edge(&mut machines, Signal::KILL);
+    run_until_done(&machines, &machines.on(0, "node give-up lima-1"));
+    assert_reroute_is_done(&machines);
+}
+
+#[test]
+fn a_drain_shows_as_soon_as_it_is_in_force() {
+    let mut machines = start_intakes();
+    start_edge(&mut machines);
+    let (client, url) = (crate::common::client(), format!("http://{}:8080/readyz", machines.site.ip(EDGE)));
+    for _ in 0..20 {
+        machines.run(0, "node drain lima-1");
+        assert_eq!(client.get(&url).send().unwrap().status(), 503);
+        machines.run(0, "node undrain lima-1");
+    }
 }

@@ -1,0 +1,150 @@
+//! Origin leases that end early: by a goodbye, or on an operator's word.
+
+use larkspur_protocol::{EdgeId, OperatorsWord, RosterChange, ServerName};
+
+use super::{assert_change_is_done_within, assert_change_waits_for, cut_off_with_a_lease_from, network};
+use crate::network::{Net, NodeId, edge_keys, intake_keys, ms, secs};
+
+fn listed(net: &Net, intake: NodeId) -> u32 {
+    net.intake_status(intake).cities.iter().map(|city| city.servers).sum()
+}
+
+fn is_heeded(net: &mut Net, word: OperatorsWord) -> bool {
+    let number = net.now().as_millis() as u64;
+    (0..20).any(|_| {
+        net.run(ms(200));
+        net.with_intake(0, |intake, now, _| intake.take_word(now, number, word.clone()))
+    })
+}
+
+#[test]
+fn intakes_learn_of_the_goodbyes_that_they_missed() {
+    for uses_origins in [true, false] {
+        let (mut net, edges) = network(3);
+        for (intake, edge) in edges.into_iter().enumerate() {
+            net[edge].uses_origins = uses_origins;
+            net.restart(edge);
+            net.run(secs(2));
+            net.isolate(&[intake]);
+            net.run(secs(1));
+            net.leave(edge);
+            net.run(secs(30));
+            net.heal();
+        }
+        net.run_until(secs(5), |net| (0..3).all(|intake| listed(net, intake) == 0));
+        assert_change_is_done_within(&mut net, 2, secs(10));
+    }
+}
+
+#[test]
+fn a_goodbye_is_repeated_until_a_majority_has_heard_it() {
+    let (mut net, [edge, _]) = network(3);
+    let is_heard = |net: &Net| net[edge].edge().unwrap().are_goodbyes_heard();
+    (0..2).for_each(|intake| net.cut(edge, intake));
+    net[edge].edge_mut().unwrap().end_origin_lease();
+    net.run_while(secs(3), |net| !is_heard(net));
+    net.heal();
+    net.run_until(secs(1), is_heard);
+    net.run_while(secs(2), |net| !net.has_origin_lease(edge));
+    net.crash(edge);
+    assert_change_is_done_within(&mut net, 0, secs(10));
+}
+
+#[test]
+fn a_server_with_the_same_keys_and_address_speaks_for_no_other_without_proof() {
+    let (mut net, [edge, _]) = network(3);
+    let first = std::mem::take(&mut net[edge].lineage);
+    net.restart(edge);
+    let version = net.acknowledged_change(0, b"b");
+    net.run_while(secs(70), |net| net.routes_done() < version);
+    net[edge].lineage.extend(first);
+    net.restart(edge);
+    net.run_until(secs(3), |net| net.routes_done() >= version);
+}
+
+#[test]
+fn a_former_names_lease_ends_once_the_new_name_has_one_even_if_it_is_revoked() {
+    let (mut net, [edge, _]) = network(3);
+    net.isolate(&[edge]);
+    net[edge].edge_mut().unwrap().set_keys(intake_keys().enrol(EdgeId::named("new")));
+    (0..3).for_each(|it| net.with_intake(it, |intake, _, _| intake.set_revoked([edge_keys(edge).id].into())));
+    assert_change_waits_for(&mut net, 0, edge);
+}
+
+#[test]
+fn a_name_that_comes_back_after_its_goodbye_gets_no_lease() {
+    let (mut net, [edge, _]) = network(3);
+    for keys in [intake_keys().enrol(EdgeId::named("new")), edge_keys(edge)] {
+        net[edge].edge_mut().unwrap().set_keys(keys);
+        net.run(secs(5));
+    }
+    net.isolate(&[edge]);
+    assert_change_is_done_within(&mut net, 0, secs(10));
+    assert!(!net.has_origin_lease(edge));
+}
+
+#[test]
+fn an_operator_can_give_up_only_a_silent_server_and_only_until_it_is_heard_again() {
+    let (mut net, [edge, _]) = network(3);
+    let id = (edge_keys(edge).id, net[edge].config.incarnation);
+    assert!(!is_heeded(&mut net, OperatorsWord::AreOff(vec![id])));
+    net.run(secs(6));
+    net.isolate(&[edge]);
+    net.run(secs(4));
+    assert_eq!(
+        net[0].intake().unwrap().lease_holders(net[0].now(), ServerName::Enrolled(id.0)),
+        (vec![id], false)
+    );
+    net[2].is_paused = true;
+    net.excused.push(edge);
+    assert!(is_heeded(&mut net, OperatorsWord::AreOff(vec![id])));
+    assert_change_is_done_within(&mut net, 0, secs(10));
+
+    net[2].is_paused = false;
+    net.heal();
+    net.run(secs(3));
+    net.excused.clear();
+    net.isolate(&[edge]);
+    assert_change_waits_for(&mut net, 0, edge);
+}
+
+#[test]
+fn a_word_on_unlisted_servers_leaves_the_wait_for_a_listed_one() {
+    let (mut net, [edge, _]) = network(3);
+    for intake in 0..3 {
+        net[intake].host.disk.origin_leases = Default::default();
+        net.restart(intake);
+    }
+    net.run(secs(10));
+    net.isolate(&[edge]);
+    assert!(is_heeded(&mut net, OperatorsWord::UnlistedAreOff));
+    assert_change_waits_for(&mut net, 0, edge);
+}
+
+#[test]
+fn giving_up_an_intake_after_a_power_cut_costs_no_wait_and_forgets_no_lease() {
+    let (mut net, [edge, _]) = network(3);
+    net.step = ms(1);
+    cut_off_with_a_lease_from(&mut net, edge, &[0]);
+    (0..3).for_each(|intake| net.crash(intake));
+    (0..2).for_each(|intake| net.restart(intake));
+    net.run(secs(10));
+    net.with_intake(0, |intake, _, _| intake.trust_disks());
+    net.run(secs(2));
+    let removal = RosterChange::Remove { city: "intake-2".into() };
+    net.with_intake(0, |intake, now, _| intake.change_roster(now, removal)).unwrap();
+    net.run_until(secs(90), |net| net.status(0).roster.voters().count() == 2);
+    net.run(secs(1));
+    assert_change_waits_for(&mut net, 0, edge);
+}
+
+#[test]
+fn a_step_of_the_clock_takes_only_its_size_off_the_lease() {
+    let (mut net, [edge, _]) = network(3);
+    net.isolate(&[edge]);
+    let until = net[edge].host.origins_until;
+    net[edge].lose_at_most(Some(secs(3)));
+    assert!(!net.is_serving(edge) && net[edge].host.origins_until == until - secs(3));
+    net[edge].lose_at_most(Some(secs(3660)));
+    assert!(!net.has_origin_lease(edge));
+}
