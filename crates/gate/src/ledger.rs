@@ -329,6 +329,9 @@ impl<'a> Ledger<'a> {
         if let spare @ 1.. = self.header.spare.swap(0, AcqRel) {
             number_in(&self.header.current).inspect(|&it| self.header.editions[it].store(random(), Release));
             self.header.current.store(spare, Release);
+        } else if self.numbers().len() == 1 && self.has_filled(16) {
+            // There is no room for a second. In a volume that went on filling, each purge would search every bucket.
+            self.forget(0);
         }
     }
 

@@ -11,6 +11,8 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use rustc_hash::FxBuildHasher;
 
 const ENTRIES: usize = 1 << 16;
+/// Only purges may take the last of them, since one that finds no room stays pending for good.
+const KEPT_FOR_PURGES: usize = ENTRIES / 4;
 const CELLS: usize = 1 << 14;
 const IS_PURGE: u64 = 1 << 63;
 
@@ -57,7 +59,8 @@ impl ErrandInbox {
                 (u64::from_le_bytes(purge.to_bytes()), issued_by.as_nanos() | IS_PURGE)
             }
         };
-        let next = |head: u64| (head < self.tail.load(Acquire) + ENTRIES as u64).then_some(head + 1);
+        let room = if second & IS_PURGE == 0 { ENTRIES - KEPT_FOR_PURGES } else { ENTRIES };
+        let next = |head: u64| (head < self.tail.load(Acquire) + room as u64).then_some(head + 1);
         if let Ok(number) = self.head.fetch_update(AcqRel, Acquire, next) {
             let words = self.entries[number as usize % ENTRIES].iter();
             words
@@ -69,8 +72,34 @@ impl ErrandInbox {
     /// No earlier than the date of any purge of the key that the agent has yet to apply. Ask before the tables.
     pub fn pending(&self, key: Fingerprint) -> Option<Time> {
         let [sum, date] = self.cell(key);
-        let sum = sum.load(Acquire);
-        (sum == weight(key) || sum as u32 > 1).then(|| Time::from_nanos(date.load(Acquire)))
+        let may_have_key = |sum: u64| sum == weight(key) || sum as u32 > 1;
+        let latest = || Time::from_nanos(date.load(Acquire));
+        let first = sum.load(Acquire);
+        if first as u32 <= 1 {
+            return may_have_key(first).then(latest);
+        }
+        // Several share the cell, so their entries must tell. Read in this order, the sum has each entry of the range.
+        let (head, mut rest, mut own) = (self.head(), sum.load(Acquire), None);
+        for number in self.tail.load(Acquire)..head {
+            if let Some(Errand::Purge(purge, issued_by)) = self.read(number)
+                && std::ptr::eq(self.cell(purge.fingerprint()), self.cell(key))
+            {
+                rest = rest.wrapping_sub(weight(purge.fingerprint()));
+                own = own.max((purge.fingerprint() == key).then_some(issued_by));
+            }
+        }
+        may_have_key(rest).then(latest).or(own)
+    }
+
+    /// `None` if the entry is half written, or has been used again.
+    fn read(&self, number: u64) -> Option<Errand> {
+        let [first, second, hash] =
+            self.entries[number as usize % ENTRIES].each_ref().map(|it| it.load(Acquire));
+        let purge = Purge::from_bytes(first.to_le_bytes());
+        (hash == seal(number, first, second)).then(|| match second & IS_PURGE {
+            0 => Errand::Index(purge.fingerprint()),
+            _ => Errand::Purge(purge, Time::from_nanos(second & !IS_PURGE)),
+        })
     }
 
     /// Says that a purge which was taken has been applied.
@@ -91,22 +120,13 @@ impl ErrandInbox {
     pub fn take(&self, overdue: u64) -> Option<Errand> {
         loop {
             let number = Some(self.tail.load(Relaxed)).filter(|&tail| tail < self.head())?;
-            let [first, second, hash] =
-                self.entries[number as usize % ENTRIES].each_ref().map(|it| it.load(Acquire));
-            let is_whole = hash == seal(number, first, second);
-            if !is_whole && number >= overdue {
+            let errand = self.read(number);
+            if errand.is_none() && number >= overdue {
                 return None;
             }
             self.tail.store(number + 1, Release);
-            let (purge, time) =
-                (Purge::from_bytes(first.to_le_bytes()), Time::from_nanos(second & !IS_PURGE));
-            if is_whole {
-                let is_purge = second & IS_PURGE != 0;
-                return Some(if is_purge {
-                    Errand::Purge(purge, time)
-                } else {
-                    Errand::Index(purge.fingerprint())
-                });
+            if errand.is_some() {
+                return errand;
             }
         }
     }

@@ -387,3 +387,23 @@ fn a_drop_that_the_agent_has_yet_to_apply_spares_other_pages() {
         assert!(bystanders.iter().all(|stamp| site.cache.verdict(stamp) == Verdict::Serve));
     }
 }
+
+#[test]
+fn drops_that_pile_up_while_the_agent_is_away_spare_other_pages() {
+    let site = Site::new(ROOMY);
+    let fill = |page: u32| {
+        let mut fetch = site.cache.begin();
+        fetch.name_page(&page.to_le_bytes());
+        fetch.be_variant();
+        finish(fetch, "a")
+    };
+    let (bystanders, dropped) = (Vec::from_iter((0..500).map(fill)), Vec::from_iter((500..8500).map(fill)));
+    // Their keys fill the inbox.
+    (8500..75_000).for_each(|page| drop(fill(page)));
+    dropped.iter().for_each(|stamp| site.cache.0.drop_copies(stamp.as_bytes(), true));
+    for _ in 0..2 {
+        assert!(dropped[..500].iter().all(|stamp| site.cache.verdict(stamp) == Verdict::Refetch));
+        assert!(bystanders.iter().all(|stamp| site.cache.verdict(stamp) != Verdict::Refetch));
+        site.agent.purger().keep_up();
+    }
+}
