@@ -6,6 +6,8 @@
 //! is unguarded, unless a cache vouches for it now or nothing has taken its connections since one did. A cache that has
 //! never attended, or listens elsewhere, is left to the load balancer's health check.
 
+mod paused;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -39,6 +41,8 @@ pub struct CacheWatch {
     last_read: Option<(Instant, Vec<u64>)>,
     /// For the sockets that nobody vouches for, by the lowest inode at each address.
     knocks: BTreeMap<u64, Knock>,
+    /// Those of them that no paused process has.
+    idle: BTreeSet<u64>,
     /// Where those that wait came from. The next agent looks for them in the sockets' queues.
     sources: BTreeMap<u64, SocketAddr>,
     sources_file: ListFile,
@@ -59,6 +63,7 @@ impl CacheWatch {
             listeners: Vec::new(),
             last_read: None,
             knocks: BTreeMap::new(),
+            idle: BTreeSet::new(),
             sources: sources_file.read().lines().filter_map(parse_source).collect(),
             sources_file,
             last_look: None,
@@ -153,7 +158,7 @@ impl CacheWatch {
             }
         }
         let (mut earlier, mut impostor) = (std::mem::take(&mut self.knocks), None);
-        let now = Instant::now();
+        let (now, was_idle) = (Instant::now(), std::mem::take(&mut self.idle));
         let has_watched = self.last_look.replace(now).is_some_and(|last| now - last < LONGEST_GAP);
         for (place, sockets) in suspects {
             let inode = sockets.iter().map(|socket| socket.inode).min().expect("each place has one");
@@ -166,7 +171,14 @@ impl CacheWatch {
                     None => Knock::Answered,
                 }
             });
-            if !knock.finds_idle(place, &sockets) {
+            let mut is_idle = knock.finds_idle(place, &sockets);
+            // It may have served readers and been paused before the knock. If the agent cannot tell, receipts wait.
+            if is_idle && !was_idle.contains(&inode) && paused::may_hold(inode).unwrap_or(true) {
+                (knock, is_idle) = (Knock::Answered, false);
+            }
+            if is_idle {
+                self.idle.insert(inode);
+            } else {
                 impostor.get_or_insert_with(|| place.clone());
             }
             self.knocks.insert(inode, knock);

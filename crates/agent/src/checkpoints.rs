@@ -15,8 +15,8 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const BYTES_PER_S: f64 = (1 << 20) as f64;
 /// Unused writes are saved up for this long, so that filling a cache or rewriting the file delays no checkpoint.
 const CREDIT: Duration = Duration::from_secs(300);
-/// Reading a large index takes at most a quarter of a percent of a core.
-const REST_PER_WORK: u32 = 400;
+/// Reading a large index takes at most a tenth of a core. One of the default size then needs no more rest than [`INTERVAL`].
+const REST_PER_WORK: u32 = 9;
 
 /// How the checkpoints are going.
 #[derive(Clone, Default)]
@@ -101,6 +101,11 @@ mod tests {
             now = now + budget.spend(now, 100 << 20, Duration::ZERO);
         }
         assert_eq!(now - Time::ZERO + CREDIT, Duration::from_secs(100 * 100));
-        assert_eq!(WriteBudget::new(now).spend(now, 0, Duration::from_secs(1)), Duration::from_secs(400));
+        assert_eq!(WriteBudget::new(now).spend(now, 0, Duration::from_secs(1)), Duration::from_secs(9));
+    }
+
+    #[test]
+    fn reading_a_full_index_of_the_default_size_delays_nothing() {
+        assert_eq!(WriteBudget::new(Time::ZERO).spend(Time::ZERO, 0, Duration::from_millis(550)), INTERVAL);
     }
 }
