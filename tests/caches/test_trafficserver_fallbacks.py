@@ -5,11 +5,10 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
 
 import traffic_server
-from known_issue import known_issue
 from rig import HANGS_UP, PAGES, PATIENCE_S, Origin, OriginServer, Page, Reply, eventually, free_port
 from shielded import serving
 from sites import Site
@@ -96,7 +95,6 @@ class Fallbacks(Case):
                 for reply in pool.map(site.get, [path] * 16, ["p3.example"] * 16):
                     self.assertEqual((reply.body, reply.cache_status[-14:]), (b"1", "stale-if-error"))
 
-    @known_issue("had no copy to fall back on")
     def test_a_publishers_choice_holds_for_a_reader_who_gives_up_waiting_for_another(self) -> None:
         self.cluster.publisher("set", "p4", "--serve-stale-s", "3600")
         self.addCleanup(self.cluster.publisher, "set", "p4", "--serve-stale-s", "0")
@@ -115,9 +113,11 @@ class Fallbacks(Case):
             )
             eventually("the origin is asked", lambda: page.requests[asked:])
             page.hold = None
-            status = site.get(path, "p4.example").status
+            second = pool.submit(site.get, path, "p4.example")
+            # Traffic Server gives up waiting after 50 ms. On a slower machine, this round only shows less.
+            wait([second], 0.4)
             release.set()
-        return status
+        return second.result().status
 
     def test_a_reader_who_finds_another_revalidating_gets_no_purged_copy(self) -> None:
         for action in range(6):

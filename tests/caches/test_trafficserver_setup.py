@@ -37,3 +37,11 @@ class Refusals(Case):
                 )
                 self.assertIn(words, ended.stderr)
                 self.assertNotEqual(ended.returncode, 0)
+
+    def test_debians_esi_is_refused_unless_memory_is_zeroed(self) -> None:
+        for config in Config(PLAIN, plugins="esi.so"), Config(f"{PLAIN} @plugin=esi.so"):
+            command = traffic_server.command(self.write(config).folder)
+            command.remove(traffic_server.ZEROED_MEMORY)
+            ended = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+            self.assertIn(traffic_server.ZEROED_MEMORY, ended.stderr)
+            self.assertNotEqual(ended.returncode, 0)

@@ -6,10 +6,12 @@
 mod bypass;
 mod conditions;
 mod entry;
+mod esi;
 mod exchange;
 mod fallback;
 mod fetch;
 mod head;
+mod hidden;
 mod hooks;
 mod names;
 mod parts;

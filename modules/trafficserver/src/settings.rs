@@ -6,6 +6,7 @@ use std::path::Path;
 
 use larkspur_policy::{DEFAULT_GATE, SharedGate};
 
+use crate::esi;
 use crate::route::Upstream;
 use crate::sys::*;
 
@@ -21,6 +22,7 @@ impl PluginSettings {
         // SAFETY: the text lasts as long as the process.
         let folder = unsafe { CStr::from_ptr(TSConfigDirGet()) }.to_string_lossy();
         check_plugins(&folder, &words[0])?;
+        esi::check(&folder)?;
         check_records()?;
         let (mut gate, mut intakes) = (DEFAULT_GATE, Vec::new());
         let mut rest = words[1..].iter().map(String::as_str);

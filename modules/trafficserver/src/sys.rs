@@ -72,6 +72,8 @@ pub struct FetchEvents([c_int; 3]);
 unsafe extern "C" {
     pub safe fn TSTrafficServerVersionGetMajor() -> c_int;
     pub safe fn TSTrafficServerVersionGetMinor() -> c_int;
+    pub safe fn TSTrafficServerVersionGetPatch() -> c_int;
+    pub safe fn TSPluginDirGet() -> *const c_char;
     pub safe fn TSPluginDSOReloadEnable(is_enabled: c_int) -> c_int;
     pub safe fn TSConfigDirGet() -> *const c_char;
     pub safe fn TSEventThreadSelf() -> Handle;
@@ -110,6 +112,7 @@ unsafe extern "C" {
     ) -> Handle;
 
     pub fn TSHttpTxnHookAdd(txn: Handle, hook: c_int, continuation: Handle);
+    pub fn TSHttpTxnRedoCacheLookup(_: Handle, url: *const u8, length: c_int) -> c_int;
     pub fn TSHttpTxnReenable(txn: Handle, event: c_int);
     pub fn TSHttpTxnClientReqGet(txn: Handle, buffer: &mut Handle, head: &mut Handle) -> c_int;
     pub fn TSHttpTxnClientRespGet(txn: Handle, buffer: &mut Handle, head: &mut Handle) -> c_int;

@@ -94,6 +94,11 @@ impl Transaction {
         assert_eq!(unsafe { TSHttpTxnConfigIntSet(self.0, key_of(name), value) }, TS_SUCCESS, "{name}");
     }
 
+    /// Only for a miss. Returns whether Traffic Server will search this cache key once this hook has ended.
+    pub fn redo_lookup(&self, key: &[u8]) -> bool {
+        unsafe { TSHttpTxnRedoCacheLookup(self.0, key.as_ptr(), key.len() as c_int) == TS_SUCCESS }
+    }
+
     pub fn control(&self, control: c_int) -> bool {
         unsafe { TSHttpTxnCntlGet(self.0, control) }
     }

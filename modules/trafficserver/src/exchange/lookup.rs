@@ -6,6 +6,7 @@ use super::{Exchange, NextHook, store_only_template};
 use crate::conditions;
 use crate::fallback::{self, FoundCopy, StaleTerms};
 use crate::head::MessageHead;
+use crate::hidden::{self, HiddenCopy};
 use crate::retry::Attempts;
 use crate::route::{self, ShieldRoute};
 use crate::stand_in::{self, StandIn};
@@ -21,6 +22,10 @@ impl Exchange {
     /// It runs again after a failure to get the write lock, and for each redirect that is followed.
     pub(super) fn judge_copy(&mut self, transaction: &Transaction) -> Option<NextHook> {
         let status = transaction.lookup_status().filter(|&status| status != TS_CACHE_LOOKUP_SKIPPED)?;
+        if status == TS_CACHE_LOOKUP_MISS && !self.was_looked_up && hidden::look_again(transaction) {
+            self.was_looked_up = true;
+            return None;
+        }
         self.names.note(&transaction.request()?);
         if self.names.has_query() {
             self.names.note_key(&transaction.cache_key().unwrap_or_default());
@@ -70,6 +75,7 @@ impl Exchange {
                 TS_CACHE_LOOKUP_HIT_STALE
             });
         }
+        self.hidden = self.stand_in.map(HiddenCopy::of);
         (self.was_looked_up, self.served) = (true, if is_hit { Served::Hit } else { Served::Fetched });
         (!is_hit || is_template).then_some(NextHook::ComeLast(TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK))
     }

@@ -17,6 +17,7 @@ use larkspur_policy::{self as policy, Served, Visit};
 use crate::fallback::FoundCopy;
 use crate::fetch::{DEMAND, OriginFetch};
 use crate::head::MessageHead;
+use crate::hidden::HiddenCopy;
 use crate::names::{READER, RequestNames};
 use crate::parts::Whole;
 use crate::relay::Relay;
@@ -58,6 +59,7 @@ pub struct Exchange {
     has_met_copy: bool,
     /// The hash of its cache key, if it is to stand in for a failure, until a reply shows that it is not needed.
     stand_in: Option<u64>,
+    hidden: Option<HiddenCopy>,
     /// The status of the latest upstream reply, as it came.
     heard_status: u16,
     /// Those of a fetch that begins at a shield.
@@ -97,6 +99,7 @@ impl Exchange {
             found: None,
             has_met_copy: false,
             stand_in: None,
+            hidden: None,
             heard_status: 0,
             attempts: None,
             route: None,
