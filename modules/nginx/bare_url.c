@@ -1,104 +1,82 @@
 #include "bare_url.h"
-#include "trial.h"
+#include "replay.h"
 
-static bool holds_query(larkspur_text value, larkspur_text query) {
-    const char *mark = query.length && value.length ? memchr(value.data, '?', value.length) : NULL;
-    return mark && memmem(mark + 1, value.data + value.length - mark - 1, query.data, query.length);
+extern ngx_module_t ngx_http_proxy_module __attribute__((weak));
+
+#if __has_include(<ngx_http_proxy_module.h>)
+#include <ngx_http_proxy_module.h>
+#else
+/* How the proxy module's settings begin, in the releases that have no header for them. */
+typedef struct {
+    ngx_http_upstream_conf_t upstream;
+    ngx_array_t *body_script[3];
+    ngx_str_t body;
+    struct {
+        ngx_array_t *script[3];
+        ngx_hash_t names;
+    } headers[2];
+    ngx_array_t *headers_source, *proxy_lengths, *proxy_values;
+} ngx_http_proxy_loc_conf_t;
+#endif
+
+typedef enum { SAME_KEY, OTHER_KEY, UNKNOWN_KEY } likeness_t;
+
+/* The default key ends in the URL for the origin. If proxy_pass has variables, nginx reuses what it has made of them. */
+static likeness_t compare_passed_url(ngx_http_request_t *r, ngx_http_request_t *copy, ngx_str_t real, ngx_str_t tried) {
+    const ngx_http_proxy_loc_conf_t *own = ngx_http_get_module_loc_conf(r, ngx_http_proxy_module);
+    const ngx_http_proxy_loc_conf_t *proxy = ngx_http_get_module_loc_conf(copy, ngx_http_proxy_module);
+    if (proxy->proxy_lengths != own->proxy_lengths)
+        return UNKNOWN_KEY;
+    if (!proxy->proxy_lengths || tried.data != real.data || real.data == r->unparsed_uri.data)
+        return is_same_text(real, tried) ? SAME_KEY : OTHER_KEY;
+    ngx_str_t url;
+    if (!ngx_http_script_run(copy, &url, proxy->proxy_lengths->elts, 0, proxy->proxy_values->elts))
+        return UNKNOWN_KEY;
+    /* nginx may have supplied the first slash. */
+    size_t length = real.len - 1;
+    return url.len >= length && !ngx_memcmp(url.data + url.len - length, real.data + 1, length) ? SAME_KEY : OTHER_KEY;
 }
 
-static bool is_named(const ngx_http_variable_t *kind, const char *name) {
-    return is_same_text(kind->name, (ngx_str_t){ngx_strlen(name), (u_char *)name});
-}
-
-/*
- * Whether a query in some value is a copy of the reader's. It may only look like that, as when the config supplies a default.
- * So the config must have read the query whole, and have no variable of its own that could have supplied any of it.
- * Which variables can go into a value is known only if it comes from a `set`.
- */
-static bool is_copied(const ngx_http_request_t *r, ngx_str_t query, bool is_from_set) {
-    const ngx_http_core_main_conf_t *core = ngx_http_get_module_main_conf(r, ngx_http_core_module);
-    const ngx_http_variable_t *kinds = core->variables.elts;
-    const main_conf_t *conf = ngx_http_get_module_main_conf(r, ngx_http_larkspur_module);
-    bool was_read = false;
-    for (ngx_uint_t index = 0; index < core->variables.nelts; index++) {
-        const ngx_http_variable_t *kind = &kinds[index];
-        larkspur_text value = {(const char *)r->variables[index].data, r->variables[index].len};
-        if (!r->variables[index].valid || !value.length)
-            continue;
-        bool is_mapped = !(kind->flags & NGX_HTTP_VAR_WEAK) && kind->data;
-        bool is_part = memmem(query.data, query.len, value.data, value.length) && (!is_from_set || is_source(conf, index));
-        if (is_named(kind, "request_uri") || is_named(kind, "args") || is_named(kind, "query_string"))
-            was_read = true;
-        else if (kind->flags & NGX_HTTP_VAR_CHANGEABLE && (is_part || (is_mapped && holds_query(value, text(query)))))
-            return false;
-    }
-    return was_read;
-}
-
-/* Whether a value that nginx cannot work out again has the query in it, as sent or as rewritten. */
-static bool has_requests_query(const ngx_http_request_t *r, larkspur_text value, bool is_from_set) {
-    size_t start = ngx_min(path_length(text(r->unparsed_uri)) + 1, r->unparsed_uri.len);
-    ngx_str_t sent = {r->unparsed_uri.len - start, r->unparsed_uri.data + start};
-    return (holds_query(value, text(sent)) && is_copied(r, sent, is_from_set)) ||
-           (holds_query(value, text(r->args)) && is_copied(r, r->args, is_from_set));
-}
-
-/* The request's variables, less those that nginx can work out again. It cannot repeat a `set` or a named capture. */
-static ngx_http_variable_value_t *assigned_variables(ngx_http_request_t *r) {
-    const ngx_http_core_main_conf_t *core = ngx_http_get_module_main_conf(r, ngx_http_core_module);
-    const ngx_http_variable_t *kinds = core->variables.elts;
-    ngx_http_variable_value_t *values = ngx_pcalloc(r->pool, core->variables.nelts * sizeof *values);
-    for (ngx_uint_t index = 0; values && index < core->variables.nelts; index++) {
-        bool is_capture = kinds[index].flags & NGX_HTTP_VAR_CHANGEABLE && !kinds[index].data;
-        if (!(kinds[index].flags & NGX_HTTP_VAR_WEAK || is_capture))
-            continue;
-        values[index] = r->variables[index];
-        larkspur_text value = {(const char *)values[index].data, values[index].len};
-        if (values[index].valid && has_requests_query(r, value, kinds[index].flags & NGX_HTTP_VAR_WEAK))
-            values[index].len = path_length(value);
-    }
-    return values;
-}
-
-/* Has nginx make the key as if there were no query, and puts the request back as it was. */
-static ngx_int_t make_bare_key(ngx_http_request_t *r, ngx_array_t *bare) {
-    ngx_http_variable_value_t *variables = assigned_variables(r);
-    ngx_http_cache_t tried = {0}, *cache = r->cache;
-    if (!variables || ngx_array_init(&tried.keys, r->pool, 2, sizeof(ngx_str_t)) != NGX_OK)
-        return NGX_ERROR;
-    const ngx_str_t args = r->args, unparsed_uri = r->unparsed_uri, upstream_uri = r->upstream->uri;
-    real_values_t real = ngx_larkspur_begin_trial(r, variables);
-    r->args.len = 0;
-    r->unparsed_uri.len = path_length(text(r->unparsed_uri));
-    r->cache = &tried;
-    ngx_int_t outcome = r->upstream->create_key(r);
-    r->cache = cache;
-    r->args = args;
-    r->unparsed_uri = unparsed_uri;
+/* Has nginx make the key for a replay of the request. */
+static likeness_t try_key(ngx_http_request_t *r, replay_mode_t mode, ngx_http_request_t *copy) {
+    replay_end_t end = ngx_larkspur_replay(r, mode, copy);
+    if (end != REPLAY_ARRIVED)
+        return end == REPLAY_ANSWERED ? OTHER_KEY : UNKNOWN_KEY;
+    ngx_http_cache_t tried = {0};
+    if (ngx_array_init(&tried.keys, r->pool, 2, sizeof(ngx_str_t)) != NGX_OK)
+        return UNKNOWN_KEY;
+    const ngx_str_t upstream_uri = r->upstream->uri;
+    copy->cache = &tried;
+    ngx_int_t outcome = r->upstream->create_key(copy);
+    copy->cache = NULL;
     r->upstream->uri = upstream_uri;
-    ngx_larkspur_end_trial(r, real);
-    *bare = tried.keys;
-    return outcome;
-}
-
-static bool is_same_key(const ngx_array_t *key, const ngx_array_t *bare) {
-    const ngx_str_t *parts = key->elts, *bare_parts = bare->elts;
-    for (ngx_uint_t part = 0; part < key->nelts; part++)
-        if (part == bare->nelts || !is_same_text(parts[part], bare_parts[part]))
-            return false;
-    return true;
+    if (outcome != NGX_OK || tried.keys.nelts != r->cache->keys.nelts)
+        return UNKNOWN_KEY;
+    const ngx_str_t *real = r->cache->keys.elts, *parts = tried.keys.elts;
+    if (!is_same_text(real[0], parts[0]))
+        return OTHER_KEY;
+    return is_default_key(r->cache) ? compare_passed_url(r, copy, real[1], parts[1]) : SAME_KEY;
 }
 
 ngx_int_t ngx_larkspur_try_bare_url(ngx_http_request_t *r, larkspur_request *request) {
     if (!r->args.len && path_length(text(r->unparsed_uri)) == r->unparsed_uri.len)
         return NGX_OK;
-    /* The default key ends in the URL for the origin, which a proxy_pass with variables has already made. */
-    const ngx_str_t *parts = r->cache->keys.elts;
-    if (is_default_key(r->cache) && has_requests_query(r, text(parts[1]), false))
-        return NGX_OK;
-    ngx_array_t bare;
-    if (make_bare_key(r, &bare) != NGX_OK)
+    /* A variable's module may keep a pointer to it until the request ends. */
+    ngx_http_request_t *copy = ngx_palloc(r->pool, sizeof *copy);
+    if (!copy)
         return NGX_ERROR;
-    request->ignores_query = is_same_key(&r->cache->keys, &bare);
+    /* The scripts have given their warnings once already. */
+    ngx_uint_t log_level = r->connection->log->log_level;
+    r->connection->log->log_level = ngx_min(log_level, NGX_LOG_ERR);
+    bool is_shared = try_key(r, WITHOUT_READERS_QUERY, copy) != OTHER_KEY;
+    bool gains_query = copy->args.len;
+    /* Another key shows nothing unless a replay with the query comes to the real one. */
+    is_shared = is_shared || (ngx_larkspur_has_run_script(r) && try_key(r, WITH_QUERY, copy) != SAME_KEY);
+    if (is_shared)
+        request->needless_query = text(ngx_larkspur_first_query(r));
+    if (gains_query || !is_same_text(r->args, ngx_larkspur_first_query(r)))
+        is_shared = try_key(r, WITHOUT_ANY_QUERY, copy) == SAME_KEY;
+    request->ignores_query = is_shared;
+    r->connection->log->log_level = log_level;
     return NGX_OK;
 }

@@ -28,10 +28,15 @@ static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
     if (!reader->is_refused)
         ngx_larkspur_judge(r, reader);
     larkspur_usable usable = larkspur_refill_replaces(reader->fetch->refill, gate_of(r), &reader->request, reader->note.stamp, head_of(c));
+    /* To any other method, a validator that matches brings a 412. */
+    if (!(r->method & (NGX_HTTP_GET | NGX_HTTP_HEAD)))
+        usable = LARKSPUR_USABLE_NONE;
     if (reader->copy != LARKSPUR_COPY_ALLOWED) {
         conf->cache_use_stale = 0;
         conf->cache_revalidate = 1;
         c->stale_error = ngx_larkspur_stands_in(r, reader, LARKSPUR_OCCASION_FAILED);
+        if (c->stale_error && ngx_larkspur_watch_resolver(r) != NGX_OK)
+            return NGX_ERROR;
         take_lifetime(c);
         /* After a miss nginx sends no validator. */
         u->cache_status = reader->copy == LARKSPUR_COPY_DEAD ? NGX_HTTP_CACHE_MISS : NGX_HTTP_CACHE_EXPIRED;
@@ -89,11 +94,7 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
 /* The reply's headers ----------------------------------------------------- */
 
 bool ngx_larkspur_is_intercepted(ngx_http_request_t *r) {
-    const ngx_array_t *pages = ((ngx_http_core_loc_conf_t *)ngx_http_get_module_loc_conf(r, ngx_http_core_module))->error_pages;
-    for (ngx_uint_t place = 0; r->upstream->conf->intercept_errors && pages && place < pages->nelts; place++)
-        if (((ngx_http_err_page_t *)pages->elts)[place].status == (ngx_int_t)r->upstream->headers_in.status_n)
-            return true;
-    return false;
+    return r->upstream->conf->intercept_errors && has_error_page(r, r->upstream->headers_in.status_n);
 }
 
 static bool forbids_storing(const ngx_http_upstream_t *u) {
@@ -182,7 +183,8 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
         return take_renewal(r, reader);
     if (fetch->fate == LARKSPUR_FATE_REPLACED)
         replace_copy(r->cache, reader);
-    if (fetch->fate == LARKSPUR_FATE_SPARED && ngx_larkspur_stands_in(r, reader, LARKSPUR_OCCASION_FAILED))
+    if (fetch->fate == LARKSPUR_FATE_SPARED && larkspur_is_failure(u->headers_in.status_n) &&
+        ngx_larkspur_stands_in(r, reader, LARKSPUR_OCCASION_FAILED))
         fall_back(u);
     else if (reader->copy == LARKSPUR_COPY_IN_DOUBT)
         u->conf->cache_use_stale = 0;
@@ -206,6 +208,14 @@ void ngx_larkspur_forget_reply(reader_t *reader) {
 }
 
 /* Storing ----------------------------------------------------------------- */
+
+static ngx_int_t filter_chunks(ngx_event_pipe_t *pipe, ngx_buf_t *buffer) {
+    const reader_t *reader = reader_of(pipe->input_ctx);
+    if (!reader)
+        return NGX_ERROR;
+    larkspur_hear_chunks(reader->fetch->refill, text((ngx_str_t){buffer->last - buffer->pos, buffer->pos}));
+    return reader->fetch->filter_chunks(pipe, buffer);
+}
 
 /* nginx calls this when it has prepared the head of the cache file, and before it writes any of it. */
 ngx_int_t ngx_larkspur_input_filter_init(void *request) {
@@ -234,7 +244,12 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
     u->pipe->buf_to_file = head;
     /* nginx would put the file in place over any newer copy. It does nothing while this is set. */
     c->updated = reader->fetch->is_storing = true;
-    return reader->input_filter_init(r);
+    ngx_int_t outcome = reader->input_filter_init(r);
+    if (u->headers_in.chunked && u->pipe->input_ctx == r) {
+        reader->fetch->filter_chunks = u->pipe->input_filter;
+        u->pipe->input_filter = filter_chunks;
+    }
+    return outcome;
 }
 
 bool ngx_larkspur_is_superseded(ngx_http_request_t *r, const reader_t *reader) {
@@ -247,9 +262,20 @@ static bool is_whole(const ngx_http_upstream_t *u, const ngx_http_cache_t *c) {
     return u->pipe->upstream_done || length == -1 || length == u->pipe->temp_file->offset - (off_t)c->body_start;
 }
 
+/* The stamp was written before the body, so it lacks any tag that has come since. */
+static bool trailers_allow_storing(const reader_t *reader) {
+    ngx_list_part_t rest = reader->upstream->headers_in.trailers.part;
+    for (const ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
+        larkspur_hear_trailer(reader->fetch->refill, text(line->key));
+    bool may_store = larkspur_refill_may_store(reader->fetch->refill);
+    if (!may_store)
+        larkspur_note_keeping(page_hash(reader->cache), false);
+    return may_store;
+}
+
 static void finish_fetch(ngx_http_request_t *r, reader_t *reader, ngx_int_t outcome) {
     ngx_http_upstream_t *u = reader->upstream;
-    bool has_file = reader->fetch->is_storing && outcome == NGX_OK && is_whole(u, reader->cache);
+    bool has_file = reader->fetch->is_storing && outcome == NGX_OK && is_whole(u, reader->cache) && trailers_allow_storing(reader);
     stop_storing(reader);
     if (has_file && !ngx_larkspur_is_superseded(r, reader))
         ngx_http_file_cache_update(r, u->pipe->temp_file);

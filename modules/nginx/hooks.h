@@ -29,7 +29,6 @@ void ngx_larkspur_drop_odd_headers(ngx_http_request_t *r);
 
 /* rewrites.c: for each block. */
 void ngx_larkspur_follow_rewrites(ngx_conf_t *cf);
-ngx_int_t ngx_larkspur_note_sources(ngx_conf_t *cf);
 
 /* slices.c: after a redirect. */
 void ngx_larkspur_restore_slice(ngx_http_request_t *r);

@@ -19,8 +19,6 @@ typedef struct {
     bool keeps_odd_headers;
     /* In some location. */
     bool has_cache;
-    /* The places of the variables whose text some `set` or `rewrite` can take. */
-    ngx_array_t sources;
 } main_conf_t;
 
 typedef struct {
@@ -38,6 +36,7 @@ typedef struct {
 /* What must outlast an internal redirect, which clears a module's context. Subrequests share it. */
 typedef struct {
     struct trail *trails;
+    struct block *blocks, *last_block;
     const struct fetch *fetches;
     /* The subrequest for a download's latest slice, and the slice module's context for it. */
     const ngx_http_request_t *slice;
@@ -54,13 +53,6 @@ ngx_int_t ngx_larkspur_note_lookup(ngx_http_request_t *r);
 
 static inline const main_conf_t *main_conf_of(ngx_http_request_t *r) {
     return ngx_http_get_module_main_conf(r, ngx_http_larkspur_module);
-}
-
-static inline bool is_source(const main_conf_t *conf, ngx_uint_t index) {
-    for (ngx_uint_t place = 0; place < conf->sources.nelts; place++)
-        if (((const ngx_uint_t *)conf->sources.elts)[place] == index)
-            return true;
-    return false;
 }
 
 static inline const larkspur_gate *gate_of(ngx_http_request_t *r) {
@@ -104,6 +96,20 @@ static inline bool is_default_key(const ngx_http_cache_t *c) {
 /* A slice, or a background update: it stands for its parent's URL, in its parent's location. */
 static inline bool is_clone(const ngx_http_request_t *r) {
     return r->parent && r->uri.data == r->parent->uri.data;
+}
+
+static inline ngx_http_request_t *original_of(ngx_http_request_t *r) {
+    while (is_clone(r))
+        r = r->parent;
+    return r;
+}
+
+static inline bool has_error_page(ngx_http_request_t *r, ngx_int_t status) {
+    const ngx_array_t *pages = ((ngx_http_core_loc_conf_t *)ngx_http_get_module_loc_conf(r, ngx_http_core_module))->error_pages;
+    for (ngx_uint_t place = 0; pages && place < pages->nelts; place++)
+        if (((ngx_http_err_page_t *)pages->elts)[place].status == status)
+            return true;
+    return false;
 }
 
 /* For working a value out ahead of its time, since nginx keeps each once it has it. NULL for want of memory. */

@@ -92,14 +92,13 @@ static larkspur_text current_target(ngx_http_request_t *r) {
 
 static ngx_int_t note_reply(trail_t *trail, const ngx_http_upstream_t *u) {
     trail->upstream = u;
+    /* nginx decodes it, and a publisher may purge it as the origin wrote it. */
+    larkspur_text target = value_of(u->headers_in.x_accel_redirect);
+    if (begins(string(target), "/") && memchr(target.data, '%', target.length) &&
+        add_url(&trail->urls, trail->request->headers_in.server, target) != NGX_OK)
+        return NGX_ERROR;
     larkspur_lines lines = lines_of(trail->headers.pool, &u->headers_in.headers);
     return lines.first ? append(&trail->headers, &(ngx_array_t){(void *)lines.first, lines.count, .size = sizeof *lines.first}) : NGX_ERROR;
-}
-
-static ngx_http_request_t *original_of(ngx_http_request_t *r) {
-    while (is_clone(r))
-        r = r->parent;
-    return r;
 }
 
 ngx_int_t ngx_larkspur_note_step(ngx_http_request_t *r) {

@@ -8,6 +8,7 @@
 
 #include "hooks.h"
 #include "names.h"
+#include "replay.h"
 #include "shield.h"
 #include "stacked.h"
 
@@ -30,22 +31,32 @@ static ngx_int_t follow(ngx_http_request_t *r) {
     return refusal == NGX_DECLINED ? ngx_larkspur_note_step(r) : refusal;
 }
 
+/* A phase runs its handlers from the last to the first. */
+static ngx_int_t surround_rewrites(ngx_array_t *phase) {
+    ngx_uint_t others = phase->nelts;
+    if (!ngx_array_push_n(phase, 3))
+        return NGX_ERROR;
+    ngx_http_handler_pt *handlers = phase->elts;
+    ngx_memmove(handlers + 1, handlers, others * sizeof *handlers);
+    handlers[0] = ngx_larkspur_leave_block;
+    handlers[others + 1] = ngx_larkspur_enter_block;
+    handlers[others + 2] = follow;
+    return NGX_OK;
+}
+
 static ngx_int_t add_hooks(ngx_conf_t *cf) {
-    ngx_http_core_main_conf_t *core = ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module);
-    const ngx_http_phases phases[] = {NGX_HTTP_POST_READ_PHASE, NGX_HTTP_SERVER_REWRITE_PHASE, NGX_HTTP_REWRITE_PHASE};
-    for (size_t index = 0; index < sizeof phases / sizeof *phases; index++) {
-        ngx_http_handler_pt *place = ngx_array_push(&core->phases[phases[index]].handlers);
-        if (!place)
-            return NGX_ERROR;
-        *place = index ? follow : arrive;
-    }
+    ngx_http_phase_t *phases = ((ngx_http_core_main_conf_t *)ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module))->phases;
+    ngx_http_handler_pt *first = ngx_array_push(&phases[NGX_HTTP_POST_READ_PHASE].handlers);
+    if (!first || surround_rewrites(&phases[NGX_HTTP_SERVER_REWRITE_PHASE].handlers) != NGX_OK ||
+        surround_rewrites(&phases[NGX_HTTP_REWRITE_PHASE].handlers) != NGX_OK)
+        return NGX_ERROR;
+    *first = arrive;
     ngx_larkspur_add_reply_filter();
     return ngx_larkspur_install_shields(cf);
 }
 
 static void *create_main_conf(ngx_conf_t *cf) {
-    main_conf_t *conf = ngx_pcalloc(cf->pool, sizeof *conf);
-    return conf && ngx_array_init(&conf->sources, cf->pool, 4, sizeof(ngx_uint_t)) == NGX_OK ? conf : NULL;
+    return ngx_pcalloc(cf->pool, sizeof(main_conf_t));
 }
 
 static void close_gate(void *gate) {
@@ -87,8 +98,6 @@ static void *create_location_conf(ngx_conf_t *cf) {
 /* Runs after the upstream modules' own merges, so that no location with a cache can be left out. */
 static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     ngx_conf_merge_ptr_value(((location_conf_t *)child)->url, ((location_conf_t *)parent)->url, NULL);
-    if (ngx_larkspur_note_sources(cf) != NGX_OK)
-        return NGX_CONF_ERROR;
     ngx_larkspur_follow_rewrites(cf);
     ngx_larkspur_hurry_purges(cf);
     return ngx_larkspur_guard_location(cf);

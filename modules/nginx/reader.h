@@ -55,6 +55,8 @@ typedef struct fetch {
     bool is_for_cache;
     /* The reply is being written to a file. */
     bool is_storing;
+    /* The upstream module's own parser of a chunked body. */
+    ngx_event_pipe_input_filter_pt filter_chunks;
     /* The headers of a 304 that renews the copy. */
     ngx_list_t *renewal;
     lifetime_t renewed_lifetime;
@@ -125,6 +127,11 @@ ngx_int_t ngx_larkspur_lift_needless_lock(ngx_http_request_t *r);
 bool ngx_larkspur_wait_for_fetch(ngx_http_request_t *r, reader_t *reader);
 /* For one that gets its copy meanwhile. It begins a fetch unless there is one. */
 ngx_int_t ngx_larkspur_update_in_background(ngx_http_request_t *r);
+
+/* resolver.c */
+
+/* Call it while the request is made, if the copy may stand in for a failure. */
+ngx_int_t ngx_larkspur_watch_resolver(ngx_http_request_t *r);
 
 /* fetch.c */
 

@@ -10,7 +10,8 @@ static ngx_http_output_header_filter_pt next_header_filter;
 static void remove_foreign_lines(ngx_http_request_t *r) {
     ngx_list_part_t rest = r->headers_out.headers.part;
     for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
-        if (has_name(line, "Larkspur-Edge") || has_name(line, "Larkspur-Label"))
+        if (has_name(line, "Larkspur-Edge") || has_name(line, "Larkspur-Label") ||
+            (has_name(line, "Trailer") && begins(line->value, "larkspur-tags")))
             line->hash = 0;
 }
 

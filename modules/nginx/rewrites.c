@@ -2,6 +2,7 @@
 
 #include "hooks.h"
 #include "names.h"
+#include "replay.h"
 
 /* An nginx may be built without it. Its private settings begin with the block's script. */
 extern ngx_module_t ngx_http_rewrite_module __attribute__((weak));
@@ -15,31 +16,6 @@ typedef struct {
 static script_t script_of(ngx_conf_t *cf) {
     ngx_array_t **bytes = &ngx_http_rewrite_module ? ngx_http_conf_get_module_loc_conf(cf, ngx_http_rewrite_module) : NULL;
     return bytes && *bytes ? (script_t){(*bytes)->elts, (*bytes)->nelts / sizeof(ngx_http_script_code_pt)} : (script_t){0};
-}
-
-/* The variable's place is the step's second word, and the next step begins at the third. */
-static bool takes_text(script_t script, size_t place) {
-#if (NGX_PCRE)
-    /* An `if` can capture it. */
-    if (script.words[place] == ngx_http_script_var_code)
-        return place + 2 < script.count && script.words[place + 2] == ngx_http_script_regex_start_code;
-#endif
-    return script.words[place] == ngx_http_script_copy_var_code;
-}
-
-ngx_int_t ngx_larkspur_note_sources(ngx_conf_t *cf) {
-    main_conf_t *conf = ngx_http_conf_get_module_main_conf(cf, ngx_http_larkspur_module);
-    script_t script = script_of(cf);
-    for (size_t place = 0; place < script.count; place++) {
-        const ngx_http_script_var_code_t *step = (const void *)&script.words[place];
-        if (!takes_text(script, place) || is_source(conf, step->index))
-            continue;
-        ngx_uint_t *source = ngx_array_push(&conf->sources);
-        if (!source)
-            return NGX_ERROR;
-        *source = step->index;
-    }
-    return NGX_OK;
 }
 
 #if (NGX_PCRE)
@@ -66,3 +42,43 @@ void ngx_larkspur_follow_rewrites(ngx_conf_t *cf) {
 void ngx_larkspur_follow_rewrites(ngx_conf_t *cf) {}
 
 #endif
+
+/* How the rewrite module's settings begin. */
+typedef struct {
+    ngx_array_t *script;
+    ngx_uint_t stack_size;
+} rewrite_conf_t;
+
+bool ngx_larkspur_has_script(void **location) {
+    return &ngx_http_rewrite_module && ((rewrite_conf_t *)location[ngx_http_rewrite_module.ctx_index])->script;
+}
+
+/* nginx's own step would also apply the block's settings to the connection. */
+static void try_if(ngx_http_script_engine_t *e) {
+    const ngx_http_script_if_code_t *step = (const void *)e->ip;
+    const ngx_http_variable_value_t *value = --e->sp;
+    bool holds = value->len > 1 || (value->len && value->data[0] != '0');
+    if (holds && step->loc_conf)
+        e->request->loc_conf = step->loc_conf;
+    e->ip += holds ? sizeof *step : step->next;
+}
+
+ngx_int_t ngx_larkspur_try_script(ngx_http_request_t *copy, bool drops_queries) {
+    const rewrite_conf_t *conf = ngx_http_get_module_loc_conf(copy, ngx_http_rewrite_module);
+    ngx_http_script_engine_t e = {.ip = conf->script->elts, .request = copy, .quote = 1, .status = NGX_DECLINED};
+    if (!(e.sp = ngx_pcalloc(copy->pool, conf->stack_size * sizeof *e.sp)))
+        return NGX_HTTP_INTERNAL_SERVER_ERROR;
+    /* A rewrite that redirects has its status before it adds a header. */
+    for (ngx_http_script_code_pt step; e.status == NGX_DECLINED && (step = *(ngx_http_script_code_pt *)e.ip);) {
+        if (step == ngx_http_script_return_code)
+            return ((ngx_http_script_return_code_t *)e.ip)->status;
+#if (NGX_PCRE)
+        if (step == end_rewrite)
+            step = ngx_http_script_regex_end_code;
+#endif
+        (step == ngx_http_script_if_code ? try_if : step)(&e);
+        if (drops_queries)
+            copy->args.len = 0;
+    }
+    return e.status;
+}

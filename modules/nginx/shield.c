@@ -10,6 +10,8 @@
 #include <math.h>
 
 #define CONNECT_TIMEOUT_MS 2000
+/* A shield then says in a trailer if the origin's had tags. */
+#define OWN_LINES CRLF "TE: trailers" CRLF DEMAND_HEADER ": "
 #define ANY_FAILURE (NGX_HTTP_UPSTREAM_FT_ERROR | NGX_HTTP_UPSTREAM_FT_TIMEOUT | NGX_HTTP_UPSTREAM_FT_INVALID_HEADER)
 
 /* A try at the shield. It lasts until the balancer is asked for another server. */
@@ -19,6 +21,7 @@ typedef struct detour {
     /* The upstream has these until the reply is accepted. */
     ngx_http_upstream_conf_t settings;
     ngx_peer_connection_t shield;
+    const ngx_http_upstream_srv_conf_t *shields;
     bool has_tried, has_replied;
     /* What the origin is to have. */
     ngx_peer_connection_t origin;
@@ -49,6 +52,23 @@ static void return_to_origin(ngx_http_request_t *r, fetch_t *fetch) {
     use_tls(u, detour->origin_has_tls, u->upstream->host);
 }
 
+/* The name that a shield's certificate must have. That of a block such as `shields` is no host's, so its server's counts. */
+static ngx_str_t name_of_shield(const ngx_http_upstream_srv_conf_t *block, const ngx_peer_connection_t *peer) {
+    if (!block->servers || memchr(block->host.data, '.', block->host.len))
+        return block->host;
+    for (const ngx_http_upstream_server_t *each = block->servers->elts, *end = each + block->servers->nelts; each < end; each++) {
+        const u_char *colon = memchr(each->name.data, ':', each->name.len);
+        ngx_str_t host = {colon ? (size_t)(colon - each->name.data) : each->name.len, each->name.data};
+        /* nginx matches no certificate to an address. */
+        if (!host.len || host.data[0] == '[' || ngx_inet_addr(host.data, host.len) != INADDR_NONE)
+            continue;
+        for (ngx_uint_t place = 0; place < each->naddrs; place++)
+            if (ngx_cmp_sockaddr(each->addrs[place].sockaddr, each->addrs[place].socklen, peer->sockaddr, peer->socklen, 1) == NGX_OK)
+                return host;
+    }
+    return block->host;
+}
+
 static ngx_int_t get_peer(ngx_peer_connection_t *peer, void *data) {
     detour_t *detour = data;
     ngx_http_request_t *r = detour->request;
@@ -56,6 +76,8 @@ static ngx_int_t get_peer(ngx_peer_connection_t *peer, void *data) {
     if (!detour->has_tried) {
         detour->has_tried = true;
         ngx_int_t outcome = detour->shield.get(peer, detour->shield.data);
+        if (outcome == NGX_OK && u->ssl)
+            use_tls(u, true, name_of_shield(detour->shields, peer));
         if (outcome != NGX_BUSY)
             return outcome;
     } else if (u->conf == &detour->settings) {
@@ -111,10 +133,15 @@ static u_char *end_of_first_line(ngx_http_request_t *r) {
                : NULL;
 }
 
+static bool asks_for_upgrade(const ngx_buf_t *head) {
+    static u_char name[] = "\nupgrade:";
+    return ngx_strlcasestrn(head->pos, head->last, name, sizeof name - 2);
+}
+
 static bool is_for_shield(ngx_http_request_t *r) {
     const ngx_http_upstream_t *u = r->upstream;
     return u->cacheable && u->buffering && u->cache_status != NGX_HTTP_CACHE_BYPASS && end_of_first_line(r) &&
-           ngx_larkspur_goes_by_reply_alone(r);
+           !asks_for_upgrade(u->request_bufs->buf) && ngx_larkspur_goes_by_reply_alone(r);
 }
 
 /* NULL for want of memory. */
@@ -125,11 +152,11 @@ static ngx_chain_t *request_with_demand(ngx_http_request_t *r, const fetch_t *fe
     larkspur_wishes wishes = {.insists = ngx_larkspur_has_file_changed(r), .is_http_10 = end[-1] == '0'};
     larkspur_text demand = larkspur_ask_shield(fetch->refill, key, sizeof key / sizeof *key, wishes);
     ngx_chain_t *request = ngx_alloc_chain_link(r->pool);
-    ngx_buf_t *longer = ngx_create_temp_buf(r->pool, head->last - head->pos + sizeof CRLF DEMAND_HEADER ": " + demand.length);
+    ngx_buf_t *longer = ngx_create_temp_buf(r->pool, head->last - head->pos + sizeof OWN_LINES + demand.length);
     if (!request || !longer)
         return NULL;
     /* In HTTP/1.0 a body that breaks off may look whole. */
-    longer->last = ngx_sprintf(longer->pos, "%*s1" CRLF DEMAND_HEADER ": %*s%*s", (size_t)(end - 1 - head->pos), head->pos,
+    longer->last = ngx_sprintf(longer->pos, "%*s1" OWN_LINES "%*s%*s", (size_t)(end - 1 - head->pos), head->pos,
                                demand.length, demand.data, (size_t)(head->last - end), end);
     longer->flush = 1;
     *request = (ngx_chain_t){.buf = longer};
@@ -170,6 +197,7 @@ ngx_int_t ngx_larkspur_init_peer(ngx_http_request_t *r, ngx_http_upstream_srv_co
     *detour = (detour_t){
         .request = r,
         .fetch = reader->fetch,
+        .shields = shield->servers,
         .settings = settings_for(shield, *u->conf),
         .origin = u->peer,
         .origins_settings = u->conf,

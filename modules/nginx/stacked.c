@@ -41,10 +41,25 @@ static bool has_fetched(const ngx_http_request_t *r) {
     return r->upstream && r->upstream->request_bufs && !(r->cached && r->upstream->cache_status);
 }
 
+static bool consumed_reply_escapes(ngx_http_request_t *r) {
+    const visit_t *visit = ngx_larkspur_visit(r);
+    for (const fetch_t *fetch = visit ? visit->fetches : NULL; fetch; fetch = fetch->earlier)
+        if (fetch->upstream == r->upstream)
+            return fetch->escapes_purges;
+    /* The redirect has made a GET of any request. */
+    ngx_str_t sent = sent_request(r->upstream);
+    return is_from_cache_behind(r) && (begins(sent, "GET ") || begins(sent, "HEAD ")) && is_misnamed(r, true);
+}
+
 ngx_int_t ngx_larkspur_check_passed_reply(ngx_http_request_t *r) {
     reader_t *reader = reader_of(r);
-    /* An upstream that has ended, as before a redirect, has no cleanup. */
-    if (!has_fetched(r) || !r->upstream->cleanup || !(reader ? reader->fetch->escapes_purges : ngx_larkspur_escapes_purges(r, NULL)))
+    if (!has_fetched(r))
+        return NGX_DECLINED;
+    /* An upstream that has ended has no cleanup. An error_page with a whole URL then redirects, and runs no phase. */
+    bool escapes = !r->upstream->cleanup ? r->headers_out.location && consumed_reply_escapes(r)
+                   : reader              ? reader->fetch->escapes_purges
+                                         : ngx_larkspur_escapes_purges(r, NULL);
+    if (!escapes)
         return NGX_DECLINED;
     r->upstream->request_bufs = NULL;
     /* For a subrequest this ends the connection, which suits only a slice. */
@@ -55,16 +70,6 @@ ngx_int_t ngx_larkspur_check_passed_reply(ngx_http_request_t *r) {
     ngx_memzero(r->ctx, ngx_http_max_module * sizeof *r->ctx);
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     return NGX_HTTP_BAD_GATEWAY;
-}
-
-static bool consumed_reply_escapes(ngx_http_request_t *r) {
-    const visit_t *visit = ngx_larkspur_visit(r);
-    for (const fetch_t *fetch = visit ? visit->fetches : NULL; fetch; fetch = fetch->earlier)
-        if (fetch->upstream == r->upstream)
-            return fetch->escapes_purges;
-    /* The redirect has made a GET of any request. */
-    ngx_str_t sent = sent_request(r->upstream);
-    return is_from_cache_behind(r) && (begins(sent, "GET ") || begins(sent, "HEAD ")) && is_misnamed(r, true);
 }
 
 ngx_int_t ngx_larkspur_check_consumed_reply(ngx_http_request_t *r) {

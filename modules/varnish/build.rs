@@ -1,7 +1,7 @@
 //! Varnish's inner structs differ by release, so their bindings are made from the installed headers.
 
 fn main() {
-    println!("cargo::rustc-check-cfg=cfg(names_successor)");
+    println!("cargo::rustc-check-cfg=cfg(names_successor, has_two_filter_lists)");
     #[cfg(feature = "module")]
     {
         let varnish = pkg_config::Config::new().cargo_metadata(false).probe("varnishapi").unwrap();
@@ -19,17 +19,21 @@ fn main() {
             "vsha256.h",
             "vtim.h",
         ];
-        bindgen::builder()
+        let bindings = bindgen::builder()
             .header_contents("all.h", &headers.map(|name| format!("#include <{name}>\n")).concat())
             .clang_args(varnish.include_paths.iter().map(|path| format!("-I{}", path.display())))
-            .allowlist_item("(BAN|EXP|H|HTTP|http|OC|OEV|THR|VCF|VCL|VFP|VMOD|VRT|VSHA256|VTIM|WS|vcl)_.*")
+            .allowlist_item(
+                "(BAN|EXP|H|HTTP|http|OC|OEV|THR|VCF|VCL|VDP|VFP|VMOD|VRT|VSHA256|VTIM|WS|vcl)_.*",
+            )
             .allowlist_item("Obj.*|Lck__.*|VSLb.*|VSA_Port|backend|cache_param|oc_flags")
             .prepend_enum_name(false)
             .derive_default(true)
             .parse_callbacks(Box::new(bindgen::CargoCallbacks::new()))
             .generate()
-            .unwrap()
-            .write_to_file(std::env::var("OUT_DIR").unwrap() + "/varnish.rs")
             .unwrap();
+        if bindings.to_string().contains("vdp_filter_list") {
+            println!("cargo::rustc-cfg=has_two_filter_lists");
+        }
+        bindings.write_to_file(std::env::var("OUT_DIR").unwrap() + "/varnish.rs").unwrap();
     }
 }

@@ -61,6 +61,9 @@ sub vcl_pass {
 }
 
 sub vcl_backend_fetch {
+    if (larkspur.owes_error()) {
+        return (error);
+    }
     larkspur.begin_fetch();
     if (larkspur.is_relay()) {
         larkspur.aim_at_intake();
@@ -87,6 +90,9 @@ sub vcl_backend_response {
 
 sub vcl_backend_error {
     call larkspur_backend_reply;
+    if (larkspur.spares_copy()) {
+        return (retry);
+    }
 }
 
 sub vcl_deliver {

@@ -13,10 +13,11 @@ from dataclasses import replace
 from http.client import IncompleteRead
 from http.server import BaseHTTPRequestHandler
 from typing import ClassVar
+from unittest import mock
 
 import sites
 from nginx_case import needs_slice, without_module
-from rig import PAGES, Cluster, OriginServer, Page, eventually, free_port, port_of, send
+from rig import PAGES, Cluster, Origin, OriginServer, Page, eventually, free_port, port_of, send
 from shielded import OtherSite, impostor_of, serving
 from sites import Site
 
@@ -48,6 +49,16 @@ def is_ready(admin: int) -> bool:
     with contextlib.suppress(ConnectionError):
         return send(admin, "GET", "/readyz", {}).status == 200
     return False
+
+
+def send_late_tags(origin: Origin) -> None:
+    origin.wfile.write(
+        b"HTTP/1.1 200 OK\r\nCache-Control: max-age=3600\r\nTransfer-Encoding: chunked\r\n\r\n"
+    )
+    origin.wfile.write(b"3\r\nold\r\n")
+    # A shield that has the trailer before it replies says so in its head.
+    time.sleep(0.3)
+    origin.wfile.write(b"0\r\nSurrogate-Key: late\r\n\r\n")
 
 
 def setUpModule() -> None:
@@ -204,6 +215,21 @@ class Children(unittest.TestCase):
         self.assertEqual([child.get(self.path).body for _ in range(3)], [b"1"] * 3)
         self.assertEqual(len(self.page.requests), 3)
 
+    def test_a_page_with_tags_in_a_trailer_that_was_not_announced_is_not_kept(self) -> None:
+        child = self.child("chunks")
+        with (
+            mock.patch.object(Origin, "do_GET", send_late_tags),
+            contextlib.suppress(IncompleteRead, ConnectionError),
+        ):
+            self.assertIsNone(child.get(self.path).headers["Trailer"])
+        self.page.text, self.page.headers = "new", {}
+        self.cluster.purge(tags=["late"])
+        self.assertEqual(child.get(self.path).body, b"new")
+
+    def test_a_request_for_an_upgrade_reaches_the_origin_once_and_as_it_is(self) -> None:
+        self.child("upgrades").get(self.path, Upgrade="websocket", Connection="upgrade")
+        self.assertEqual([request["Upgrade"] for request in self.page.requests], ["websocket"])
+
     def test_a_body_that_breaks_off_is_not_kept(self) -> None:
         child, self.page.headers = self.child(), {"Transfer-Encoding": "chunked"}
         self.page.text, self.page.unfinished_until = "4\r\nhalf\r\n", (end := threading.Event())
@@ -227,6 +253,10 @@ class Varnish(Children):
         "withholds": "sub vcl_backend_response { if (beresp.http.Mine) { set beresp.uncacheable = true; } }",
         "withholds_by_agent": """sub vcl_backend_response {
                 if (bereq.http.User-Agent == "alice") { set beresp.uncacheable = true; }
+            }""",
+        "chunks": "",
+        "upgrades": """sub vcl_backend_fetch {
+                set bereq.http.Upgrade = "websocket"; set bereq.http.Connection = "upgrade";
             }""",
         "own_token": "sub vcl_deliver { if (obj.hits > 0) { unset resp.http.Token; } }",
         "shows_304": "sub vcl_backend_response { set beresp.http.Was-304 = beresp.was_304; }",
@@ -427,6 +457,9 @@ class Nginx(Children):
         "stale": "proxy_cache_use_stale error http_503;",
         "insists": "proxy_next_upstream http_503;",
         "sliced": "slice 4; proxy_cache_key $host$uri$slice_range; proxy_set_header Range $slice_range;",
+        "chunks": "proxy_http_version 1.1;",
+        "upgrades": """proxy_http_version 1.1;
+            proxy_set_header Upgrade $http_upgrade; proxy_set_header Connection upgrade;""",
         "own_token": "proxy_hide_header Token; add_header Token $own_token;",
         "rewrites_and_passes": """sub vcl_recv { set req.http.Trail = req.http.Trail + "x"; }
             sub vcl_hit { if (req.http.User-Agent == "passes") { return (pass); } }""",
@@ -530,7 +563,7 @@ class Nginx(Children):
         """Its port, and its certificate for shield.test."""
         port, site = free_port(), sites.write_nginx(sites.beside(self.cluster), "")
         key, certificate = site.folder / "key", site.folder / "certificate"
-        make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=shield.test -addext subjectAltName=DNS:shield.test"
+        make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=shield.test -addext subjectAltName=DNS:shield.test,DNS:localhost"
         subprocess.check_output(
             [*make.split(), "-keyout", key, "-out", certificate], stderr=subprocess.STDOUT
         )
@@ -567,6 +600,15 @@ class Nginx(Children):
                 with self.site(url, http=shields) as child:
                     self.assertEqual(child.get(f"{self.path}/{name}").body, b"1")
             self.assertEqual(len(PAGES[f"{self.path}/{name}"].requests), fetches, name)
+        # In a block whose name is no host's, each shield goes by its own.
+        for host, fetches in ("localhost", 1), ("127.0.0.1", 2):
+            # The name may have an address of IPv6 too, where nothing listens.
+            shields = f"upstream shields {{ server {host}:{port}; }}"
+            for _ in range(2):
+                with self.site(f"https://shields trusted={certificate}", http=shields) as child:
+                    for page in range(3):
+                        child.get(f"{self.path}/{host}/{page}")
+            self.assertEqual(len(PAGES[f"{self.path}/{host}/2"].requests), fetches, host)
 
 
 def load_tests(loader: unittest.TestLoader, *_: object) -> unittest.TestSuite:

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import sites
 from contract import read_after_uncovering
-from known_issue import known_issue
 from nginx_case import PLAIN, SLICED, ConfigTest, etag_of_a_new_file, needs_slice, start_cluster
 from rig import PAGES, WITHHELD, Page, eventually
 from sites import Site
@@ -71,9 +70,49 @@ class Keys(ConfigTest):
             *(f"proxy_pass http://origin{key};" for key in keys),
         )
 
-    @known_issue("the old page stays")
     def test_a_purge_of_the_path_reaches_a_default_query_that_an_if_supplies(self) -> None:
         self.assert_default_query_is_purged('if ($args = "") { set $args page=1; } proxy_pass http://origin;')
+
+    def test_a_purge_of_the_path_reaches_the_default_that_a_script_makes_and_no_other_query(self) -> None:
+        inside = "location / {{ {} proxy_pass http://origin; }}".format
+        servers = [
+            f'if ($args = "") {{ set $args page=1; }} {PLAIN}',
+            inside('if ($args = "") { rewrite ^ $uri?page=1 last; }'),
+            inside("if ($arg_page !~ .) { rewrite ^(.*)$ $1?page=1 break; }"),
+            inside('set $p $arg_page; if ($p = "") { set $p 1; } proxy_cache_key $uri:$p;'),
+            inside('set $k $request_uri; if ($args = "") { set $k $uri?page=1; } proxy_cache_key $k;'),
+            'location ~ (.+) { if ($args = "") { set $args page=1; } proxy_pass http://origin$1?$args; }',
+            """location / { try_files /none /app$uri?$args; }
+            location /app/ { if ($args = "") { set $args page=1; } proxy_pass http://origin/; }""",
+        ]
+        for number, server in enumerate(servers):
+            with self.subTest(server):
+                site, path = self.nginx(server), f"/scripted/{number}"
+                for page in 1, 2:
+                    site.warm(f"{path}?page={page}")
+                self.change(path)
+                self.assertEqual([site.get(f"{path}?page={page}").body for page in (1, 2)], [b"2", b"1"])
+
+    def test_a_redirect_for_the_path_alone_is_not_sent_to_the_reader_of_a_query(self) -> None:
+        for number, step in enumerate(["return 302 /elsewhere", "rewrite ^ /elsewhere redirect"]):
+            site, path = self.nginx(f'if ($args = "") {{ {step}; }} {PLAIN}'), f"/redirecting/{number}"
+            site.warm(f"{path}?a")
+            self.change(path)
+            reply = site.get(f"{path}?a")
+            self.assertEqual((reply.status, reply.headers["Location"], reply.body), (200, None, b"1"))
+
+    def test_a_purge_of_a_front_controller_spares_the_pages_that_are_rewritten_to_it(self) -> None:
+        site = self.nginx(f"rewrite ^/pretty/(.*) /controller?page=$1; {PLAIN}")
+        for url in "/pretty/a", "/pretty/b?c":
+            site.warm(url)
+            self.change("/controller")
+            self.assertTrue(site.get(url).is_hit, url)
+
+    def test_a_purge_reaches_the_target_of_a_redirect_as_the_origin_wrote_it(self) -> None:
+        site, PAGES["/accel"].headers = self.nginx(), {"X-Accel-Redirect": "/escaped%2Fslash"}
+        site.warm("/accel")
+        self.change("/escaped/slash", urls=["p0.example/escaped%2Fslash"])
+        self.assertEqual(site.get("/accel").body, b"2")
 
     def assert_unrelated_variable_spares_queries(self, path: str, lines: str) -> None:
         site = self.nginx(f"location / {{ set $skip 0; proxy_cache_bypass $skip; {lines} }}")
@@ -86,12 +125,10 @@ class Keys(ConfigTest):
         lines = "set $key $host$request_uri; proxy_cache_key $key; proxy_pass http://origin;"
         self.assert_unrelated_variable_spares_queries("/unrelated/set", lines)
 
-    @known_issue("the query is purged")
     def test_an_unrelated_variable_has_no_part_in_a_proxy_pass(self) -> None:
         lines = "proxy_pass http://origin$request_uri;"
         self.assert_unrelated_variable_spares_queries("/unrelated/pass", lines)
 
-    @known_issue("the query is purged")
     def test_a_purge_of_the_path_spares_a_query_that_a_set_copies_alone(self) -> None:
         site = self.nginx("location / { set $q $args; proxy_cache_key $uri?$q; proxy_pass http://origin; }")
         site.warm("/copied?size=m")
@@ -113,16 +150,17 @@ class Keys(ConfigTest):
             self.assertEqual([site.get(path).body for _ in range(3)], [b"1"] * 3)
             self.assertEqual(len(page.requests), fetches, trailer)
 
-    @known_issue("the old page stays")
     def test_a_purge_reaches_a_tag_in_a_trailer_that_was_not_announced(self) -> None:
         site, ended = self.nginx(f"proxy_http_version 1.1; {PLAIN}"), threading.Event()
         ended.set()
         page = PAGES["/unannounced"] = Page(headers={"Transfer-Encoding": "chunked"}, unfinished_until=ended)
         page.text = "3\r\nold\r\n0\r\nSurrogate-Key: late\r\n\r\n"
-        site.warm("/unannounced")
+        self.assertEqual([site.get("/unannounced").body for _ in range(2)], [b"old"] * 2)
         page.text = page.text.replace("old", "new")
         self.change("/unannounced", tags=["late"])
         self.assertEqual(site.get("/unannounced").body, b"new", "the old page stays")
+        page.text = page.text.replace("Surrogate-Key", "Checksum")
+        site.warm("/unannounced")
 
     def test_a_purge_of_a_rewritten_page_reaches_its_fragments(self) -> None:
         site = self.nginx(f"rewrite ^/front$ /home; ssi on; {PLAIN}")

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import ClassVar
 from unittest import mock
 
+import resolver
 import sites
 import traffic_server
 from rig import HANGS_UP, LARKSPUR, PAGES, SMALL_WORLD, Cluster, Page, Reply, eventually, port_of, send
@@ -35,7 +36,7 @@ class Choice(unittest.TestCase):
 
     @classmethod
     def start_cluster(cls, stack: contextlib.ExitStack) -> Cluster:
-        cluster = Cluster(stack, cls.cache or "mixed", cls.world, publishers=13)
+        cluster = Cluster(stack, cls.cache or "mixed", cls.world, publishers=20)
         edges = (edge for edge in cluster.edges if edge.get("cache") == cls.cache)
         cluster.edge = next(edge for edge in edges if edge["city"] not in SMALL_WORLD)
         cluster.gate = cluster.gate_of(cluster.edge)
@@ -191,6 +192,26 @@ class Choice(unittest.TestCase):
         self.cluster.publisher("set", self.publisher, "--host", self.host, "--no-wait")
         self.assert_stale_until_done(self.purge(soft=False), "unconfirmed-stale-if-error")
 
+    def assert_refusals_leave_the_copy(self) -> None:
+        self.begin(LONG_S)
+        page = self.warm(ON_ERROR)
+        self.addCleanup(self.warm, ON_ERROR, "/healed")
+        page.version = 1
+        with self.cluster.paused():
+            eventually("it is unconfirmed", lambda: "unconfirmed" in self.get().cache_status)
+            for page.status in 401, 403, 412:
+                self.assertEqual(self.get().status, page.status)
+            page.status = 503
+            self.assert_stale("unconfirmed-stale-if-error", self.get())
+
+    def test_a_page_that_is_soft_purged_and_then_denied_does_not_come_back(self) -> None:
+        self.begin(LONG_S)
+        page = self.warm(ON_ERROR)
+        page.status, page.headers = 403, {"Cache-Control": "no-store"}
+        self.purge(soft=True)
+        page.status = 503
+        self.assertGreaterEqual(self.get().status, 500)
+
     def test_a_revoked_server_serves_nothing_stale(self) -> None:
         # A revocation is for good, so it takes a cluster of its own.
         cluster = self.start_cluster(self.enterContext(contextlib.ExitStack()))
@@ -210,6 +231,9 @@ class BuiltIn(Choice):
 class Varnish(Choice):
     cache = "varnish"
 
+    def test_one_readers_refusal_costs_no_other_the_copy(self) -> None:
+        self.assert_refusals_leave_the_copy()
+
     def test_it_stands_in_for_an_abandoned_fetch_and_vcl_recv_runs_once(self) -> None:
         self.begin(LONG_S)
         vcl = """sub vcl_recv { set req.url = "/app" + req.url; }
@@ -222,9 +246,49 @@ class Varnish(Choice):
         self.ask_intake("?wait=connected", {"urls": [self.host + self.path], "soft": True})
         self.assert_stale("soft-purged-stale-if-error", site.get(self.path, self.host))
 
+    def test_an_error_page_with_a_ttl_leaves_the_copy(self) -> None:
+        self.begin(LONG_S)
+        vcl = """sub vcl_backend_response { if (beresp.status == 500) { return (error(504)); } }
+            sub vcl_backend_error { set beresp.ttl = 1s; set beresp.http.Tries = bereq.retries; }"""
+        site = self.enterContext(sites.varnish(sites.beside(self.cluster), vcl))
+        for status in HANGS_UP, 500:
+            page = PAGES[path := f"{self.path}/{status}"] = Page(headers={"Cache-Control": ON_ERROR})
+            site.warm(path, self.host)
+            page.status, asked = status, len(page.requests)
+            self.ask_intake("?wait=connected", {"urls": [self.host + path], "soft": True})
+            self.assert_stale("soft-purged-stale-if-error", site.get(path, self.host))
+            self.assertEqual(len(page.requests), asked + 1)
+
+    def test_it_stands_in_although_errors_become_a_hit_for_pass(self) -> None:
+        self.begin(LONG_S)
+        vcl = "sub vcl_backend_response { if (beresp.status >= 500) { return (pass(30s)); } }"
+        site = self.enterContext(sites.varnish(sites.beside(self.cluster), vcl))
+        site.warm(self.path, self.host)
+        PAGES[self.path].status = 503
+        self.addCleanup(self.warm, ON_ERROR, "/healed")
+        with self.cluster.paused():
+            eventually("it is unconfirmed", lambda: not site.get(self.path, self.host).is_hit)
+            for _ in range(3):
+                self.assert_stale("unconfirmed-stale-if-error", site.get(self.path, self.host))
+
 
 class Nginx(Choice):
     cache = "nginx"
+
+    def test_one_readers_refusal_costs_no_other_the_copy(self) -> None:
+        self.assert_refusals_leave_the_copy()
+
+    def test_it_stands_in_when_the_origins_name_does_not_resolve(self) -> None:
+        self.begin(LONG_S)
+        server = f"""resolver 127.0.0.1:{self.enterContext(resolver.serving())} ipv6=off; proxy_cache_key $uri;
+            location / {{ proxy_pass http://$http_name.test:{self.cluster.origin_port}; }}"""
+        site = self.enterContext(sites.nginx(sites.beside(self.cluster), server))
+        PAGES[self.path].headers = {"Cache-Control": ON_ERROR}
+        site.warm(self.path, self.host, Name="known")
+        self.ask_intake("?wait=connected", {"urls": [self.host + self.path], "soft": True})
+        self.assert_stale("soft-purged-stale-if-error", site.get(self.path, self.host, Name="gone"))
+        self.ask_intake("?wait=connected", {"urls": [self.host + self.path]})
+        self.assertEqual(site.get(self.path, self.host, Name="gone").status, 502)
 
 
 class Child(Choice):
@@ -234,6 +298,9 @@ class Child(Choice):
 
 class TrafficServer(Choice):
     cache = "trafficserver"
+
+    def test_one_readers_refusal_costs_no_other_the_copy(self) -> None:
+        self.assert_refusals_leave_the_copy()
 
     def test_a_soft_purged_copy_is_served_while_one_fetch_replaces_it(self) -> None:
         """It hides a copy during its revalidation, so readers after the first wait for the new page."""

@@ -59,7 +59,7 @@ typedef enum {
   LARKSPUR_FATE_REPLACED,
   // It gets the 304's headers and a new stamp. It goes unless [`Refill::may_store`].
   LARKSPUR_FATE_RENEWED,
-  // The origin has failed, and the copy is only in doubt. It must stay, whatever the config would do.
+  // The origin has failed or refused this reader, and the copy is only in doubt. It must stay, whatever the config would do.
   LARKSPUR_FATE_SPARED,
   // The origin has failed, and the config decides.
   LARKSPUR_FATE_LEFT,
@@ -133,7 +133,7 @@ typedef struct {
   // As the reader sent it, and as the config has rewritten it. Repeats do no harm.
   const larkspur_url *urls;
   size_t url_count;
-  // Stands in for those hosts if none has a publisher, as X-Forwarded-Host does. Up to 3, with commas.
+  // Stands in for those hosts if none has a publisher, as X-Forwarded-Host does. Up to 5, with commas.
   larkspur_text front_host;
   // Of an earlier reply that led to this lookup, as by X-Accel-Redirect. Its tags purge what follows.
   larkspur_lines headers;
@@ -141,6 +141,8 @@ typedef struct {
   bool is_last_url_canonical;
   // The cache key would be the same with no query. A purge of the path alone then reaches this reader.
   bool ignores_query;
+  // The same holds for just this query, which has no question mark. The config may supply it by default.
+  larkspur_text needless_query;
 } larkspur_request;
 
 // What a cache with files keeps at the end of each one's head.
@@ -308,6 +310,18 @@ bool larkspur_may_be_anothers(const larkspur_refill *refill, double lifetime_s);
 
 // Call it whenever a cache that has a shield asks the origin. It forgets any earlier reply.
 void larkspur_pass_over_shield(larkspur_refill *refill);
+
+// Takes each piece of a chunked body, with its framing.
+void larkspur_hear_chunks(larkspur_refill *refill, larkspur_text bytes);
+
+// Takes the name of a trailer that the cache has parsed itself.
+void larkspur_hear_trailer(larkspur_refill *refill, larkspur_text name);
+
+// Ask once the body has ended, since a trailer may forbid it.
+bool larkspur_refill_may_store(const larkspur_refill *refill);
+
+// Whether a copy may stand in for a reply with this status.
+bool larkspur_is_failure(uint16_t status);
 
 // Whether this line of a reply shows that another Larkspur cache had a part in it.
 bool larkspur_is_from_cache(larkspur_header line);

@@ -77,7 +77,7 @@ pub struct CRequest {
     /// As the reader sent it, and as the config has rewritten it. Repeats do no harm.
     urls: *const CUrl,
     url_count: usize,
-    /// Stands in for those hosts if none has a publisher, as X-Forwarded-Host does. Up to 3, with commas.
+    /// Stands in for those hosts if none has a publisher, as X-Forwarded-Host does. Up to 5, with commas.
     front_host: Text,
     /// Of an earlier reply that led to this lookup, as by X-Accel-Redirect. Its tags purge what follows.
     headers: Lines,
@@ -85,11 +85,13 @@ pub struct CRequest {
     is_last_url_canonical: bool,
     /// The cache key would be the same with no query. A purge of the path alone then reaches this reader.
     ignores_query: bool,
+    /// The same holds for just this query, which has no question mark. The config may supply it by default.
+    needless_query: Text,
 }
 
 impl CRequest {
     pub(crate) unsafe fn lend<T>(&self, to: impl FnOnce(&CacheRequest<'_>) -> T) -> T {
-        let &Self { urls, url_count, front_host, headers, is_last_url_canonical, ignores_query } = self;
+        let &Self { urls, url_count, front_host, headers, is_last_url_canonical, ignores_query, .. } = self;
         // SAFETY: each pointer is null where the header allows that, and otherwise valid during the call.
         unsafe {
             let spelling =
@@ -97,7 +99,10 @@ impl CRequest {
             let mut all = SmallVec::<[_; 4]>::new();
             for url in slice(urls, url_count).iter().map(spelling) {
                 // It goes before its own URL, so that the last stays last.
-                if ignores_query {
+                let query = url.target.get(url.without_query().target.len() + 1..);
+                if ignores_query
+                    || query.is_some_and(|it| !it.is_empty() && it == self.needless_query.bytes())
+                {
                     all.push(url.without_query());
                 }
                 all.push(url);

@@ -103,3 +103,27 @@ pub extern "C" fn larkspur_may_be_anothers(refill: &Refill, lifetime_s: f64) -> 
 pub extern "C" fn larkspur_pass_over_shield(refill: &mut Refill) {
     refill.pass_over_shield();
 }
+
+/// Takes each piece of a chunked body, with its framing.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_hear_chunks(refill: &mut Refill, bytes: Text) {
+    refill.hear_chunks(unsafe { bytes.bytes() });
+}
+
+/// Takes the name of a trailer that the cache has parsed itself.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_hear_trailer(refill: &mut Refill, name: Text) {
+    refill.hear_trailer(unsafe { name.bytes() });
+}
+
+/// Ask once the body has ended, since a trailer may forbid it.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_refill_may_store(refill: &Refill) -> bool {
+    refill.may_store()
+}
+
+/// Whether a copy may stand in for a reply with this status.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_is_failure(status: u16) -> bool {
+    larkspur_policy::is_failure(status)
+}

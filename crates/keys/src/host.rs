@@ -94,7 +94,8 @@ fn without_port(authority: &[u8]) -> Result<&[u8], KeyError> {
     match authority.iter().rposition(|&byte| byte == b':' || byte == b']') {
         Some(colon) if authority[colon] == b':' => {
             let port = &authority[colon + 1..];
-            let is_port = port.len() <= 5 && port.iter().all(u8::is_ascii_digit);
+            let digits = port.iter().skip_while(|&&digit| digit == b'0').count();
+            let is_port = digits <= 5 && port.iter().all(u8::is_ascii_digit);
             if is_port { Ok(&authority[..colon]) } else { Err(KeyError::BadHost) }
         }
         _ => Ok(authority),

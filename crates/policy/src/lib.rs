@@ -36,6 +36,7 @@ pub mod stacked;
 mod stale;
 mod status;
 pub mod syntax;
+mod trailers;
 pub mod unkept;
 pub mod vary;
 mod visit;

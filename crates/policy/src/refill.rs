@@ -9,7 +9,9 @@ use larkspur_shm::{CacheRequest, HeaderLine, Renewal, SharedFetch, SharedGate, S
 use larkspur_tier::LABEL_HEADER;
 use larkspur_types::Time;
 
+use crate::displace::{CopyStanding, displaces};
 use crate::status::is_failure;
+use crate::trailers::TrailerScanner;
 use crate::{head, vary};
 
 /// A config that appends to a header does so again at each 304. A whole fetch begins anew.
@@ -30,6 +32,7 @@ pub struct Refill {
     shields_vary: Vec<u8>,
     is_final: bool,
     stamp: String,
+    trailers: TrailerScanner,
 }
 
 /// The copy that a refill is to renew or replace.
@@ -70,7 +73,7 @@ pub enum Fate {
     Replaced,
     /// It gets the 304's headers and a new stamp. It goes unless [`Refill::may_store`].
     Renewed,
-    /// The origin has failed, and the copy is only in doubt. It must stay, whatever the config would do.
+    /// The origin has failed or refused this reader, and the copy is only in doubt. It must stay, whatever the config would do.
     Spared,
     /// The origin has failed, and the config decides.
     Left,
@@ -91,6 +94,7 @@ impl Refill {
             shields_vary: Vec::new(),
             is_final: false,
             stamp: String::new(),
+            trailers: TrailerScanner::default(),
         }
     }
 
@@ -184,13 +188,30 @@ impl Refill {
     pub fn fate(&mut self, status: u16, sent: Sent) -> Fate {
         let is_renewal = status == 304 && sent != Sent::Nothing && self.usable != Usable::None;
         self.confirmed = if is_renewal { sent } else { Sent::Nothing };
+        let in_doubt = match self.old_verdict {
+            Some(Verdict::Revalidate(Doubt::SoftPurged)) => Some(CopyStanding::Purged),
+            Some(Verdict::Revalidate(Doubt::Unconfirmed)) => Some(CopyStanding::Unpurged),
+            _ => None,
+        };
         match status {
             304 if is_renewal => Fate::Renewed,
             304 => Fate::Unasked,
-            _ if !is_failure(status) => Fate::Replaced,
-            _ if matches!(self.old_verdict, Some(Verdict::Revalidate(_))) => Fate::Spared,
-            _ => Fate::Left,
+            // The copy's own validator may have brought it, and would bring it to every later reader.
+            412 if sent != Sent::Nothing && in_doubt == Some(CopyStanding::Purged) => Fate::Replaced,
+            _ if in_doubt.is_some_and(|copy| !displaces(status, copy)) => Fate::Spared,
+            _ if is_failure(status) => Fate::Left,
+            _ => Fate::Replaced,
         }
+    }
+
+    /// Takes each piece of a chunked body, with its framing. Ask [`Self::may_store`] again after the last.
+    pub fn hear_chunks(&mut self, bytes: &[u8]) {
+        self.trailers.scan(bytes, |name| self.fetch.add_trailer(name));
+    }
+
+    /// The same, for a cache that parses trailers itself.
+    pub fn hear_trailer(&mut self, name: &[u8]) {
+        self.fetch.add_trailer(name);
     }
 
     /// For a cache that cannot list a page's variants. Call it at the start, with the key that they share.

@@ -28,5 +28,5 @@ pub(crate) fn adds(list: &[u8], earlier: &[u8]) -> bool {
 /// Whether a copy with the first list may answer readers of an older one with the second. Once it has, those readers
 /// must not go back, so the older goes when the newer is replaced.
 pub fn may_hide(newer: &[u8], older: &[u8]) -> bool {
-    newer != older
+    newer != older && (adds(newer, older) || adds(older, newer))
 }

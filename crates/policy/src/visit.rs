@@ -40,7 +40,7 @@ pub enum Candidate {
     Reply(u16),
     /// A mark that has the page's readers bypass the cache.
     PassMarker,
-    /// The mark that a failure leaves in front of a copy that is [`crate::Fate::Spared`].
+    /// The mark that a failure or a refusal leaves in front of a copy that is [`crate::Fate::Spared`].
     FailureMarker,
 }
 

@@ -1,10 +1,13 @@
 //! This edge as a shield alters nothing. The origin gets a child's request, and the child gets the origin's reply and a label.
 
 use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
+use std::task::Poll;
 
+use futures_util::{StreamExt, stream};
 use http::header::{AGE, DATE, EXPIRES, TE, TRAILER};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode, Version};
@@ -146,7 +149,15 @@ impl AdmittedChild {
             return response;
         }
         if !self.reads_trailers {
-            return response;
+            // Only a body that breaks off keeps such a child from storing the page without its tags.
+            let verdict = stream::poll_fn(move |_| {
+                let is_late = has_late_headers.load(Ordering::Relaxed);
+                Poll::Ready(is_late.then(|| Err(io::Error::other("the child cannot read a trailer"))))
+            });
+            return response.map(|body| match body {
+                ProxyBody::Stream(chunks) => ProxyBody::stream(chunks.chain(verdict.take(1))),
+                whole => whole,
+            });
         }
         response.headers_mut().insert(TRAILER, HeaderValue::from_static(HIDDEN_TAGS_HEADER));
         response.map(|body| match body {

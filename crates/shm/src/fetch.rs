@@ -175,6 +175,12 @@ impl SharedFetch {
         line.read_tags(|tag| self.reply.tags.push(tag));
     }
 
+    /// Takes the name of a trailer. A shield sends its own in place of the origin's.
+    pub fn add_trailer(&mut self, name: &[u8]) {
+        self.reply.is_for_one_reader |= HeaderLine { name: b"trailer", value: name }.keeps_reply_out()
+            || name.eq_ignore_ascii_case(b"larkspur-tags");
+    }
+
     /// If not, no reader but the fetch's own may have the reply. Ask after giving it the headers.
     pub fn may_store(&self) -> bool {
         !self.reply.is_for_one_reader

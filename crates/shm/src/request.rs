@@ -10,8 +10,8 @@ use crate::region::Region;
 use crate::sightings::Lookout;
 use crate::stamp::Digests;
 
-/// A reader can send any number, and each costs the copy keys.
-const MAX_FRONT_HOSTS: usize = 3;
+/// A reader can send any number, and each costs the copy keys. This leaves three beside those of a fragment's page.
+const MAX_FRONT_HOSTS: usize = 5;
 
 /// A URL, as a reader or a cache's config wrote it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,7 +54,7 @@ impl HeaderLine<'_> {
     /// Whether no config may store a reply that has this line.
     pub(crate) fn keeps_reply_out(self) -> bool {
         let name = self.name.to_ascii_lowercase();
-        // No module sees a trailer.
+        // A stamp is made before any trailer comes.
         let comes_too_late = |late: &[u8]| Tag::is_header_in_any_case(late) || late.ends_with(b"-control");
         let is_late = name == b"trailer"
             && self

@@ -10,13 +10,14 @@ use larkspur_tier::vcl::VclInputs;
 use crate::backend::HostHeaders;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, some, text};
-use crate::watch;
+use crate::{broken, watch};
 
 pub struct VclSettings {
     pub gate: Arc<SharedGate>,
     pub lookups: Arc<watch::Lookups>,
     pub reading: VclInputs,
     pub host_headers: HostHeaders,
+    pub may_add_filter: bool,
     pub default_backend: Ptr<VCL_BACKEND>,
     pub intakes: Vec<VCL_BACKEND>,
 }
@@ -59,10 +60,14 @@ extern "C" fn vmod_event(ctx: Ctx, mut vcl: Vcl, event: vcl_event_e) -> i32 {
             lookups: Arc::default(),
             reading: VclInputs::of(&sources),
             host_headers: HostHeaders::of(&sources),
+            may_add_filter: broken::suits(&sources),
             default_backend: Ptr(compiled.default_director),
             intakes: Vec::new(),
         });
         (vcl.priv_, vcl.methods) = (Box::into_raw(settings).cast(), &KIND.0);
+        broken::add_filter(ctx);
+    } else if event == VCL_EVENT_DISCARD {
+        broken::remove_filter(ctx);
     } else if event == VCL_EVENT_WARM {
         watch::add(ctx.vcl, Arc::clone(&vcl.settings().gate), Arc::clone(&vcl.settings().lookups));
     } else if event == VCL_EVENT_COLD {

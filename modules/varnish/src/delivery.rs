@@ -2,6 +2,7 @@
 
 use larkspur_policy::{Served, head, is_failure, is_tag_header, reader_has_date};
 
+use crate::broken;
 use crate::config::Vcl;
 use crate::handover::Handover;
 use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, VarnishHeaderName, X_VARNISH};
@@ -108,6 +109,9 @@ fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
         turn_into_hit(ctx, task, object.core);
     }
     limit_conditions(Ptr(req.http), reply, is_assembled);
+    if vcl.settings().may_add_filter {
+        broken::watch(ctx, object);
+    }
     let mut name = [0; larkspur_policy::NAME_BYTES];
     let length = task.settings.map_or(0, |_| gate.name(&mut name));
     if length > 0 {

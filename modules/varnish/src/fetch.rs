@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ffi::{c_char, c_void};
 use std::ptr::null;
 
-use larkspur_policy::{OldCopy, Refill, Spelling, Usable};
+use larkspur_policy::{Fate, OldCopy, Refill, Sent, Spelling, Usable};
 
 use crate::backend::PickedBackend;
 use crate::config::{Vcl, VclSettings};
@@ -12,7 +12,7 @@ use crate::handover::Handover;
 use crate::http::{ASKED, DEMAND, IF_MODIFIED_SINCE, IF_NONE_MATCH, VarnishHeaderName, X_VARNISH};
 use crate::object::StoredObject;
 use crate::sys::*;
-use crate::task::{Ctx, Ptr, StateKind, text};
+use crate::task::{Ctx, Ptr, StateKind, max_retries, text};
 use crate::variants::discard_unreachable;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,6 +41,15 @@ pub struct BackendTask {
     pub held_s: f64,
     /// The old object, while Varnish is not to know that the reply would replace it.
     pub spared: Option<StoredObject>,
+    owed_error: Option<OwedError>,
+}
+
+/// Varnish notes the old object before `vcl_backend_error`, and kills it if VCL gives the error a ttl. So the module
+/// hides that object, and has a retry that sends nothing come to the same error.
+struct OwedError {
+    status: u16,
+    reason: *const c_char,
+    retries: u32,
 }
 
 type TaskSlot = Option<BackendTask>;
@@ -77,6 +86,10 @@ fn withhold(bo: Ptr<busyobj>, name: VarnishHeaderName) {
     Ptr(bo.bereq).unset(name);
 }
 
+pub fn has_body(bo: Ptr<busyobj>) -> bool {
+    !bo.req.is_null() || !bo.bereq_body.is_null()
+}
+
 impl BackendTask {
     pub fn of<'a>(ctx: Ctx, methods: u32) -> Option<&'a mut Self> {
         state(ctx, methods)?.as_mut()
@@ -104,6 +117,7 @@ impl BackendTask {
             picked: None,
             held_s: 0.0,
             spared: None,
+            owed_error: None,
         })
     }
 
@@ -150,6 +164,8 @@ impl BackendTask {
         let growth = head.len().saturating_sub(stamp.len() + old.first_size());
         let old = OldCopy { stamp, head, growth, shows_miss: settings.reading.remembers_misses };
         let usable = self.refill.replaces(&settings.gate, &self.asked.request(), old);
+        // VCL has yet to make a `POST` of it. To that, a validator that matches brings a 412.
+        let usable = if has_body(self.bo) { Usable::None } else { usable };
         if usable != Usable::Any {
             withhold(self.bo, IF_MODIFIED_SINCE);
         }
@@ -187,4 +203,28 @@ extern "C" fn vmod_add_url(ctx: Ctx, host: *const c_char, target: *const c_char)
     if task.leg == Leg::AtShield {
         task.write_demand();
     }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_spares_copy(ctx: Ctx) -> VCL_BOOL {
+    let Some(task) = BackendTask::of(ctx, VCL_MET_BACKEND_ERROR) else { return 0 };
+    let mut bo = task.bo;
+    let can_retry = max_retries() > 0 && bo.no_retry.is_null();
+    let Some(old) = task.old().filter(|_| can_retry) else { return 0 };
+    if task.refill.fate(Ptr(bo.beresp).status(), Sent::Nothing) != Fate::Spared {
+        return 0;
+    }
+    task.owed_error =
+        Some(OwedError { status: bo.err_code, reason: bo.err_reason, retries: bo.retries as _ });
+    (task.spared, bo.stale_oc, bo.retries) = (Some(old), std::ptr::null_mut(), 0);
+    1
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vmod_owes_error(ctx: Ctx) -> VCL_BOOL {
+    let task = BackendTask::of(ctx, VCL_MET_BACKEND_FETCH);
+    let Some(owed) = task.and_then(|task| task.owed_error.take()) else { return 0 };
+    let mut bo = ctx.bo();
+    (bo.err_code, bo.err_reason, bo.retries) = (owed.status, owed.reason, owed.retries as _);
+    1
 }

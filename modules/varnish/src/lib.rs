@@ -6,6 +6,7 @@
 #![cfg(feature = "module")]
 
 mod backend;
+mod broken;
 mod config;
 mod delivery;
 mod fetch;

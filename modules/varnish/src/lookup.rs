@@ -1,7 +1,8 @@
 //! Hides from each lookup the objects that its reader may not have.
 
-use larkspur_policy::{Candidate, Occasion, Pick, Visit, is_failure, vary};
+use larkspur_policy::{Candidate, CopyStanding, Occasion, Pick, Visit, displaces, is_failure, vary};
 
+use crate::broken;
 use crate::config::Vcl;
 use crate::http::{ASKED, VARY};
 use crate::object::StoredObject;
@@ -58,12 +59,12 @@ fn refuse(mut task: Ptr<ClientTask>, object: StoredObject) -> FilterStep {
 
 fn judge(mut task: Ptr<ClientTask>, object: StoredObject) -> FilterStep {
     prefetch(object.head());
-    let met = if object.is_any(OC_F_HFP) {
-        Candidate::PassMarker
-    } else if !object.is_any(OC_F_HFM) {
+    let met = if !object.is_any(OC_F_HFM | OC_F_HFP) {
         Candidate::Reply(object.status())
-    } else if is_failure(object.status()) && object.stamp().is_empty() {
+    } else if !displaces(object.status(), CopyStanding::Unpurged) && object.stamp().is_empty() {
         Candidate::FailureMarker
+    } else if object.is_any(OC_F_HFP) {
+        Candidate::PassMarker
     } else {
         // This marker holds no content, and the first reply that may be cached replaces it.
         return &raw const VCF_DEFAULT;
@@ -152,6 +153,7 @@ extern "C" fn vmod_guard_lookup(ctx: Ctx, vcl: Vcl) {
     }
     vcl.settings().lookups.note();
     restart::before_hash(task);
+    broken::forget(req);
     (task.settings, task.has_fresh_object) = (Some(vcl.settings()), false);
     task.visit.begin_lookup();
     task.filter = vcf { magic: VCF_MAGIC, func: Some(filter), priv_: task.0.cast() };

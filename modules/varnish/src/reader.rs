@@ -99,11 +99,10 @@ extern "C" fn end(ctx: *const vrt_ctx, state: *mut c_void) {
 fn front_hosts(ctx: Ctx) -> &'static [u8] {
     let page = Ptr(Ptr(ctx.req().top).topreq);
     let forwarded = Ptr(page.http0).value(c"\x11X-Forwarded-Host:");
-    let first = forwarded.split(|&byte| byte == b',').next().unwrap_or_default();
     if ctx.req().esi_level == 0 {
-        return first;
+        return forwarded;
     }
-    text(ctx.string(&[first, Ptr(page.http0).url().host, Ptr(page.http).url().host].join(&b',')))
+    text(ctx.string(&[Ptr(page.http0).url().host, Ptr(page.http).url().host, forwarded].join(&b',')))
 }
 
 impl ClientTask {

@@ -60,7 +60,9 @@ extern "C" fn stamp_last(ctx: *const vrt_ctx, filters: *mut vfp_ctx, entry: *mut
         };
     }
     task.backdate();
-    if task.refill.fate(reply.status(), Sent::Nothing) == Fate::Spared {
+    let sent =
+        if Ptr(bo.bereq).has(IF_NONE_MATCH) && reply.status() != 304 { Sent::Etag } else { Sent::Nothing };
+    if task.refill.fate(reply.status(), sent) == Fate::Spared {
         // Its own reader gets the reply. It leaves a marker, which a lookup knows by its lack of a stamp.
         (task.spared, bo.stale_oc) = (task.old(), std::ptr::null_mut());
         bo.set_uncacheable(1);

@@ -7,15 +7,14 @@ use larkspur_policy::{StoragePlan, Wishes};
 
 use crate::backend::{PickedBackend, server_names};
 use crate::config::Vcl;
-use crate::fetch::{BackendTask, Leg};
+use crate::fetch::{BackendTask, Leg, has_body};
 use crate::http::{DEMAND, HOST, VARY, split};
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, max_retries, some, text};
 
 /// A retry must neither repeat a `POST` that VCL caches nor need a body.
 fn can_retry(bo: Ptr<busyobj>) -> bool {
-    let has_body = !bo.req.is_null() || !bo.bereq_body.is_null();
-    bo.retries == 0 && max_retries() > 0 && Ptr(bo.bereq).method() == b"GET" && !has_body
+    bo.retries == 0 && max_retries() > 0 && Ptr(bo.bereq).method() == b"GET" && !has_body(bo)
 }
 
 #[unsafe(no_mangle)]
