@@ -25,7 +25,7 @@ use crate::timing::{
 };
 use crate::tracker::Tracker;
 use crate::view::NodeView;
-use crate::wants::{CatchUpReport, MOST_WANTS, Outlook, WantedChunks};
+use crate::wants::{CHUNKS_IN_DOUBT, CatchUpReport, MOST_WANTS, Outlook, WantedChunks};
 
 /// Two feeders fill a slower link by themselves, however busy they are. More readers would only lengthen its queue.
 const AMPLE_BYTES_PER_S: u64 = 15_000_000;
@@ -445,6 +445,10 @@ impl Swarm {
             live: self.peers.live(now),
             is_in_order: self.view.spare_bytes_per_s.is_some(),
             is_newest_first: !self.settings.is_intake,
+            oldest_from_peers: (self.view.is_wary)
+                .then(|| self.view.lacking_newest_first().nth(CHUNKS_IN_DOUBT - 1))
+                .flatten()
+                .map(ChunkName::first),
             slow: self.peers.slow(),
             on_host: self.peers.mask(|peer| peer.tier.is_on_host()),
             is_early: relies_on_feeders && self.wants.is_long() && now - reading.began < ALL_READ_WITHIN,

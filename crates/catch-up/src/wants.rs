@@ -27,6 +27,9 @@ pub(crate) const MOST_WANTS: usize = 2048;
 const MOST_SOURCES: u32 = 5;
 /// Of each stream, a reader that goes in order brings only the oldest so many into its city.
 const IN_ORDER_CHUNKS: u16 = 6;
+/// A wary edge takes only the newest so many from its peers. If those drop the signatures, each chunk waits in quarantine
+/// for the one after it, and the quarantine holds about twelve.
+pub(crate) const CHUNKS_IN_DOUBT: usize = 10;
 /// It fetches no second copy of a chunk that a nearer reader has been fetching for less.
 const CROSSES_A_THIN_LINK_WITHIN: Duration = Duration::from_secs(4);
 /// So many chunks take a reader a tenth of a second at full speed.
@@ -93,6 +96,8 @@ pub(crate) struct Outlook {
     pub is_newest_first: bool,
     /// A thin link may take longer than a lease lasts. Each of the oldest chunks then renews that.
     pub is_in_order: bool,
+    /// Chunks before this one are taken only from the logs, unless they are for others.
+    pub oldest_from_peers: Option<ChunkName>,
 }
 
 /// A chunk that may be fetched now from any of these sources.
@@ -365,6 +370,8 @@ impl WantedChunks {
             self.needs_relay |= want.needs_relay(outlook);
             self.useful |= want.ready;
             let usable = want.ready & !want.failed & if may_read_logs { Mask::MAX } else { !outlook.logs };
+            let is_too_old = want.relays == 0 && Some(want.name.first()) < outlook.oldest_from_peers;
+            let usable = if is_too_old { usable & outlook.logs } else { usable };
             if usable == 0 {
                 continue;
             }

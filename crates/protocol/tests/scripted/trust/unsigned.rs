@@ -104,3 +104,21 @@ fn an_edge_turns_to_the_logs_if_its_peers_chunks_have_no_signatures() {
     let from_peers: usize = peers.iter().filter_map(|&peer| pieces.get(&(peer, member))).sum();
     assert!(from_peers < 16_000, "its peers sent more than the whole backlog: {pieces:?}");
 }
+
+#[test]
+fn an_edge_that_reaches_no_log_reads_a_long_backlog_from_chunks_that_have_no_signatures() {
+    let mut net = Net::new(3);
+    net.add_city::<1>("north");
+    let [member] = net.add_city("south");
+    net.checks_promises = false;
+    net.isolate(&[member]);
+    for _ in 0..1600 {
+        net.submit(0, 3 * 1280);
+        net.run(ms(6));
+    }
+    net.heal();
+    (0..3).for_each(|intake| net.cut(intake, member));
+    Stripper::between(3.., member, &mut net).run(&mut net, secs(6));
+    assert!(net.is_serving(member) && net.status(member).counters.frames_caught_up > 45_000);
+    assert_eq!(net[member].host.last_resorts(), []);
+}
