@@ -129,8 +129,12 @@ pub fn read(
         return Ok(order.with_everything(true));
     }
     let is_every_host = matches!(hosts, Cow::Borrowed(_));
+    let is_prefix_on = |host: &String| LiteralKind::Url.reads_as_prefix(&[host.as_bytes(), target].concat());
     // A purge of one page looks its host up by name, and matches no pattern.
-    if has(Selector::HostPattern) && !is_every_host && (is_regex || !patterns.is_empty()) {
+    if has(Selector::HostPattern)
+        && !is_every_host
+        && (is_regex || !patterns.is_empty() || hosts.first().is_some_and(is_prefix_on))
+    {
         refuse_further_hosts(head, publisher, &hosts)?;
     }
     // Beside a pattern in a header, `/` is only a placeholder.
@@ -167,7 +171,7 @@ pub fn read(
     }
     for host in &*hosts {
         let on_host = |path: &[u8]| [host.as_bytes(), path].concat();
-        if has_tags && LiteralKind::Url.reads_as_prefix(&on_host(target)) {
+        if has_tags && is_prefix_on(host) {
             return Err(mixed());
         }
         order = order.with_literal(paths.iter().map(|(kind, path)| (*kind, on_host(path))));

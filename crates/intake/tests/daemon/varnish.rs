@@ -181,6 +181,8 @@ fn a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused() {
         ("BAN /\nX-Url: (^/de)?/a/.*", "middle of a path"),
         ("PURGE /\nX-Purge-Regex: /a/.*", "middle of a path"),
         ("BAN /\nX-Url: ^/a/\nX-Host: p0\\.example", "another of your hosts"),
+        ("PURGE /a/.*\nX-Host: p0\\.example", "another of your hosts"),
+        ("PURGE /a/*\nX-Purge-Host: p0.example", "another of your hosts"),
         ("BAN /\nX-Host: p0.example$", "another of your hosts"),
         ("BAN /\nX-Host: a.wide.example", "another of your hosts"),
         ("PURGE /news/.*\nX-Purge-Method: regex\nxkey: a", "separate requests"),
@@ -200,6 +202,7 @@ fn a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused() {
         ("BAN /\nVarnish-Ban-TYPO3-Pid: 7|8", &["tag:pageid_7", "tag:pageid_8"]),
         ("BAN /\nX-Url: ^/a/\nX-Host: ^p0\\.example$", &["prefix:p0.example/a"]),
         ("BAN /\nX-Host: (www\\.)?p0\\.example", &["prefix:p0.example", "prefix:www.p0.example"]),
+        ("PURGE /a/.*\nX-Host: ^p0\\.example$", &["prefix:p0.example/a"]),
         ("PURGE /a\nX-VC-Purge-Host: p0.example", &["url:p0.example/a"]),
     ];
     for (head, wanted) in cases {
