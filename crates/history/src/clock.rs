@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::record::wall_ms;
@@ -11,6 +12,18 @@ use crate::record::wall_ms;
 const TOLERANCE_MS: u64 = 3_600_000;
 /// How long a reading counts, and how long a start waits for the first.
 const PATIENCE: Duration = Duration::from_secs(600);
+
+/// For tokens. It is more than a reading can be late.
+const TOKENS_TOLERANCE_MS: u64 = 5000;
+
+/// The intakes' median, while they outvote this machine's wall clock. Like that clock, it is the whole process's.
+static MEDIAN: RwLock<Option<Moment>> = RwLock::new(None);
+
+/// The time by which tokens are made and expire, so that one wrong wall clock neither prolongs nor shortens any.
+pub fn agreed_ms() -> u64 {
+    let now = Moment::now();
+    MEDIAN.read().filter(|median| now.0 - median.0 < PATIENCE).map_or(now.1, |it| it.advanced_to(now))
+}
 
 /// One intake's wall clock, as it tells the others.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -50,6 +63,13 @@ impl Default for AgreedClock {
 impl AgreedClock {
     pub fn learn(&mut self, now: Moment, reading: WallClockReading) {
         self.others.insert(reading.stream, Moment(now.0, reading.wall_ms));
+    }
+
+    /// Sets [`agreed_ms`].
+    pub fn publish(&self, now: Moment) {
+        let (low, high) = self.medians(now);
+        let median = now.1.clamp(low, high);
+        *MEDIAN.write() = (median.abs_diff(now.1) > TOKENS_TOLERANCE_MS).then_some(Moment(now.0, median));
     }
 
     /// The wall clock, unless most intakes' are far to one side of it. In a tie, a step back does not count.

@@ -25,6 +25,7 @@ mod search;
 mod store;
 mod writer;
 
+pub use clock::agreed_ms;
 pub use doubt::Incompleteness;
 pub use holdings::HistoryHoldings;
 pub use keys::{BRIEF_KEY_BYTES, KeyKind, KeyList, Understood};

@@ -138,8 +138,10 @@ impl Recorder {
 
     /// Takes note of the runs that another intake knows of, and of its clock.
     pub fn learn(&self, holdings: &HistoryHoldings) {
-        self.shared.clock.lock().learn(Moment::now(), holdings.clock);
         self.shared.ledger.lock().learn(&holdings.ledger);
+        let (mut clock, now) = (self.shared.clock.lock(), Moment::now());
+        clock.learn(now, holdings.clock);
+        clock.publish(now);
     }
 
     /// The file's size, and how many writes have failed.

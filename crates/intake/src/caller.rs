@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use larkspur_history::{Api, KeyList, Purview, RecordedRequest, SearchSubject, wall_ms};
+use larkspur_history::{Api, KeyList, Purview, RecordedRequest, SearchSubject, agreed_ms};
 use larkspur_publishers::{Publisher, Publishers, Token};
 
 use crate::failure::{ApiError, quote};
@@ -113,7 +113,7 @@ impl Caller {
 
 /// Most tokens never expire, and are spared a look at the clock.
 pub fn has_expired(token: &Token) -> bool {
-    token.expires_at_ms.is_some() && token.is_expired(wall_ms())
+    token.expires_at_ms.is_some() && token.is_expired(agreed_ms())
 }
 
 impl Deref for Caller {

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use crate::common::eventually;
+use crate::machines::Machines;
 use crate::site::{Daemon, NODES, Site};
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {
@@ -92,5 +93,26 @@ fn a_command_whose_output_is_closed_or_full_still_says_what_it_did() {
         let mut command = site.command(&format!("status {options}{}", site.admin(machine)));
         assert_eq!(command.stdout(full()).status().unwrap().code(), Some(2), "a lost status is no success");
         assert_ne!(command.stdout(closed()).status().unwrap().code(), Some(2));
+    }
+}
+
+#[test]
+fn one_wrong_wall_clock_neither_prolongs_a_token_nor_shortens_one() {
+    for shift_s in [-86_400, 86_400] {
+        let mut machines = Machines::start();
+        let [brief, lasting] =
+            [1, 3600].map(|life| machines.run(0, &format!("token add a --no-wait --expires-in-s {life}")));
+        let library = machines.site.path().join("wrong_date.so");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operate/wrong_date.c");
+        let options = ["-shared", "-fPIC", source, &format!("-DSHIFT_S={shift_s}"), "-o"];
+        assert!(Command::new("cc").args(options).arg(&library).status().unwrap().success());
+        machines.daemons[2] = None;
+        let mut command = machines.site.command(&format!("intake --config {0}/{0}.toml", NODES[2]));
+        machines.daemons[2] = Some(Daemon(command.env("LD_PRELOAD", library).spawn().unwrap()));
+        machines.site.await_status(2, |status| status["ready"] == true);
+        eventually("it goes by the others' clocks", || {
+            [&brief, &lasting].map(|token| machines.site.purge(2, token)) == [401, 200]
+        });
+        assert_eq!([&brief, &lasting].map(|token| machines.site.purge(0, token)), [401, 200]);
     }
 }

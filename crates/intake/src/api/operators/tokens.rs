@@ -1,7 +1,7 @@
 //! `/v1/publishers/ID/tokens` and `/v1/operators`.
 
 use http::StatusCode;
-use larkspur_history::wall_ms;
+use larkspur_history::agreed_ms;
 use larkspur_publishers::{Operation, OperatorRole, OperatorToken, Token};
 use serde_json::json;
 
@@ -41,7 +41,7 @@ pub async fn add(
     }
     let wanted: NewToken = visit.json(body).await?;
     let role = wanted.role;
-    let (text, token) = wanted.make(wall_ms()).map_err(|error| denied(&error))?;
+    let (text, token) = wanted.make(agreed_ms()).map_err(|error| denied(&error))?;
     let operation = match (id, role) {
         (Some(id), None) => Operation::AddToken { id: id.into(), token: token.clone() },
         (None, Some(role)) => Operation::AddOperator(OperatorToken { token: token.clone(), role }),

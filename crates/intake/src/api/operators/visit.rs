@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::StatusCode;
-use larkspur_history::wall_ms;
+use larkspur_history::agreed_ms;
 use larkspur_protocol::Refusal;
 use larkspur_publishers::{
     AuditAction, Author, ChangeRequest, Credential, Denial, Objection, Operation, OperatorRole, Publishers,
@@ -147,7 +147,7 @@ impl<'a> OperatorRequest<'a> {
     pub fn author(&self) -> Author {
         let city = || Credential::Local(self.service.desk.city.clone());
         let credential = if self.is_local() { city() } else { Credential::Token(self.token) };
-        Author { credential, from: Some(self.head.peer), at_ms: wall_ms() }
+        Author { credential, from: Some(self.head.peer), at_ms: agreed_ms() }
     }
 
     pub fn idempotency_key(&self) -> Option<&[u8]> {
