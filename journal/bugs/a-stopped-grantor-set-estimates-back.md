@@ -15,3 +15,6 @@ Grants in a split are few, and a single one from such a grantor looks just like 
 **What is left.** If a stream's very first frame after the heal is as old as the error, within 250 ms, it still passes for prompt. That costs refetches only.
 
 **Test.** `after_a_stamp_from_the_future_no_frame_passes_for_prompt_until_the_next_reading`.
+
+**Two later attempts** on what is left both failed. Holding back every pulled frame until the next reading changed nothing, since the frame that passes for prompt comes by push.
+Holding back pushed frames too made the expected failure pass, and broke `an_edge_with_a_true_clock_takes_prompt_purges_without_any_grant`. That would trade needless fetches for old pages.

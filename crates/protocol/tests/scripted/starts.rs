@@ -164,6 +164,35 @@ fn so_it_is_if_that_intake_has_vouched_for_them_and_the_edge_has_served_since() 
     assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 0));
 }
 
+/// The majority lacks an acknowledged frame, so its sweep must cost each copy one fetch. No restart adds another.
+#[test]
+fn an_edge_that_is_ahead_of_a_majority_with_an_old_disk_fetches_each_copy_only_once() {
+    for is_down_too in [false, true] {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("north");
+        net.crash(2);
+        let copy = net[1].host.disk.clone();
+        net.acknowledged_purge(0);
+        net.run(secs(3));
+        (0..2).for_each(|intake| net.crash(intake));
+        net.run(ms(100));
+        net.drop_if(move |packet| packet.from == edge && packet.carries_frames());
+        if is_down_too {
+            resume_after(&mut net, edge, |_| ());
+        }
+        net[1].host.disk = copy;
+        (1..3).for_each(|intake| net.restart(intake));
+        let began = net[edge].now();
+        net.run_until(secs(10), |net| net[edge].host.confirmed() > Some(began));
+        assert!(net[edge].host.sweeps() + net[edge].host.last_resorts().len() > 0);
+
+        net.run(secs(1));
+        resume_after(&mut net, edge, |_| ());
+        net.run_until(secs(3), |net| net.is_serving(edge));
+        assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 0));
+    }
+}
+
 /// Every log loses what it holds. The intakes are left stopped.
 fn lose_every_frame(net: &mut Net) {
     for intake in 0..3 {

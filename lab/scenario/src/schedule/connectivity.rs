@@ -8,7 +8,7 @@ use larkspur_world::{FaultKind, LinkFault, Links, NodeFault, World};
 
 use super::clocks::{is_wild, rates};
 use super::groups::Groups;
-use super::sweeps::sweep_within;
+use super::sweeps::{silences, sweep_within};
 use super::{IntakeSet, NodeCondition, ScheduledFault, Timeline};
 use crate::{Micros, SECOND};
 
@@ -287,7 +287,9 @@ pub(super) fn derive(world: &World, faults: &[ScheduledFault], links: &Links) ->
             let side = || (0..intakes).filter(|&peer| is_near(&poor_sides, intake, peer));
             // It may have recovered as soon as it could reach a majority of others.
             is_empty[intake] &= halted[intake] || side().count() <= least_majority.min(intakes - 1);
-            let helpers = side().filter(|&peer| recovered[peer] && !is_too_slow(peer)).count();
+            let is_prompt = |peer| !silences(links.quality(peer, intake, USABLE_MTU.into(), now_ns).delay_ms);
+            let helpers =
+                side().filter(|&peer| recovered[peer] && !is_too_slow(peer) && is_prompt(peer)).count();
             let is_bare = !is_empty[intake]
                 && side().filter(|&peer| !is_empty[peer]).count() >= least_majority
                 && helpers < majority;

@@ -12,6 +12,11 @@ const MISSING_INTAKES_WAIT_US: Micros = 3 * SECOND;
 /// An intake that returns may not be heard for this long.
 const UNHEARD_US: Micros = SECOND;
 
+/// Whether a peer passes for dead when this delay begins, since nothing comes from it throughout the wait.
+pub(super) fn silences(delay_ms: f64) -> bool {
+    delay_ms * 1000.0 > MISSING_INTAKES_WAIT_US as f64
+}
+
 /// Takes a span in which an intake that started at `started_us` has a bare majority and no more. Gives the span in which
 /// it may sweep, if it has then been running for long enough.
 pub(super) fn sweep_within(
