@@ -17,7 +17,7 @@ use larkspur_protocol::{
     ServerStatus, SignedRoster, SilentServers, Standing, TableBatch, TableContent, TableHost, TableRefusal,
     TableUpdate, VoteRecord,
 };
-use larkspur_runtime::{CoreReport, Machine, SocketOutbox};
+use larkspur_runtime::{Clock, CoreReport, FreezeWatch, Machine, SocketOutbox};
 use larkspur_service::{Bulk, Installer, LivePublishers, Stopwatch, table_content};
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
@@ -139,6 +139,7 @@ pub struct IntakeMachine {
     logged_state: Option<((IntakeState, bool), Time)>,
     started: Time,
     next_state_check: Time,
+    freezes: FreezeWatch,
 }
 
 /// How the latest save ended. Slow disks give no error and keep their majority, so only timeouts reveal them.
@@ -208,10 +209,17 @@ impl IntakeMachine {
             logged_state: None,
             started: now,
             next_state_check: now,
+            freezes: FreezeWatch::new(Clock::default()),
         }
     }
 
     fn with_host<'a>(&'a mut self, outbox: &'a mut SocketOutbox) -> (&'a mut Intake, IntakeIo<'a>) {
+        // Only the hypervisor's marker counts. A mere step of a clock must not cost what a reboot does.
+        self.freezes.measure(|lost| {
+            if lost.is_none() {
+                self.intake.give_up_epoch();
+            }
+        });
         let Self { intake, disk, table, unsettled, proposals, last_save, receipt_times, .. } = self;
         (intake, IntakeIo { last_save, outbox, disk, table, unsettled, receipt_times, proposals })
     }

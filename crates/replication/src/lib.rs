@@ -275,6 +275,11 @@ impl Replication {
         self.quorum.trust_disks();
     }
 
+    /// Its machine may have been put back to a snapshot of its memory. It recovers again, as after a reboot.
+    pub fn doubt_memory(&mut self) {
+        self.quorum.give_way(self.quorum.epoch());
+    }
+
     pub fn is_recovered(&self) -> bool {
         self.quorum.phase() == Phase::Recovered
     }

@@ -1,6 +1,7 @@
 //! Intakes restart while another stays away.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
@@ -9,9 +10,9 @@ use std::time::{Duration, Instant};
 use larkspur_harness::Signal;
 use larkspur_log::VoteFile;
 
-use crate::common::{client, eventually};
+use crate::common::{LARKSPUR, client, eventually};
 use crate::machines::{EDGE, Machines};
-use crate::site::NODES;
+use crate::site::{Daemon, NODES};
 
 fn data(machines: &Machines, intake: usize) -> PathBuf {
     machines.site.path().join(NODES[intake]).join("data").join(NODES[intake])
@@ -161,4 +162,24 @@ fn a_removal_outlasts_a_short_silence_of_an_intake_that_remains() {
     site.await_status(0, |status| status["intake"]["node"]["table_version"].as_u64() > version);
     machines.signal(2, Signal::CONT);
     assert!(removal.wait().unwrap().success());
+}
+
+/// A plain file stands for the hypervisor's page, in a `/dev` that only this intake sees.
+#[test]
+fn an_intake_recovers_again_when_the_hypervisor_says_that_it_was_moved_or_restored() {
+    let mut machines = Machines::prepare();
+    let folder = machines.site.path().to_owned();
+    fs::create_dir_all(folder.join("dev/shm")).unwrap();
+    let page = fs::File::create(folder.join("dev/vmclock0")).unwrap();
+    page.set_len(4096).unwrap();
+    let script = format!(r#"mount --bind dev /dev && exec "$0" intake --config {0}/{0}.toml"#, NODES[0]);
+    let mut command = Command::new("unshare");
+    command.args(["-rm", "sh", "-c", &script, LARKSPUR]).current_dir(folder).env("LARKSPUR_LOG", "error");
+    machines.daemons[0] = Some(Daemon(command.spawn().unwrap()));
+    machines.restart(&[1, 2, EDGE]);
+    machines.site.await_status(0, |status| status["ready"] == true);
+    let epoch = machines.site.status(0)["intake"]["epoch"].as_u64();
+    page.write_all_at(&[1], 16).unwrap();
+    machines.site.await_status(0, |it| it["intake"]["epoch"].as_u64() > epoch && it["ready"] == true);
+    machines.purge(0, &machines.tokens[0], "a.example");
 }

@@ -30,6 +30,11 @@ impl Intake {
         self.replication.quorum().epoch()
     }
 
+    /// The hypervisor has moved or restored the machine, so this process may have cast votes that it has forgotten.
+    pub fn give_up_epoch(&mut self) {
+        self.replication.doubt_memory();
+    }
+
     /// How many epochs just below that one it has passed over.
     pub fn skipped_epochs(&self) -> u32 {
         self.replication.skipped_epochs()

@@ -60,3 +60,43 @@ fn a_paused_edge_with_a_full_socket_gets_the_changes_that_it_missed_and_both_lea
         assert!(took.is_some(), "seed {seed}");
     }
 }
+
+/// The same script gives the same run, so a twin network stands for the snapshot.
+#[test]
+fn an_intake_that_is_resumed_from_a_snapshot_beside_a_peer_that_was_away_undoes_nothing() {
+    let [(mut net, edge), (mut twin, _)] = [(); 2].map(|()| {
+        let mut net = Net::new(3);
+        let [edge] = net.add_city("south");
+        net.acknowledged_change(0, b"a");
+        net.run(secs(1));
+        net.isolate(&[2, edge]);
+        net.run(secs(1));
+        (net, edge)
+    });
+    net.acknowledged_change(0, b"b");
+    let purge = net.acknowledged_purge(0);
+    (0..2).for_each(|intake| net.crash(intake));
+    net.run(secs(11));
+    // A bare majority confirms edges on the table that it has.
+    net.checks_promises = false;
+    std::mem::swap(&mut net[1], &mut twin[1]);
+    net.with_intake(1, |intake, _, _| intake.give_up_epoch());
+    net.advance();
+    net.heal();
+    net.run_while(secs(15), |net| !net.takes_tokens(1) && !net.takes_tokens(2));
+    assert!(net.is_serving(edge) && !net.lacks(edge, purge));
+    net.restart(0);
+    net.run_until(secs(5), |net| net.all_have(2) && net.takes_tokens(1));
+}
+
+#[test]
+fn an_intake_that_is_only_migrated_is_soon_back_and_costs_no_sweep() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("south");
+    for intake in 0..3 {
+        net.with_intake(intake, |intake, _, _| intake.give_up_epoch());
+        net.run_while(ms(1500), |net| net.is_serving(edge));
+        net.acknowledged_purge(intake);
+    }
+    assert_eq!((net[edge].host.sweeps(), net[edge].host.last_resorts()), (0, vec![]));
+}
