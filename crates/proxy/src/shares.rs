@@ -6,6 +6,9 @@ use rustix::process::{Resource, getrlimit};
 /// With less, the process itself would leave no room for work.
 const LEAST_PROCESS_BYTES: usize = 64 << 20;
 
+/// The program, the last minute of purges, the publishers and the least of everything else.
+const FIXED_BYTES: usize = 128 << 20;
+
 /// For listeners, the admin port, lookups of names and the files that a node reads.
 const SPARE_FILES: usize = 128;
 
@@ -45,6 +48,8 @@ impl Shares {
         let origin_files = files / 2 - SPARE_FILES.min(files / 4);
         let cache = memory_mib << 20;
         let (process, most) = (cache.max(LEAST_PROCESS_BYTES), Quota::default());
+        // These shares are never given back, so in a small process they leave more room for what is fixed.
+        let lasting = (process.saturating_sub(FIXED_BYTES) / 3 * 4).clamp(LEAST_PROCESS_BYTES, process);
         Self {
             process,
             copies: cache / 4 * 3,
@@ -56,11 +61,11 @@ impl Shares {
             fetches: process / 2,
             idle_origin_connections: process / 4,
             wide_buffers: process / 8,
-            throttles: process / 16,
+            throttles: lasting / 16,
             disk_transfers: cache / 8,
             disk_gate: Quota {
-                index_bytes: (process / 8).min(most.index_bytes),
-                ledger_bytes: (process / 4).min(most.ledger_bytes),
+                index_bytes: (lasting / 8).min(most.index_bytes),
+                ledger_bytes: (lasting / 4).min(most.ledger_bytes),
             },
             memory_gate: Quota {
                 index_bytes: (process / 3).min(most.index_bytes),

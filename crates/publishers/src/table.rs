@@ -111,6 +111,10 @@ impl Publishers {
         self.ids.len()
     }
 
+    pub fn host_count(&self) -> usize {
+        self.hosts.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }

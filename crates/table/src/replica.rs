@@ -41,6 +41,8 @@ pub struct Replica {
     announced: RevisionId,
     installed: RevisionId,
     installing: Option<RevisionId>,
+    /// What the host is making a snapshot of. A large one comes with a later update.
+    snapshot_of: Option<RevisionId>,
     /// Versions, and when they were installed, until they have been held for a whole lease.
     young: VecDeque<(u64, Time)>,
     aged: u64,
@@ -65,6 +67,7 @@ impl Replica {
             announced: RevisionId::default(),
             installed: RevisionId::default(),
             installing: None,
+            snapshot_of: None,
             young: VecDeque::new(),
             aged: 0,
             fetcher: Fetcher::new(is_intake, mbit_s, seed),
@@ -285,7 +288,9 @@ impl Replica {
             "an update is old or unreleased"
         );
         self.installing = Some(revision);
-        let wants_snapshot = self.intake_keys.is_some() && self.history.wants_snapshot();
+        let wants_snapshot =
+            self.intake_keys.is_some() && self.snapshot_of.is_none() && self.history.wants_snapshot();
+        self.snapshot_of = self.snapshot_of.or(wants_snapshot.then_some(revision));
         Some(TableUpdate { entries, wants_snapshot })
     }
 
@@ -299,7 +304,9 @@ impl Replica {
         let revision = self.installing.take()?;
         self.installed = revision;
         self.young.push_back((revision.version, now));
-        if let Some(content) = snapshot {
+        if let Some(content) = snapshot
+            && let Some(revision) = self.snapshot_of.take()
+        {
             let snapshot = TableEntry::new(Base::Nothing { edition: rng.u64(..) }, revision, content);
             self.history.compact(now, TableEntry { roster: self.history.roster().cloned(), ..snapshot });
         }

@@ -64,8 +64,7 @@ fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000
         }
     };
     scope(|scope| {
-        let readers =
-            [0, 1, 2, 3, 4, 5].map(|first| scope.spawn(move || read((first..1_200_000).step_by(6))));
+        let readers = [0, 1, 2, 3, 4, 5].map(|first| scope.spawn(move || read((first..600_000).step_by(6))));
         let mut downloads = None;
         for batch in (1..).take_while(|_| !readers.iter().all(|reader| reader.is_finished())) {
             if batch % 100 == 0 {

@@ -1,6 +1,7 @@
 //! The thread that puts each version of the table in force, so that a large one delays nothing else.
 
 use std::sync::mpsc::{self, Sender};
+use std::thread::{JoinHandle, spawn};
 
 use anyhow::Result;
 use larkspur_protocol::{TableContent, TableEntry, TableUpdate};
@@ -12,6 +13,9 @@ const _: () = assert!(
     larkspur_publishers::MAX_TABLE_BYTES + larkspur_publishers::MAX_AUDIT_BYTES
         < larkspur_protocol::MAX_TABLE_BYTES
 );
+
+/// The snapshot of a table with more hosts takes so long that leases could run out, so no version waits for it.
+const MAX_AWAITED_SNAPSHOT_HOSTS: usize = 50_000;
 
 pub fn table_content(Encoded { public, secret }: Encoded) -> TableContent {
     TableContent { public: public.into(), secret: secret.into() }
@@ -27,7 +31,7 @@ enum InstallJob {
 
 impl Installer {
     /// `prepare` sees the old table and the new one before any request sees the new one. `installed` is
-    /// called afterwards, with a snapshot if the protocol asked for one.
+    /// called afterwards, with the last snapshot that the protocol asked for, once that is ready.
     pub fn start(
         live: LivePublishers,
         prepare: impl Fn(&Publishers, &Publishers) + Send + 'static,
@@ -36,6 +40,7 @@ impl Installer {
         let (sender, jobs) = mpsc::channel();
         let run = move || {
             let (mut table, mut is_foreign) = (Publishers::default(), false);
+            let mut snapshot: Option<JoinHandle<_>> = None;
             for job in jobs {
                 let InstallJob::Install(update) = job else {
                     is_foreign = true;
@@ -57,7 +62,13 @@ impl Installer {
                 prepare(&table, &new);
                 live.replace(new.clone());
                 tracing::info!(version = new.version(), publishers = new.len(), "publishers in force");
-                installed(update.wants_snapshot.then(|| table_content(new.snapshot())));
+                if update.wants_snapshot {
+                    let table = new.clone();
+                    snapshot = Some(spawn(move || table_content(table.snapshot())));
+                }
+                let made =
+                    snapshot.take_if(|it| it.is_finished() || new.host_count() <= MAX_AWAITED_SNAPSHOT_HOSTS);
+                installed(made.map(|it| it.join().expect("any table can be encoded")));
                 table = new;
             }
         };
