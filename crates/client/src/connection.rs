@@ -24,7 +24,7 @@ pub struct Access {
     token_file: Option<PathBuf>,
     /// Also trust the certificate authorities in this PEM file
     #[arg(long, global = true, value_name = "FILE")]
-    ca: Option<PathBuf>,
+    pub ca: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
 use larkspur_publishers::Publisher;
+use larkspur_service::tls::Authorities;
 use larkspur_service::{RoleSettings, TlsFiles};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use url::Url;
@@ -38,6 +39,8 @@ pub struct EdgeSettings {
     pub max_fetches: usize,
     /// A PEM file of authorities to trust for origins, besides the system's.
     pub origin_ca: Option<PathBuf>,
+    /// Takes the place of `origin_ca` for `purge_intakes`, so that their authority can vouch for no origin.
+    pub intake_ca: Option<PathBuf>,
     pub tls: Option<TlsFiles>,
     /// Where it remembers the addresses of intakes that have moved, and the packet key.
     pub data: Option<PathBuf>,
@@ -59,6 +62,17 @@ pub enum Listen {
 }
 
 impl EdgeSettings {
+    /// Loads each file that a start loads for this section.
+    pub fn check_files(&self) -> Result<()> {
+        self.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
+        Authorities::load(self.origin_ca.as_deref())?;
+        self.intake_authorities().map(drop)
+    }
+
+    pub(crate) fn intake_authorities(&self) -> Result<Option<Authorities>> {
+        self.intake_ca.as_deref().map(|path| Authorities::load(Some(path))).transpose()
+    }
+
     pub(crate) fn plain_address(&self) -> Option<SocketAddr> {
         self.plain_listen.map(|listen| match listen {
             Listen::Port(port) => (self.listen.ip(), port).into(),
@@ -84,6 +98,7 @@ impl Default for EdgeSettings {
             origin_timeout_ms: 30_000,
             max_fetches: 10_000,
             origin_ca: None,
+            intake_ca: None,
             tls: None,
         }
     }
@@ -124,6 +139,7 @@ impl RoleSettings for EdgeSettings {
         );
         ensure!(self.called_at.len() <= 32, "`called_at` takes 32 addresses at most");
         self.origin_ca = self.origin_ca.take().map(|path| folder.join(path));
+        self.intake_ca = self.intake_ca.take().map(|path| folder.join(path));
         if let Some(tls) = &mut self.tls {
             tls.resolve(folder);
         }

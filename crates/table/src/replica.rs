@@ -25,6 +25,8 @@ pub struct TableUpdate {
     pub entries: Vec<TableEntry>,
     /// Whether the host must hand back the whole of the resulting table.
     pub wants_snapshot: bool,
+    /// Edges get no table before the first snapshot, so that one must come with this update.
+    pub lacks_snapshot: bool,
 }
 
 /// A node's copy of the table. It fetches what it lacks, serves what it has, and hands it to the host.
@@ -288,10 +290,11 @@ impl Replica {
             "an update is old or unreleased"
         );
         self.installing = Some(revision);
-        let wants_snapshot =
-            self.intake_keys.is_some() && self.snapshot_of.is_none() && self.history.wants_snapshot();
-        self.snapshot_of = self.snapshot_of.or(wants_snapshot.then_some(revision));
-        Some(TableUpdate { entries, wants_snapshot })
+        let lacks_snapshot = self.history.snapshot().is_none();
+        let may_ask = lacks_snapshot || self.snapshot_of.is_none();
+        let wants_snapshot = self.intake_keys.is_some() && may_ask && self.history.wants_snapshot();
+        self.snapshot_of = wants_snapshot.then_some(revision).or(self.snapshot_of);
+        Some(TableUpdate { entries, wants_snapshot, lacks_snapshot })
     }
 
     /// Returns the version that is now in force.

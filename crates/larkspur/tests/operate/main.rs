@@ -3,6 +3,7 @@
 mod approval;
 #[path = "../common/mod.rs"]
 mod common;
+mod configs;
 mod departures;
 mod history;
 mod intake_key;

@@ -17,6 +17,9 @@ pub struct Table {
     /// While set, no update is put in force.
     pub is_held: bool,
     pub snapshots_installed: usize,
+    /// While set, a snapshot is not ready.
+    pub is_snapshot_slow: bool,
+    snapshot: Option<TableContent>,
     /// On an intake, the time of its lease for tokens.
     pub confirmed: Option<Time>,
     pub(super) update: Option<TableUpdate>,
@@ -40,7 +43,8 @@ impl Table {
         }
         let whole =
             || TableContent { public: self.public.clone().into(), secret: self.secret.clone().into() };
-        Some(update.wants_snapshot.then(whole))
+        self.snapshot = update.wants_snapshot.then(whole).or(self.snapshot.take());
+        Some(self.snapshot.take_if(|_| update.lacks_snapshot || !self.is_snapshot_slow))
     }
 }
 

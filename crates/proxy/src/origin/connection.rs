@@ -18,6 +18,7 @@ use larkspur_types::Fingerprint;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tower::{ServiceExt, service_fn};
+use url::Url;
 
 use super::OriginFailure;
 use super::idle::IdleConnections;
@@ -41,6 +42,8 @@ pub struct Connections {
     pub attempts: ConnectAttempts,
     idle: Arc<IdleConnections>,
     authorities: Authorities,
+    /// Whom to trust in their place at these hosts and ports.
+    intakes: Option<(Authorities, Vec<Url>)>,
     /// For each request in progress, by publisher.
     pub memory: FairPool<Fingerprint>,
     wide_buffers: FairPool<Fingerprint>,
@@ -62,10 +65,15 @@ impl Connections {
                 shares.idle_origin_connections.min(shares.idle_origin_files.saturating_mul(PLAIN_BYTES)),
             ),
             authorities: Authorities::load(extra_ca)?,
+            intakes: None,
             memory: FairPool::new(shares.fetches),
             wide_buffers: FairPool::new(shares.wide_buffers),
             timeout,
         })
+    }
+
+    pub fn with_intakes(self, authorities: Option<Authorities>, urls: &[Url]) -> Self {
+        Self { intakes: authorities.map(|authorities| (authorities, urls.to_vec())), ..self }
     }
 
     /// Returns the reply's head, and the address that it came from. `is_current` is asked just before each attempt, since
@@ -149,7 +157,12 @@ impl Connections {
             return self.start(socket, address, publisher).await;
         }
         let name = route.host().to_owned().try_into().map_err(io::Error::other)?;
-        self.start(self.authorities.connector().connect(name, socket).await?, address, publisher).await
+        let own = self
+            .intakes
+            .as_ref()
+            .filter(|(_, urls)| urls.iter().any(|url| route.authority == *url.authority()));
+        let authorities = own.map_or(&self.authorities, |(authorities, _)| authorities);
+        self.start(authorities.connector().connect(name, socket).await?, address, publisher).await
     }
 
     async fn start(

@@ -88,7 +88,8 @@ impl OriginClient {
                 timeout,
                 settings.origin_ca.as_deref(),
                 names::system_resolver(),
-            )?,
+            )?
+            .with_intakes(settings.intake_authorities()?, &settings.purge_intakes),
             slots: FairPool::new(settings.max_fetches.min(shares.fetch_files)),
             timeout,
             clock,

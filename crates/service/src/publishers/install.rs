@@ -66,8 +66,8 @@ impl Installer {
                     let table = new.clone();
                     snapshot = Some(spawn(move || table_content(table.snapshot())));
                 }
-                let made =
-                    snapshot.take_if(|it| it.is_finished() || new.host_count() <= MAX_AWAITED_SNAPSHOT_HOSTS);
+                let waits = update.lacks_snapshot || new.host_count() <= MAX_AWAITED_SNAPSHOT_HOSTS;
+                let made = snapshot.take_if(|it| waits || it.is_finished());
                 installed(made.map(|it| it.join().expect("any table can be encoded")));
                 table = new;
             }

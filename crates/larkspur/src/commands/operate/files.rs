@@ -4,26 +4,28 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use larkspur_protocol::EdgeId;
-use larkspur_service::{NodeConfig, NodeKeys, RoleSettings, Secrets, TlsFiles, files, publishers_file};
+use larkspur_service::{NodeConfig, NodeKeys, RoleSettings, Secrets, files, publishers_file};
 
 pub fn check(path: &Path) -> Result<()> {
     let table: toml::Table =
         files::read_text(path)?.parse().with_context(|| format!("in {}", path.display()))?;
     if table.contains_key(larkspur_intake::IntakeSettings::SECTION) {
         larkspur_intake::check_company(&crate::config::load(path)?)?;
-        check_role(path, |settings: &larkspur_intake::IntakeSettings| settings.tls.as_ref())
+        check_role(path, |settings: &larkspur_intake::IntakeSettings| {
+            settings.tls.iter().try_for_each(|tls| tls.acceptor().map(drop))
+        })
     } else if table.contains_key(larkspur_agent::AgentSettings::SECTION) {
-        check_role(path, |_: &larkspur_agent::AgentSettings| None)
+        check_role(path, |_: &larkspur_agent::AgentSettings| Ok(()))
     } else if table.contains_key(larkspur_proxy::EdgeSettings::SECTION) {
-        check_role(path, |settings: &larkspur_proxy::EdgeSettings| settings.tls.as_ref())
+        check_role(path, larkspur_proxy::EdgeSettings::check_files)
     } else {
         bail!("{} has no [intake], [edge] or [agent] section, so it is no node's config", path.display())
     }
 }
 
-fn check_role<S: RoleSettings>(path: &Path, tls: fn(&S) -> Option<&TlsFiles>) -> Result<()> {
+fn check_role<S: RoleSettings>(path: &Path, check_files: fn(&S) -> Result<()>) -> Result<()> {
     let config = crate::config::load::<S>(path)?;
-    tls(&config.role).map(TlsFiles::acceptor).transpose()?;
+    check_files(&config.role)?;
     let keys = NodeKeys::of(&config)?;
     let enrolled = keys.enrolled_as.map(|name| format!(", enrolled as {name}")).unwrap_or_default();
     let file = config.publishers.exists().then(|| publishers_file::read(&config.publishers)).transpose()?;

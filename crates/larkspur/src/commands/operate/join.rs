@@ -13,6 +13,8 @@ use larkspur_service::{
 
 use super::init::STATE_FOLDER;
 
+const INTAKE_CA_FILE: &str = "intake-ca.pem";
+
 #[derive(clap::Args)]
 pub struct JoinArgs {
     /// Spelt as its neighbours' configs spell it
@@ -37,19 +39,28 @@ pub struct JoinArgs {
 impl JoinArgs {
     pub fn run(&self) -> Result<()> {
         if self.agent {
-            return self.join(|_| larkspur_agent::AgentSettings::default());
+            return self.join(|_| Ok(larkspur_agent::AgentSettings::default()));
         }
         self.join(|any| {
             let mut role = larkspur_proxy::EdgeSettings::default();
             role.listen.set_ip(any);
             role.data = Some(format!("{STATE_FOLDER}/edge").into());
             role.purge_intakes.clone_from(&self.access.intakes);
-            role
+            if let Some(ca) = &self.access.ca {
+                // The service may be unable to read the given file, and a key beside the certificates must stay there.
+                files::replace(
+                    &self.dir.join(INTAKE_CA_FILE),
+                    certificates_in(&files::read_text(ca)?).as_bytes(),
+                    files::PUBLIC,
+                )?;
+                role.intake_ca = Some(INTAKE_CA_FILE.into());
+            }
+            Ok(role)
         })
     }
 
     /// `role` is given the wildcard address of the network's family.
-    fn join<S: RoleSettings>(&self, role: impl FnOnce(IpAddr) -> S) -> Result<()> {
+    fn join<S: RoleSettings>(&self, role: impl FnOnce(IpAddr) -> Result<S>) -> Result<()> {
         let secrets_name = format!("{}.secrets.toml", S::SECTION);
         let [secrets_file, config_file] =
             [&secrets_name, &format!("{}.toml", S::SECTION)].map(|it| self.dir.join(it));
@@ -71,7 +82,7 @@ impl JoinArgs {
             let is_v4 = intakes.iter().all(|intake| intake.address.is_ipv4());
             let any = if is_v4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
             let mut config =
-                NodeConfig::new((Ipv4Addr::UNSPECIFIED, 0).into(), &self.city, intakes, role(any));
+                NodeConfig::new((Ipv4Addr::UNSPECIFIED, 0).into(), &self.city, intakes, role(any)?);
             if self.nat {
                 (config.address, config.bind) =
                     ((seen_at, EDGE_UDP_PORT).into(), Some((any, EDGE_UDP_PORT).into()));
@@ -86,4 +97,10 @@ impl JoinArgs {
         println!("Joined as {}. Its keys are in {}.", secrets.name, secrets_file.display());
         Ok(())
     }
+}
+
+fn certificates_in(pem: &str) -> String {
+    let blocks = pem.split_inclusive("-----END CERTIFICATE-----");
+    let certificates = blocks.filter_map(|block| block.get(block.rfind("-----BEGIN CERTIFICATE-----")?..));
+    certificates.flat_map(|certificate| [certificate, "\n"]).collect()
 }

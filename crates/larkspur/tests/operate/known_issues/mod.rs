@@ -1,4 +1,3 @@
 //! Open bugs of intakes and commands. Each test asserts the right behaviour, so a fix only removes its mark.
 
-mod configs;
 mod reports;

@@ -126,6 +126,20 @@ fn an_edge_that_is_a_little_behind_gets_changes_and_one_that_is_far_behind_a_sna
 }
 
 #[test]
+fn a_snapshot_that_is_ready_some_versions_later_stands_for_its_own_version() {
+    let mut net = Net::new(3);
+    for is_slow in [true, true, true, true, false] {
+        (0..3).for_each(|intake| net[intake].host.table.is_snapshot_slow = is_slow);
+        net.acknowledged_change(0, &text(70_000));
+        net.run(ms(500));
+    }
+    net.run(secs(62));
+    let edge = net.add_edge("north");
+    net.run_until(secs(5), |net| net.is_serving(edge));
+    assert!(net.table(edge).public == net.table(0).public);
+}
+
+#[test]
 fn endless_changes_do_not_grow_the_store_or_the_history() {
     let mut net = Net::new(3);
     for _ in 0..5000 {

@@ -1,4 +1,4 @@
-//! Configs that commands write or judge wrongly.
+//! Configs that commands write or check.
 
 use std::fs;
 
@@ -7,19 +7,19 @@ use crate::machines::Machines;
 use crate::site::Site;
 
 #[test]
-#[should_panic(expected = "check passes it")]
-fn known_issue_check_passes_a_missing_origin_ca() {
-    let site = Site::init();
-    site.edit("edge-lima-1.toml", "[edge]\n", "[edge]\norigin_ca = \"missing.pem\"\n");
-    assert!(site.refused("edge --config edge-lima-1.toml").contains("missing.pem"));
-    let said = site.run("check --config edge-lima-1.toml");
-    assert!(!said.status.success(), "check passes it: {said:?}");
-    assert!(String::from_utf8_lossy(&said.stderr).contains("missing.pem"), "{said:?}");
+fn check_refuses_a_missing_file_of_authorities() {
+    for key in ["origin_ca", "intake_ca"] {
+        let site = Site::init();
+        site.edit("edge-lima-1.toml", "[edge]\n", &format!("[edge]\n{key} = \"missing.pem\"\n"));
+        assert!(site.refused("edge --config edge-lima-1.toml").contains("missing.pem"));
+        let said = site.run("check --config edge-lima-1.toml");
+        assert!(!said.status.success(), "check passes it: {said:?}");
+        assert!(String::from_utf8_lossy(&said.stderr).contains("missing.pem"), "{said:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "no intake confirmed the purge")]
-fn known_issue_an_edge_that_joined_with_a_private_authority_passes_no_purge_on() {
+fn an_edge_that_joined_with_a_private_authority_passes_purges_on() {
     let mut machines = Machines::prepare();
     let (root, london) = (machines.site.path().to_owned(), machines.site.ip(0));
     let issued = rcgen::generate_simple_self_signed([london.clone()]).unwrap();
@@ -42,6 +42,7 @@ fn known_issue_an_edge_that_joined_with_a_private_authority_passes_no_purge_on()
     config.insert("address".into(), format!("{}:7410", site.ip(4)).into());
     config.insert("admin".into(), site.admin(4).into());
     let role = config["edge"].as_table_mut().unwrap();
+    assert!(!role.contains_key("origin_ca"));
     role.insert("listen".into(), listen.as_str().into());
     role.insert("data".into(), "data".into());
     fs::write(path, config.to_string()).unwrap();
