@@ -26,7 +26,6 @@ Wrong pages:
 
 Lost data and false reports:
 
-- Backups omit stopped tokens. After a restore such a token cannot be revoked, and works again when its line returns.
 - A power cut to both keepers of the history loses about 30 s of it. SQLite runs with `synchronous = NORMAL`.
 - nginx loses copies from the 40 s before a power cut. Plain nginx was not compared.
 - An upgrade from 0.4.0 with one of three intakes dead freezes the publishers, and so revocations.
@@ -34,9 +33,7 @@ Lost data and false reports:
 
 ## From reading
 
-- Turning `serve_stale_s` off may get 200 while a cut-off server still serves stale.
 - A repeated `PUT /v1/table` loses `bars_edges`. One try showed no harm.
-- `push --force` of a backup over a later edit drops its `rerouted_publisher` lines.
 - An intake may take part of a first file that has no `revision` and is copied slowly.
 - New keys may undo a drain, which goes by the enrolled name. `node drain --city` drains only one of two spellings.
 - A short-lived 404 with no `Vary` makes Varnish drop all variants.
