@@ -145,3 +145,23 @@ fn a_backup_tells_every_later_restore_what_servers_may_still_go_by() {
         assert_eq!(table.former_origin_lease_s, Some(86_400));
     }
 }
+
+#[test]
+#[should_panic = "the change of origin is forgotten"]
+fn known_issue_a_forced_backup_brings_what_servers_may_still_go_by() {
+    let mut lost = Network::with(&["a", "b"]);
+    let origin = "http://new.example".parse().ok();
+    lost.run(&[set("b", Fields { serve_stale_s: Some(600), ..Fields::default() })]).unwrap();
+    lost.run(&[set("b", Fields { origin, serve_stale_s: Some(0), ..Fields::default() })]).unwrap();
+    let (mut network, backup) = (Network::with(&["a"]), lost.pull());
+    network.push(&backup, true).unwrap();
+    let version = network.intake.version();
+    // What the table knows already begins no new wait.
+    for _ in 0..2 {
+        network.reload();
+        assert_eq!(network.intake.rerouted_at("b"), version, "the change of origin is forgotten");
+        assert_eq!(network.intake.former_graces("b"), [FormerGrace { version, seconds: 600 }]);
+        network.run(&[set("a", Fields { purges_per_s: Some(5), ..Fields::default() })]).unwrap();
+        network.push(&backup, true).unwrap();
+    }
+}
