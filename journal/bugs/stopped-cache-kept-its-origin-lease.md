@@ -10,4 +10,4 @@
 
 **Cost.** A cache that is then started with no agent does not serve stale. One that outlives its agent is still waited for.
 
-**Tests.** `a_goodbye_is_repeated_until_…` covers the goodbye, and `test_a_server_that_has_stopped_…` the agent.
+**Tests.** `a_goodbye_is_repeated_until_…` covers the goodbye. Only the tester's script covers the agent's part.
