@@ -107,3 +107,18 @@ fn an_intake_takes_no_more_frames_than_its_disk_can_wait_for() {
     net[2].host.disk.is_held = false;
     net.run_until(secs(10), |net| net.status(2).counters.purges_received == 6_000_000);
 }
+
+/// The survivors see just what they would if the two had saved one more purge alone.
+#[test]
+#[should_panic(expected = "the cache is emptied")]
+fn known_issue_two_lost_disks_of_three_empty_a_cache_that_has_every_purge() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    for intake in 0..2 {
+        net[intake].host.disk = Disk::empty(3);
+        net.restart(intake);
+    }
+    net.run(secs(15));
+    assert!(net.is_serving(edge));
+    assert_eq!(net[edge].host.last_resorts(), [], "the cache is emptied");
+}

@@ -164,33 +164,45 @@ fn so_it_is_if_that_intake_has_vouched_for_them_and_the_edge_has_served_since() 
     assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 0));
 }
 
-/// The majority lacks an acknowledged frame, so its sweep must cost each copy one fetch. No restart adds another.
+/// A majority with an old disk goes on without an acknowledged frame. Returns an edge that has it, and serves again.
+fn get_ahead_of_a_majority(net: &mut Net, is_down_too: bool) -> NodeId {
+    let [edge] = net.add_city("north");
+    net.crash(2);
+    let copy = net[1].host.disk.clone();
+    net.acknowledged_purge(0);
+    net.run(secs(3));
+    (0..2).for_each(|intake| net.crash(intake));
+    net.run(ms(100));
+    net.drop_if(move |packet| packet.from == edge && packet.carries_frames());
+    if is_down_too {
+        resume_after(net, edge, |_| ());
+    }
+    net[1].host.disk = copy;
+    (1..3).for_each(|intake| net.restart(intake));
+    let began = net[edge].now();
+    net.run_until(secs(10), |net| net[edge].host.confirmed() > Some(began));
+    edge
+}
+
 #[test]
-fn an_edge_that_is_ahead_of_a_majority_with_an_old_disk_fetches_each_copy_only_once() {
+fn an_edge_that_is_ahead_of_a_majority_with_an_old_disk_pays_nothing_more_at_its_next_restart() {
     for is_down_too in [false, true] {
         let mut net = Net::new(3);
-        let [edge] = net.add_city("north");
-        net.crash(2);
-        let copy = net[1].host.disk.clone();
-        net.acknowledged_purge(0);
-        net.run(secs(3));
-        (0..2).for_each(|intake| net.crash(intake));
-        net.run(ms(100));
-        net.drop_if(move |packet| packet.from == edge && packet.carries_frames());
-        if is_down_too {
-            resume_after(&mut net, edge, |_| ());
-        }
-        net[1].host.disk = copy;
-        (1..3).for_each(|intake| net.restart(intake));
-        let began = net[edge].now();
-        net.run_until(secs(10), |net| net[edge].host.confirmed() > Some(began));
+        let edge = get_ahead_of_a_majority(&mut net, is_down_too);
         assert!(net[edge].host.sweeps() + net[edge].host.last_resorts().len() > 0);
-
         net.run(secs(1));
         resume_after(&mut net, edge, |_| ());
         net.run_until(secs(3), |net| net.is_serving(edge));
         assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 0));
     }
+}
+
+#[test]
+#[should_panic(expected = "the cache is emptied")]
+fn known_issue_an_edge_that_starts_ahead_of_a_majority_with_an_old_disk_empties_its_cache() {
+    let mut net = Net::new(3);
+    let edge = get_ahead_of_a_majority(&mut net, true);
+    assert_eq!(net[edge].host.last_resorts(), [], "the cache is emptied");
 }
 
 /// Every log loses what it holds. The intakes are left stopped.
