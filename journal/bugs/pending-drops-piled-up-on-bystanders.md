@@ -11,3 +11,5 @@
 **Cost.** A read in such a cell scans the inbox, which is long only while the agent is away. Past 16,384 drops in one absence, the rest can still cost bystanders a fetch.
 
 **Test.** `drops_that_pile_up_while_the_agent_is_away_spare_other_pages`.
+
+The tester's script still fails, since it also counts the pages that are fetched whole during the absence, which an unconfirmed server now does on purpose. Its three later purges dropped no page.

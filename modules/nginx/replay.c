@@ -113,13 +113,24 @@ bool ngx_larkspur_has_run_script(ngx_http_request_t *r) {
     return block;
 }
 
+/* A subrequest, such as an auth_request, shares the variables and runs the server's script again. */
+static bool is_set_again(ngx_http_request_t *r, ngx_uint_t index, ngx_http_variable_value_t earlier, ngx_http_variable_value_t now) {
+    if (!is_same_text((ngx_str_t){earlier.len, earlier.data}, (ngx_str_t){now.len, now.data}))
+        return false;
+    for (const block_t *block = ngx_larkspur_visit(r)->blocks; block; block = block->next)
+        if (block->before.variables && block->before.variables[index].data != now.data && block->after.variables[index].data == now.data)
+            return true;
+    return false;
+}
+
 /* Takes the values that nginx cannot work out again, if something other than a script has given them since `earlier`. */
-static void take_assigned(ngx_http_request_t *copy, const ngx_http_variable_value_t *earlier, const ngx_http_variable_value_t *now) {
+static void take_assigned(ngx_http_request_t *r, ngx_http_request_t *copy, const ngx_http_variable_value_t *earlier,
+                          const ngx_http_variable_value_t *now) {
     const ngx_http_variable_t *kind = kinds_of(copy)->elts;
     for (ngx_uint_t index = 0; index < kinds_of(copy)->nelts; index++, kind++) {
         bool is_new = !earlier || earlier[index].data != now[index].data || earlier[index].len != now[index].len;
         bool is_capture = kind->flags & NGX_HTTP_VAR_CHANGEABLE && !kind->data;
-        if (is_new && (kind->flags & NGX_HTTP_VAR_WEAK || is_capture))
+        if (is_new && (kind->flags & NGX_HTTP_VAR_WEAK || is_capture) && !(earlier && is_set_again(r, index, earlier[index], now[index])))
             copy->variables[index] = now[index];
     }
 }
@@ -204,13 +215,13 @@ replay_end_t ngx_larkspur_replay(ngx_http_request_t *r, replay_mode_t mode, ngx_
         if (mode == WITHOUT_ANY_QUERY)
             copy->args.len = 0;
         if (block->before.variables) {
-            take_assigned(copy, known, block->before.variables);
+            take_assigned(r, copy, known, block->before.variables);
             known = block->after.variables;
         }
         replay_end_t end = run_block(copy, block, mode);
         if (end != REPLAY_ARRIVED)
             return end;
     }
-    take_assigned(copy, known, r->variables);
+    take_assigned(r, copy, known, r->variables);
     return REPLAY_ARRIVED;
 }

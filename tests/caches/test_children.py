@@ -527,6 +527,16 @@ class Nginx(Children):
                     self.assertEqual(child.get(path).body.decode(), page.text)
                 self.assertEqual(child.get(path).body.decode(), page.text)
 
+    @needs_slice
+    def test_an_unconfirmed_child_joins_a_shields_slices_by_their_etag(self) -> None:
+        self.page.text, child = "aaaabbbbcccc", self.child("sliced")
+        child.warm(self.path)
+        agent = next(edge for edge in self.cluster.edges if self.cluster.gate_of(edge) == self.cluster.gate)
+        self.addCleanup(child.warm, self.path)
+        with mock.patch.object(self.cluster, "edge", agent), self.cluster.paused():
+            eventually("it is unconfirmed", lambda: not child.get(self.path).is_hit)
+            self.assertEqual({child.get(self.path).body.decode() for _ in range(4)}, {self.page.text})
+
     def test_trying_a_rule_early_leaves_the_locations_captures_as_they_were(self) -> None:
         lines = """location ~ ^/(.*) {
             proxy_pass http://shielded; proxy_no_cache $withheld; add_header Captured $1;

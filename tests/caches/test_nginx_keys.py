@@ -1,6 +1,7 @@
 """nginx under cache keys that give one copy to many URLs."""
 
 import threading
+import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import sites
@@ -100,6 +101,14 @@ class Keys(ConfigTest):
             self.change(path)
             reply = site.get(f"{path}?a")
             self.assertEqual((reply.status, reply.headers["Location"], reply.body), (200, None, b"1"))
+
+    @unittest.skipUnless(sites.nginx_has("http_auth_request_module"), "this nginx has no auth_request")
+    def test_a_subrequest_that_sets_the_key_again_does_not_widen_a_purge(self) -> None:
+        site = self.nginx("""set $key $request_uri; location = /check { return 204; }
+            location / { auth_request /check; proxy_cache_key $key; proxy_pass http://origin; }""")
+        site.warm("/checked?a")
+        self.change("/checked")
+        self.assertTrue(site.get("/checked?a").is_hit)
 
     def test_a_purge_of_a_front_controller_spares_the_pages_that_are_rewritten_to_it(self) -> None:
         site = self.nginx(f"rewrite ^/pretty/(.*) /controller?page=$1; {PLAIN}")

@@ -20,8 +20,8 @@ use larkspur_types::Time;
 use crate::body::ProxyBody;
 use crate::cache::Object;
 use crate::reply::{self, ErrorReply, Response};
-use crate::rules::fields;
 use crate::rules::partition::Partition;
+use crate::rules::{conditional, fields};
 
 /// The headers that are only about the connection between the tiers.
 const OF_THE_CONNECTION: [&str; 4] = ["connection", "keep-alive", "proxy-connection", "te"];
@@ -132,7 +132,11 @@ impl AdmittedChild {
             keys: object.stamp.keys().collect(),
             body_age: self.demand.age_of(object.stamp.at_origin()),
             held: object.elapsed(now),
-            trust: object.trust,
+            // The shield renews no slice, but a child tells by its validator which slices are of one version.
+            trust: match object.status {
+                StatusCode::PARTIAL_CONTENT => conditional::trust(StatusCode::OK, &object.headers),
+                _ => object.trust,
+            },
             headers: digest,
         };
         self.label(&mut response, &ShieldLabel::Shared(copy));
