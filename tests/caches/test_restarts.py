@@ -513,6 +513,20 @@ class Varnish(AgentRestarts):
         self.start_cache()
         self.assert_is_waited_for()
 
+    def test_with_no_checkpoint_it_is_waited_for_by_a_record_that_0_5_0_left_beside_the_gate(self) -> None:
+        self.start_other_cache()
+        self.stop("cache", signal.SIGKILL)
+        self.drop_module()
+        self.start_cache()
+        self.assert_is_waited_for()
+        self.stop("agent", signal.SIGTERM)
+        config = self.folder / "agent.toml"
+        config.write_text(config.read_text().replace('"checkpoint"', '""'))
+        self.listeners.rename(self.folder / "run" / "gate.listeners")
+        self.start_agent()
+        eventually("the agent answers", self.details)
+        self.assert_is_waited_for()
+
     def test_it_is_waited_for_while_its_agent_is_stopped_even_by_an_intake_that_restarts(self) -> None:
         self.start_other_cache()
         self.stop("cache", signal.SIGKILL)

@@ -184,6 +184,9 @@ fn open_listeners(settings: &AgentSettings) -> Result<&Path> {
             format!("cannot write {}: set `listeners` to a file that outlasts a reboot", path.display())
         })?;
     }
+    // That is where 0.5.0 kept it.
+    let former = settings.checkpoint().unwrap_or(&settings.gate).with_added_extension("listeners");
+    crate::list_file::take_over(path, &former)?;
     Ok(path)
 }
 
