@@ -20,7 +20,6 @@ Purges that miss, or purge too much:
 
 Wrong pages:
 
-- With `slice.so` and a global `compress.so`, gzip readers get only the first slice, as a 200. It was not tried without the plugin.
 - Varnish can end a broken-off chunked body as if it were whole: 74 of 6,000 alone, 494 of 6,000 with the module, and 649 of 4,310 behind a shield.
 - One gzip read at Varnish had an unknown body. The harness may be to blame.
 
@@ -37,7 +36,6 @@ Lost data and false reports:
 - An intake may take part of a first file that has no `revision` and is copied slowly.
 - New keys may undo a drain, which goes by the enrolled name. `node drain --city` drains only one of two spellings.
 - A short-lived 404 with no `Vary` makes Varnish drop all variants.
-- With `checkpoint = ""`, an upgrade forgets 0.5.0's `gate.listeners`.
 
 ## Left by the fixes
 

@@ -11,6 +11,7 @@ from dataclasses import replace
 
 import traffic_server
 from contract import LONG_AGO
+from known_issue import known_issue
 from rig import PAGES, WITHHELD, Origin, OriginServer, eventually, free_port, port_of, send
 from shielded import OtherSite, impostor_of, serving
 from sites import Site
@@ -191,9 +192,25 @@ class Shields(Case):
             )
         )
         # The first shows the plugin that the rule redirects.
-        self.assertIn(site.get(path).status, [200, 502])
-        reply = site.get(path)
-        self.assertEqual((reply.status, reply.body), (200, b"1"))
+        for _ in range(2):
+            reply = site.get(path)
+            self.assertEqual((reply.status, reply.headers["ETag"], reply.body), (200, '"1"', b"1"))
+        page.status = 200
+        self.change(path)
+        site.warm(path)
+        self.assertEqual(site.get(path).body, b"2")
+
+    def test_a_failure_is_escalated_though_the_shields_copy_has_left_a_transform(self) -> None:
+        spare, _ = self.page("spare", Cache_Control="no-store")
+        PAGES[spare].text = "spare"
+        rule = f"{SHIELDED} @plugin=escalate.so @pparam=503:ORIGIN{spare}"
+        records = FOLLOWING | {"http.number_of_redirections": 0}
+        site, _ = self.children(Config(rule, records, "compress.so compress.config", COMPRESSING))
+        path, page = self.page(Cache_Control=WITHHELD, Last_Modified=LONG_AGO)
+        site.get(path, Accept_Encoding="gzip")
+        page.status = 503
+        for _ in range(4):
+            self.assertEqual(gzip.decompress(site.get(path, Accept_Encoding="gzip").body), b"spare")
 
     def test_a_missing_page_is_escalated_though_the_shields_copy_is_dropped(self) -> None:
         (spare, _), (path, page) = self.page("spare", Cache_Control="no-store"), self.page(Own="yes")
@@ -248,3 +265,14 @@ class Shields(Case):
             return len(bodies) == 3
 
         eventually("one reader is refused", is_refused)
+
+    @known_issue("a reader is refused")
+    def test_every_reader_gets_a_transformed_page_that_has_changed_its_kind(self) -> None:
+        site, _ = self.children(Config(SHIELDED, {}, "compress.so compress.config", COMPRESSING))
+        # A shield that is unconfirmed for a moment offers no copy.
+        for number in range(20):
+            path, page = self.page(number, Cache_Control=WITHHELD, Last_Modified=LONG_AGO)
+            site.get(path, Accept_Encoding="gzip")
+            page.headers["Content-Encoding"] = "gzip"
+            statuses = {site.get(path, Accept_Encoding="gzip").status for _ in range(4)}
+            self.assertEqual(statuses, {200}, "a reader is refused")

@@ -16,6 +16,19 @@ pub fn limit_validators(transaction: &Transaction, reply: &MessageHead<'_>) -> O
     (request.get("If-None-Match").is_some() && reply.is_assembled()).then(|| request.remove("If-None-Match"))
 }
 
+fn is_wanted(request: &MessageHead<'_>, page: &MessageHead<'_>) -> bool {
+    request.get("If-Range").is_none_or(|version| {
+        !version.starts_with(b"W/") && [page.get("ETag"), page.get("Last-Modified")].contains(&Some(version))
+    })
+}
+
+/// Whether a copy is a range that fails the reader's `If-Range`. Only the origin can then answer.
+///
+/// `cache_range_requests` takes `Range` off the request, so Traffic Server does not look at that condition.
+pub fn is_unwanted_range(transaction: &Transaction, copy: &MessageHead<'_>) -> bool {
+    copy.get("Content-Range").is_some() && transaction.request().is_some_and(|it| !is_wanted(&it, copy))
+}
+
 /// Has the reader get the whole page where Traffic Server would cut the upstream reply wrongly.
 ///
 /// It cuts any reply that it stores, whatever `If-Range` says. If a lookup has met a copy, it measures the range by that,
@@ -23,15 +36,9 @@ pub fn limit_validators(transaction: &Transaction, reply: &MessageHead<'_>) -> O
 pub fn limit_range(transaction: &Transaction, reply: &MessageHead<'_>, has_met_copy: bool) -> Option<()> {
     let (mut request, copy) = (transaction.request()?, transaction.copy());
     request.get("Range")?;
-    let is_wanted = |page: &MessageHead<'_>| {
-        request.get("If-Range").is_none_or(|version| {
-            !version.starts_with(b"W/")
-                && [page.get("ETag"), page.get("Last-Modified")].contains(&Some(version))
-        })
-    };
     let cuts_rightly = match (reply.status(), &copy) {
-        (200, _) => !has_met_copy && is_wanted(reply),
-        (304, Some(copy)) => is_wanted(copy),
+        (200, _) => !has_met_copy && is_wanted(&request, reply),
+        (304, Some(copy)) => is_wanted(&request, copy),
         // It stores neither.
         (206 | 416, _) => true,
         _ => !has_met_copy,

@@ -8,6 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use larkspur_policy::{Directives, Occasion, SharedGate, Visit, is_failure};
 
+use crate::conditions;
 use crate::head::MessageHead;
 use crate::names::RequestNames;
 use crate::stored;
@@ -17,19 +18,28 @@ use crate::transaction::Transaction;
 pub struct FoundCopy {
     stamp: Vec<u8>,
     status: u16,
+    /// It is a range of another version than the reader has.
+    pub is_unwanted: bool,
     pub terms: Option<StaleTerms>,
     /// That of the reply to its refill, as the config left it.
     pub upstream_status: Option<u16>,
 }
 
 impl FoundCopy {
-    pub fn of(copy: &MessageHead<'_>) -> Self {
-        Self { stamp: stored::stamp(copy).into(), status: copy.status(), terms: None, upstream_status: None }
+    pub fn of(transaction: &Transaction, copy: &MessageHead<'_>) -> Self {
+        let is_unwanted = conditions::is_unwanted_range(transaction, copy);
+        Self {
+            stamp: stored::stamp(copy).into(),
+            status: copy.status(),
+            is_unwanted,
+            terms: None,
+            upstream_status: None,
+        }
     }
 
     /// The visit as it would be if the reader got the copy now. `None` if it must not.
     pub fn permit(&self, gate: &SharedGate, names: &RequestNames, mut visit: Visit) -> Option<Visit> {
-        if names.lend(|request| visit.judge(gate, request, &self.stamp)) {
+        if !self.is_unwanted && names.lend(|request| visit.judge(gate, request, &self.stamp)) {
             return Some(visit);
         }
         self.stand_in(gate, names, visit, Occasion::Failed)
@@ -43,7 +53,8 @@ impl FoundCopy {
         mut visit: Visit,
         occasion: Occasion,
     ) -> Option<Visit> {
-        let StaleTerms { head, ttl_left_s } = self.terms.as_ref().filter(|_| visit.is_in_doubt())?;
+        let StaleTerms { head, ttl_left_s } =
+            self.terms.as_ref().filter(|_| visit.is_in_doubt() && !self.is_unwanted)?;
         names
             .lend(|request| visit.stands_in(gate, request, &self.stamp, head, *ttl_left_s, occasion))
             .then_some(visit)

@@ -4,6 +4,7 @@ use larkspur_policy::{
     Fate, OldCopy, Refill, Sent, Served, SharedGate, Spelling, StoragePlan, Usable, Wishes, vary,
 };
 
+use crate::conditions;
 use crate::entry::CacheEntry;
 use crate::names::RequestNames;
 use crate::stored;
@@ -19,6 +20,8 @@ pub struct OriginFetch {
     pub is_dropped: bool,
     /// A live copy is there. After a forced miss, or for `Authorization`, the reply is stored in front of that.
     pub passes_copy: bool,
+    /// The copy is a range that fails the reader's `If-Range`.
+    passes_range: bool,
     /// Those that it has gone on to since the first lookup.
     targets: Vec<Vec<u8>>,
     /// Where the reply would be stored.
@@ -41,6 +44,7 @@ impl OriginFetch {
             refill,
             is_dropped: false,
             passes_copy: false,
+            passes_range: false,
             targets: Vec::new(),
             entry: transaction.cache_entry(),
             usable: Usable::None,
@@ -68,6 +72,7 @@ impl OriginFetch {
         if let Some(copy) = transaction.copy() {
             let old = OldCopy { stamp: stored::stamp(&copy), ..OldCopy::default() };
             self.usable = names.lend(|request| self.refill.replaces(gate, request, old));
+            self.passes_range = conditions::is_unwanted_range(transaction, &copy);
         }
         self.limit_validators(transaction);
     }
@@ -87,7 +92,7 @@ impl OriginFetch {
             ("If-Modified-Since", "Last-Modified", Sent::Date, self.usable == Usable::Any),
             ("If-None-Match", "ETag", Sent::Etag, self.usable != Usable::None),
         ] {
-            let own = copy.get(validator).filter(|_| is_usable);
+            let own = copy.get(validator).filter(|_| is_usable && !self.passes_range);
             // Traffic Server drops the mark of a weak ETag.
             let is_own =
                 |value: &[u8]| own.is_some_and(|own| own == value || own.strip_prefix(b"W/") == Some(value));
@@ -129,6 +134,10 @@ impl OriginFetch {
         stored::write(&mut reply, self.refill.stamp(), &self.targets, renewed);
         // A plugin's own reply may be made of copies, whose purges would not reach it.
         if fate == Fate::Spared || !self.refill.may_store() || transaction.is_intercepted() {
+            transaction.set_control(NO_STORE, true);
+        }
+        // Other readers still want the range, and not this one's whole page.
+        if self.passes_range && reply.status() == 200 && reply.get("Content-Range").is_none() {
             transaction.set_control(NO_STORE, true);
         }
         // The old copy would come back once a purge had removed the new.

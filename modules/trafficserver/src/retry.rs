@@ -42,6 +42,8 @@ pub struct Attempts {
     is_dropped_late: bool,
     bypass: Option<Bypass>,
     has_bypass: bool,
+    may_misfit: bool,
+    has_followed: bool,
 }
 
 impl Attempts {
@@ -54,6 +56,8 @@ impl Attempts {
             is_dropped_late: false,
             bypass: None,
             has_bypass: false,
+            may_misfit: false,
+            has_followed: false,
         }
     }
 
@@ -79,30 +83,43 @@ impl Attempts {
         let kind = Some(ReplyKind::of(renewed.as_ref().unwrap_or(reply)));
         if !self.is_dropped_late {
             self.shields_reply = kind;
-        } else if self.shields_reply == kind && !transaction.is_redirected() {
+        } else if self.shields_reply == kind {
             // Nothing comes before the dropped reply's transforms, so they stay, and this one's are passed.
             self.bypass = Some(Bypass::open(transaction));
+            self.may_misfit = false;
         }
     }
 
-    /// Call it once other plugins have seen each reply. If it returns false, the transaction must end with an error.
-    #[must_use]
-    pub fn settle(&mut self, transaction: &Transaction) -> bool {
+    /// Call it once other plugins have seen each reply.
+    pub fn settle(&mut self, transaction: &Transaction) {
         if let Some(bypass) = self.bypass.take() {
             bypass.close(transaction);
             self.has_bypass = true;
         }
-        // Traffic Server aborts if it follows a plugin's redirect through any transform. So a rule that redirects adds none
-        // to a refusal, and from now on needs no bypass for one.
-        let is_redirected = transaction.is_redirected();
-        if is_redirected {
+        // No redirect survives a transform. So a rule that redirects adds none to a refusal, and needs no bypass for one.
+        if transaction.is_redirected() {
             self.rule.has_redirected.store(true, Relaxed);
         }
-        !(is_redirected && self.has_bypass)
     }
 
-    pub fn drop_late(&mut self) {
-        self.is_dropped_late = true;
+    pub fn drop_late(&mut self, transaction: &Transaction) {
+        // For the same reason, a reply that is redirected leaves no transform behind.
+        self.is_dropped_late = !transaction.is_redirected();
+        self.may_misfit = self.is_dropped_late;
+    }
+
+    /// Whether a plugin's redirect would pass a transform that a dropped reply has left. Traffic Server would then abort.
+    pub fn blocks_redirect(&self, transaction: &Transaction) -> bool {
+        (self.is_dropped_late || self.has_bypass) && transaction.is_redirected()
+    }
+
+    /// Call it as Traffic Server looks up a redirect's target. The request is new, and the transforms stay.
+    pub fn follow(&mut self) {
+        (self.request, self.may_misfit, self.has_followed) = (None, self.is_dropped_late, true);
+    }
+
+    pub fn has_followed(&self) -> bool {
+        self.has_followed
     }
 
     /// If so, the reader's reply comes out of a transform even if the config has none.
@@ -112,6 +129,6 @@ impl Attempts {
 
     /// Whether a transform, if there is one, may have been chosen for another kind of reply.
     pub fn may_misfit(&self) -> bool {
-        self.is_dropped_late && !self.has_bypass
+        self.may_misfit
     }
 }

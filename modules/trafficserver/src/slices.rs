@@ -1,4 +1,4 @@
-//! Cuts off a download whose slices may be of two versions. The plugin slice can tell only by their validators.
+//! Has the slices of a download fit together. The plugin slice can tell two versions apart only by their validators.
 
 use larkspur_policy::{SharedGate, Visit};
 
@@ -6,6 +6,14 @@ use crate::head::MessageHead;
 use crate::names::RequestNames;
 use crate::parts::{self, FirstSlice, SliceStanding};
 use crate::stored;
+use crate::transaction::Transaction;
+
+/// Call it before other plugins see a slice's head. compress would take the slice for a whole page, and pack it alone.
+pub fn keep_uncompressed(transaction: &Transaction, slice: &MessageHead<'_>) {
+    if slice.get("Content-Range").is_some() && slice.get("Content-Encoding").is_none() {
+        transaction.request().iter_mut().for_each(|request| request.remove("Accept-Encoding"));
+    }
+}
 
 /// Whether a purge may have come between the first slice of the transaction `whole` and this one.
 pub fn may_mix(gate: &SharedGate, names: &RequestNames, whole: u64, slice: &MessageHead<'_>) -> bool {

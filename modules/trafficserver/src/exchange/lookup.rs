@@ -9,6 +9,7 @@ use crate::head::MessageHead;
 use crate::hidden::{self, HiddenCopy};
 use crate::retry::Attempts;
 use crate::route::{self, ShieldRoute};
+use crate::slices;
 use crate::stand_in::{self, StandIn};
 use crate::stored;
 use crate::sys::*;
@@ -36,10 +37,10 @@ impl Exchange {
             // With a retry left, Traffic Server locks the target too, and never frees the lock that it holds.
             transaction.override_setting("http.cache.max_open_write_retries", 0);
             self.route.iter_mut().for_each(|route| route.leave(transaction));
-            self.attempts = None;
+            self.attempts.iter_mut().for_each(|attempts| attempts.follow());
         }
         let (gate, mut is_template) = (&self.settings.gate, false);
-        self.found = transaction.copy().as_ref().map(FoundCopy::of);
+        self.found = transaction.copy().map(|copy| FoundCopy::of(transaction, &copy));
         self.has_met_copy |= self.found.is_some();
         let is_allowed = transaction.copy().is_some_and(|copy| {
             let stamp = stored::stamp(&copy);
@@ -54,6 +55,7 @@ impl Exchange {
                 is_allowed
             })
         });
+        let is_allowed = is_allowed && !self.has_unwanted_copy();
         if is_template {
             self.hand_on(transaction.request()?, false);
         }
@@ -76,13 +78,16 @@ impl Exchange {
             });
         }
         self.hidden = self.stand_in.map(HiddenCopy::of);
+        if is_hit && self.is_for_same_page {
+            transaction.copy().iter().for_each(|copy| slices::keep_uncompressed(transaction, copy));
+        }
         (self.was_looked_up, self.served) = (true, if is_hit { Served::Hit } else { Served::Fetched });
         (!is_hit || is_template).then_some(NextHook::ComeLast(TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK))
     }
 
     pub(super) fn plan_fetch(&mut self, transaction: &Transaction) -> Option<NextHook> {
         store_only_template(transaction, transaction.copy());
-        let is_withheld = self.visit.is_refused() && self.served != Served::Hit;
+        let is_withheld = self.visit.is_refused() && self.served != Served::Hit || self.has_unwanted_copy();
         if is_withheld && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_MISS) {
             self.withhold_copy(transaction);
         }
@@ -103,6 +108,10 @@ impl Exchange {
     /// Traffic Server would fall back on a template without filling it in.
     pub(super) fn has_stand_in(&self, transaction: &Transaction) -> bool {
         self.stand_in.is_some() && transaction.copy().is_some_and(|copy| !copy.is_assembled())
+    }
+
+    fn has_unwanted_copy(&self) -> bool {
+        self.found.as_ref().is_some_and(|found| found.is_unwanted)
     }
 
     fn withhold_copy(&self, transaction: &Transaction) {

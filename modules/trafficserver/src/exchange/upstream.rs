@@ -10,6 +10,7 @@ use crate::head::MessageHead;
 use crate::names::READER;
 use crate::relay;
 use crate::route;
+use crate::slices;
 use crate::stored;
 use crate::sys::*;
 use crate::transaction::Transaction;
@@ -125,6 +126,10 @@ impl Exchange {
         if !self.was_looked_up && transaction.is_intercepted() {
             return None;
         }
+        if self.is_for_same_page {
+            let renewed = transaction.copy().filter(|_| reply.status() == 304);
+            slices::keep_uncompressed(transaction, renewed.as_ref().unwrap_or(&reply));
+        }
         let is_at_shield = self.is_at_shield(transaction);
         self.silent_shield = None;
         self.was_forwarded = true;
@@ -155,15 +160,16 @@ impl Exchange {
             [transaction.upstream_reply(), transaction.copy()].into_iter().flatten(),
         );
         let is_at_shield = self.is_at_shield(transaction);
-        if self.attempts.as_mut().is_some_and(|attempts| !attempts.settle(transaction)) {
-            return self.answer(transaction, 502, "both the shield and the origin have failed\n");
-        }
+        self.attempts.iter_mut().for_each(|attempts| attempts.settle(transaction));
         self.relay.iter_mut().for_each(|relay| relay.hear(transaction, &reply));
         if let Some(fetch) = &mut self.fetch {
             fetch.refill.hear(reply.lines());
             self.names.note_reply(&reply);
             if is_at_shield && (fetch.is_dropped || fetch.may_be_anothers(transaction)) {
-                self.attempts.iter_mut().filter(|_| !fetch.is_dropped).for_each(|it| it.drop_late());
+                self.attempts
+                    .iter_mut()
+                    .filter(|_| !fetch.is_dropped)
+                    .for_each(|it| it.drop_late(transaction));
                 transaction.set_control(TS_HTTP_CNTL_SERVER_NO_STORE, false);
                 self.route.as_mut()?.try_next(transaction);
                 return None;
@@ -199,7 +205,15 @@ impl Exchange {
         if self.fetch.is_none() && self.relay().is_none() {
             stored::write(&mut reply, "", &[], None);
         }
-        None
+        self.unblock_redirect(transaction)
+    }
+
+    /// An error takes the reply's place and passes no transform. Traffic Server still follows a first redirect after it.
+    fn unblock_redirect(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        match self.attempts.as_ref().filter(|it| it.blocks_redirect(transaction))?.has_followed() {
+            true => self.answer(transaction, 502, "both the shield and the origin have failed\n"),
+            false => Some(NextHook::Error),
+        }
     }
 
     /// Since the lookup, a purge may have come, or a rule may have changed the settings or the reply's status.
