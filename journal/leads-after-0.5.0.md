@@ -14,13 +14,10 @@ Purges that miss, or purge too much:
 - The edge relays `PURGE /a?x=1&#038;y=2` only up to the `#`.
 - A CSV with no heading, a quote, and `;` in each URL is split there. An unquoted `/Paris, France` loses its space.
 - With `www_alias` and only the bare host listed, `www.` stays old in Varnish and nginx.
-- Varnish reads one host of `X-Forwarded-Host`, and nginx three. In Varnish no purge reaches `Host: NAME:000080`.
-- After `X-Accel-Redirect: /a%2Fb` in nginx, only a purge of `/a/b` works.
 - Client SDKs alter keys, which then miss: a backslash in a tag (npm), `#` in a tag (npm and PyPI), a bare `%` beside an escape (PyPI).
 
 Wrong pages:
 
-- Varnish can end a broken-off chunked body as if it were whole: 74 of 6,000 alone, 494 of 6,000 with the module, and 649 of 4,310 behind a shield.
 - One gzip read at Varnish had an unknown body. The harness may be to blame.
 
 Lost data and false reports:
@@ -39,7 +36,7 @@ Lost data and false reports:
 
 ## Left by the fixes
 
-- A cache that loses its module, serves, and is paused between two of the agent's looks (1 to 5 s) counts as down.
+- A cache that loses its module, serves, and is frozen by its cgroup between two of the agent's looks (1 to 5 s) counts as down.
 - Beside a 0.5.0 module with over 16 sockets, an unguarded program that shares a named address goes unseen.
 - A cut-off cache on its agent's former gate may serve stale after `done`.
 - A lingering 0.4.0 edge may ask a former origin after `done`.
