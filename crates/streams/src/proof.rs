@@ -122,7 +122,7 @@ impl Proof {
     }
 
     /// The last position that an intake has vouched for.
-    pub(super) fn vouched(&self) -> Position {
+    pub fn vouched(&self) -> Position {
         self.vouched
     }
 
@@ -151,9 +151,15 @@ impl Proof {
 
     /// Whether a vouch or a frame that has been taken names this one, which shows that an intake made it.
     pub fn names(&self, tip: Tip) -> bool {
-        let mut next = self.doubted.range(Tip::all_at(tip.position.next()).start()..).take(MAX_RIVALS);
-        self.wanted.get(&tip.position) == Some(&tip.link)
-            || next.any(|(_, frame)| (frame.after, frame.follows) == (tip.position, Some(tip.link)))
+        self.named_at(tip.position).any(|named| named == tip)
+    }
+
+    /// The frames at this position that are so named.
+    pub fn named_at(&self, position: Position) -> impl Iterator<Item = Tip> {
+        let next = self.doubted.range(Tip::all_at(position.next()).start()..).take(MAX_RIVALS);
+        let followed = next.filter_map(move |(_, frame)| frame.follows.filter(|_| frame.after == position));
+        let links = self.wanted.get(&position).copied().into_iter().chain(followed);
+        links.map(move |link| Tip { position, link })
     }
 
     /// Whether it knows which frame belongs at this position, and lacks it.

@@ -89,7 +89,11 @@ impl Quarantine {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.payload_bytes + self.order.len() * ENTRY_BYTES
+        Self::bytes_for(self.order.len(), self.payload_bytes)
+    }
+
+    pub fn bytes_for(frames: usize, payload_bytes: usize) -> usize {
+        payload_bytes + frames * ENTRY_BYTES
     }
 }
 

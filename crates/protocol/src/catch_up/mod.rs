@@ -10,6 +10,7 @@ mod brief;
 mod chunk;
 mod retention;
 mod signatures;
+mod unsigned;
 mod worker;
 
 use std::collections::VecDeque;
@@ -24,6 +25,7 @@ use larkspur_replication::Read;
 use larkspur_streams::{Stream, Streams};
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, Position, Positions};
+use larkspur_types::span::Span;
 use larkspur_wire::Context;
 
 use backlog::CatchUpBacklog;
@@ -305,6 +307,7 @@ impl CatchUp {
         let round = WorkerRound {
             network: cx.outbox.network,
             view,
+            named: target.filter(|_| is_edge).map_or_else(Vec::new, |it| named_frames(streams, it)),
             daters,
             credentials: cx.config().credentials.clone(),
         };
@@ -312,4 +315,14 @@ impl CatchUp {
         self.awaits_tally = true;
         self.briefs.push_back(Brief(ToWorker::Round(Box::new(round))));
     }
+}
+
+/// The true frames that end the gaps. The newest gap may be open, and ends at the `target` or the last vouch.
+fn named_frames(streams: &Streams, target: &Positions) -> Vec<(u8, Tip)> {
+    let named = streams.iter().zip(target.iter()).flat_map(|((index, stream), &goal)| {
+        let gaps = stream.held.gaps(Span { after: Position(0), through: goal.max(stream.held.highest()) });
+        let ends = gaps.map(|gap| gap.through).chain([stream.proof.vouched()]);
+        ends.flat_map(|end| stream.proof.named_at(end)).map(move |tip| (index, tip))
+    });
+    named.collect()
 }

@@ -32,7 +32,7 @@ pub(crate) struct Evidence {
 }
 
 /// Goes from the newest frame to the oldest, and asks about each that no true frame names. The result is oldest first.
-fn walk_back(frames: &[FrameRef<'_>], mut is_signed: impl FnMut(Tip) -> bool) -> Vec<Evidence> {
+pub(super) fn walk_back(frames: &[FrameRef<'_>], mut is_signed: impl FnMut(Tip) -> bool) -> Vec<Evidence> {
     let mut named = Vec::new();
     let mut evidence = Vec::from_iter(frames.iter().rev().map(|frame| {
         let tip = frame.tip();
@@ -54,22 +54,6 @@ impl ChunkSignatures {
             found.is_some()
         });
         Self(all)
-    }
-
-    /// `None` if a signature is false.
-    pub fn check(
-        &self,
-        frames: &[FrameRef<'_>],
-        verify: impl Fn(Tip, &Signature) -> bool,
-    ) -> Option<Vec<Evidence>> {
-        let mut is_sound = true;
-        let evidence = walk_back(frames, |tip| {
-            self.get(tip.position).is_some_and(|signature| {
-                is_sound &= verify(tip, &signature);
-                is_sound
-            })
-        });
-        is_sound.then_some(evidence)
     }
 
     pub fn get(&self, position: Position) -> Option<Signature> {

@@ -14,12 +14,14 @@ use larkspur_frame::signature::Signer;
 use larkspur_streams::{AppliedRun, Dater, Dates, PayloadPool};
 use larkspur_transport::{BlobLabel, Received};
 use larkspur_types::Time;
+use larkspur_types::span::SpanSet;
 use larkspur_wire::{Body, Message, Outbox, Undecodable};
 
 use super::brief::{ArrivedChunk, Brief, FromWorker, Note, ToWorker, WorkerRound, WorkerTally};
 use super::chunk::{self, CheckedChunk, LIMITS};
 use super::retention;
-use super::signatures::{ChunkSignatures, Evidence, SignatureStore};
+use super::signatures::{ChunkSignatures, Evidence, SignatureStore, walk_back};
+use super::unsigned::UnsignedChunks;
 
 /// Further messages for an idle worker are ignored, like lost ones.
 const MOST_PARKED: usize = 2048;
@@ -32,8 +34,10 @@ pub struct ChunkWorker {
     swarm: Swarm,
     /// As in the last round.
     daters: Vec<Option<Dater>>,
+    held: Vec<SpanSet>,
     credentials: Credentials,
     signatures: SignatureStore,
+    unsigned: UnsignedChunks,
     next_round: Option<WorkerRound>,
     /// While it is idle its view is old, so these wait for the next.
     parked: Vec<(Time, Vec<u8>)>,
@@ -77,10 +81,11 @@ fn chunk_ended_by(message: &SwarmMessage) -> Option<BlobLabel> {
     piece.label.filter(|label| (piece.index as usize + 1) * LIMITS.piece_bytes >= label.length as usize)
 }
 
-/// `None` if the chunk is known to be false.
+/// `None` if an intake finds the chunk false. An edge cannot: a signature that fails may be under a former key.
 fn authenticate(
     chunk: Chunk,
     signatures: &ChunkSignatures,
+    unsigned: &UnsignedChunks,
     signer: Signer<'_>,
     pool: Option<&dyn PayloadPool>,
 ) -> Option<CheckedChunk> {
@@ -93,11 +98,18 @@ fn authenticate(
             signature: None,
         });
     }
-    let evidence = signatures.check(&frames, |tip, signature| match pool {
-        Some(pool) => pool.verify(signer, chunk.stream, tip, signature),
-        None => signer.verify(chunk.stream, tip, signature),
-    })?;
-    Some(CheckedChunk { signature: signatures.get(chunk.span.through), chunk, evidence })
+    let mut last_signature = None;
+    let evidence = walk_back(&frames, |tip| {
+        let signature = signatures.get(tip.position).filter(|signature| match pool {
+            Some(pool) => pool.verify(signer, chunk.stream, tip, signature),
+            None => signer.verify(chunk.stream, tip, signature),
+        });
+        if tip.position == chunk.span.through {
+            last_signature = signature;
+        }
+        signature.is_some() || unsigned.is_known(chunk.stream, tip)
+    });
+    Some(CheckedChunk { signature: last_signature, chunk, evidence })
 }
 
 impl ChunkWorker {
@@ -115,7 +127,9 @@ impl ChunkWorker {
             swarm: Swarm::new(settings),
             daters: Vec::new(),
             credentials: config.credentials.clone(),
+            held: Vec::new(),
             signatures: SignatureStore::default(),
+            unsigned: UnsignedChunks::default(),
             next_round: None,
             parked: Vec::new(),
             is_busy: false,
@@ -212,7 +226,7 @@ impl ChunkWorker {
                     chunk.blob.bytes = pool.share_chunk(std::mem::take(&mut chunk.blob.bytes));
                 }
                 let signatures = signatures.get(chunk.blob.label);
-                authenticate(chunk, &signatures, signer, pool)
+                authenticate(chunk, &signatures, &self.unsigned, signer, pool)
             });
             *malformed_messages += u64::from(checked.is_none());
             checked.as_ref().map(|checked| checked.chunk.clone())
@@ -228,22 +242,40 @@ impl ChunkWorker {
     /// as [`crate::EdgeHost::apply`] does. This is the bulk of the work, so read the clock again afterwards.
     pub fn deliver(&mut self, now: Time, mut apply: impl FnMut(FrameRef<'_>, Dates)) {
         for chunk in std::mem::take(&mut self.undelivered) {
-            let (held, dater) = (self.swarm.held(chunk.stream), &self.daters[usize::from(chunk.stream)]);
-            let (mut runs, mut has_rest) = (Vec::new(), false);
-            let frames = chunk.frames().zip(&chunk.evidence);
-            for (frame, &Evidence { tip, is_true }) in frames.filter(|(it, _)| !held.contains(it.span())) {
-                match dater.as_ref().filter(|_| is_true).and_then(|dater| dater.date(now, frame)) {
-                    Some(dates) => {
-                        AppliedRun::append(&mut runs, frame, tip);
-                        apply(frame, dates);
-                    }
-                    None => has_rest = true,
-                }
-            }
+            let held = self.swarm.held(chunk.stream).clone();
             self.swarm.note_delivery(&chunk);
-            let mends_log = self.swarm.mends_log(&chunk);
-            self.note(FromWorker::Delivery(ArrivedChunk { chunk, runs, has_rest, mends_log }));
+            if let Some(chunk) = self.unsigned.sort(now, chunk) {
+                self.hand_over(now, chunk, &held, &mut apply);
+            }
         }
+        while let Some(chunk) = self.unsigned.take_reached() {
+            // The swarm has counted this one as held since it came.
+            let held = self.held[usize::from(chunk.stream)].clone();
+            self.swarm.note_delivery(&chunk);
+            self.hand_over(now, chunk, &held, &mut apply);
+        }
+    }
+
+    fn hand_over(
+        &mut self,
+        now: Time,
+        chunk: CheckedChunk,
+        held: &SpanSet,
+        apply: &mut impl FnMut(FrameRef<'_>, Dates),
+    ) {
+        let (dater, mut runs, mut has_rest) = (&self.daters[usize::from(chunk.stream)], Vec::new(), false);
+        let frames = chunk.frames().zip(&chunk.evidence);
+        for (frame, &Evidence { tip, is_true }) in frames.filter(|(it, _)| !held.contains(it.span())) {
+            match dater.as_ref().filter(|_| is_true).and_then(|dater| dater.date(now, frame)) {
+                Some(dates) => {
+                    AppliedRun::append(&mut runs, frame, tip);
+                    apply(frame, dates);
+                }
+                None => has_rest = true,
+            }
+        }
+        let mends_log = self.swarm.mends_log(&chunk);
+        self.note(FromWorker::Delivery(ArrivedChunk { chunk, runs, has_rest, mends_log }));
     }
 
     /// Asks and sends what is due. Returns when to call again. `flush` is as in [`Swarm::poll`].
@@ -263,24 +295,27 @@ impl ChunkWorker {
         while let Some(name) = self.swarm.take_read() {
             self.note(FromWorker::Read(name));
         }
-        due
+        if self.unsigned.has_reached() { now } else { due }
     }
 
     fn begin_round(
         &mut self,
         now: Time,
-        WorkerRound { network: id, view, daters, credentials }: WorkerRound,
+        WorkerRound { network: id, mut view, named, daters, credentials }: WorkerRound,
         network: &mut impl Network,
     ) {
         if id != self.outbox.network {
             self.swarm.start_over();
+            (self.unsigned, self.undelivered) = Default::default();
         }
+        self.held = view.streams.iter().map(|stream| stream.held.clone()).collect();
+        self.unsigned.begin_round(now, named, &mut view);
         self.swarm.set_view(now, view);
         (self.outbox.network, self.daters, self.credentials, self.is_busy) = (id, daters, credentials, true);
         self.last_heard.take_if(|heard| now - *heard > 2 * SOURCE_SILENT_AFTER);
         let tally = WorkerTally {
             is_busy: self.swarm.is_busy() || self.last_heard.is_some() || !self.parked.is_empty(),
-            state_bytes: self.swarm.bytes() + self.signatures.bytes(),
+            state_bytes: self.swarm.bytes() + self.signatures.bytes() + self.unsigned.bytes(),
             gone: self.swarm.take_gone(),
             account: self.swarm.account(now),
             ..std::mem::take(&mut self.tally)

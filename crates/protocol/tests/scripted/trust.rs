@@ -1,5 +1,6 @@
 //! A node that has an edge's keys, and so can send datagrams, has none of an intake's powers.
 
+mod backlogs;
 mod unsigned;
 
 use larkspur_catch_up::SwarmMessage;
