@@ -3,12 +3,14 @@
 //! A file can replace the version that its revision names, while that is still the table. It can also be a table's first
 //! content. Anything else takes an operator's word.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 
 use crate::change::Descent;
+use crate::families::joined;
+use crate::former::FormerPublisher;
 use crate::{Change, OperatorToken, Publishers, PublishersFile, TokenHash, Update};
 
 const TOKENS_NAMED: usize = 10;
@@ -74,10 +76,7 @@ impl Publishers {
         }
         updates.retain(|(id, publisher)| self.by_id(id) != publisher.as_ref());
         let change = Change::new(request, updates);
-        let mut former_publishers = wanted.former_publishers.sorted();
-        former_publishers.retain(|new| {
-            self.former_publishers.get(&new.id).is_none_or(|old| old.reused_at_ms < new.reused_at_ms)
-        });
+        let former_publishers = wanted.former_publishers.sorted().into_iter();
         let mut former_hosts = wanted.former_hosts.sorted();
         former_hosts.retain(|new| {
             let old = self.former_hosts.get(&new.name);
@@ -88,11 +87,25 @@ impl Publishers {
         };
         Ok(Change {
             revoked_edges: wanted.revoked_edges.without(&self.revoked_edges),
-            former_publishers: former_publishers.into_iter().cloned().collect(),
+            former_publishers: former_publishers.filter_map(|new| self.news_of_former(new, wanted)).collect(),
             former_hosts: former_hosts.into_iter().cloned().collect(),
             operators: wanted.operators().filter(is_news).cloned().collect(),
             revoked,
             ..change
+        })
+    }
+
+    /// The record to save, if `wanted` knows more of a former publisher than this table does.
+    fn news_of_former(&self, new: &FormerPublisher, wanted: &Self) -> Option<FormerPublisher> {
+        let old = self.former_publishers.get(&new.id).filter(|old| old.reused_at_ms >= new.reused_at_ms);
+        let Some(old) = old else { return Some(new.clone()) };
+        let listed = BTreeSet::from_iter(&old.stopped_tokens);
+        let has_more = new.stopped_tokens.iter().any(|it| !listed.contains(it) && !self.is_revoked(it));
+        // An earlier owner's token would pass that owner off as the last, if it came back.
+        let is_same_owner = old.reused_at_ms == new.reused_at_ms;
+        (has_more && is_same_owner && wanted.by_id(&new.id).is_none()).then(|| FormerPublisher {
+            stopped_tokens: joined(&old.stopped_tokens, &new.stopped_tokens),
+            ..new.clone()
         })
     }
 
@@ -107,7 +120,12 @@ impl Publishers {
             }
         }
         revoked.retain(|token| wanted.by_token_hash(token).is_none() && !self.is_revoked(token));
-        self.with_descendants(revoked).into_iter().filter(|token| !self.is_revoked(token)).collect()
+        // A backup lists families that this table may never have had.
+        let (mut family, mut searched) = (BTreeSet::from_iter(revoked), 0);
+        while std::mem::replace(&mut searched, family.len()) < family.len() {
+            family = self.with_descendants(wanted.with_descendants(family));
+        }
+        family.into_iter().filter(|token| !self.is_revoked(token)).collect()
     }
 
     /// The version that this very file made, if it is the last that the table took.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use larkspur_keys::Host;
 
 use crate::checksum::stored_bytes;
+use crate::families::joined;
 use crate::former::{FormerHost, FormerPublisher};
 use crate::{Change, Publisher, Publishers, TokenHash};
 
@@ -66,7 +67,9 @@ impl Publishers {
             }
             let stopped_tokens = match (was, new) {
                 (Some(was), None) => {
-                    was.nested_tokens().into_iter().filter(|it| !self.is_revoked(it)).collect()
+                    let own = was.nested_tokens().into_iter().filter(|it| !self.is_revoked(it));
+                    // The change may be a backup's, which lists tokens that this table never had.
+                    joined(self.stopped_tokens(id), &Vec::from_iter(own))
                 }
                 _ if !old.stopped_tokens(id).is_empty() => Vec::new(),
                 _ => continue,

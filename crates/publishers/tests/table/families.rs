@@ -106,3 +106,55 @@ fn a_renamed_publishers_record_says_who_made_each_token() {
         assert_eq!(network.revoked(), "a child");
     }
 }
+
+fn with_line(file: &PublishersFile, line: serde_json::Value) -> PublishersFile {
+    let text = file.to_text().replacen('\n', &format!("\n{line}\n"), 1);
+    PublishersFile::parse(text.as_bytes()).unwrap()
+}
+
+#[test]
+fn a_list_of_release_0_5_0_takes_no_token_that_works_for_another_publisher() {
+    let mut network = Network::with(&["b", "c"]);
+    network.run(&[add_token("b", "a"), add_token("c", "other")]).unwrap();
+    let flat = ["a", "other", "child"].map(|text| TokenHash::of(text.as_bytes()));
+    let line = serde_json::json!({"removed_publisher": "a", "stopped_tokens": flat});
+    let mut network = Network::founded_on(&with_line(&network.pull(), line));
+    network.run(&[revoke("a")]).unwrap();
+    assert_eq!(network.revoked(), "a child");
+}
+
+#[test]
+fn an_only_child_that_works_for_another_publisher_is_revoked_with_its_maker() {
+    let mut network = Network::with(&["b"]);
+    network.run(&[Operation::Add(record(&[("a", ""), ("child", "a")]))]).unwrap();
+    network.push(&network.file_with(None), false).unwrap();
+    network.run(&[add_token("b", "child")]).unwrap();
+    network.run(&[revoke("a")]).unwrap();
+    assert_eq!(network.revoked(), "a child");
+}
+
+#[test]
+fn a_revocation_that_is_added_to_a_backup_takes_stopped_descendants() {
+    let line = serde_json::json!({"revoked_token": TokenHash::of(b"child")});
+    let network = Network::founded_on(&with_line(&Network::suspended().pull(), line));
+    assert_eq!(network.revoked(), "child grandchild");
+}
+
+#[test]
+fn a_backup_that_is_pushed_over_an_earlier_table_keeps_its_stopped_tokens() {
+    let backup = Network::suspended().pull();
+    for is_suspended in [false, true] {
+        let mut network = Network::with(&["b"]);
+        network.run(&[Operation::Add(record(&[("a", ""), ("unlisted", "a")]))]).unwrap();
+        if is_suspended {
+            network.push(&network.file_with(None), false).unwrap();
+        }
+        network.push(&backup, true).unwrap();
+        assert!(network.intake.plan_replacement(1, &backup.publishers).unwrap().is_empty());
+        network.run(&[revoke("child")]).unwrap();
+        assert_eq!(network.revoked(), "child grandchild");
+        network.run(&[revoke("a")]).unwrap();
+        assert_eq!(network.revoked(), "a child sibling grandchild");
+        assert!(network.intake.is_revoked(&TokenHash::of(b"unlisted")));
+    }
+}
