@@ -16,6 +16,7 @@ pub mod repeats;
 pub mod rosters;
 mod sampler;
 pub mod shields;
+pub mod signatures;
 mod state;
 mod stream;
 

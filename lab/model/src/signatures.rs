@@ -1,0 +1,219 @@
+//! One edge takes the frames of one stream from a thief, who has every true frame and signature, and makes up others.
+//!
+//! A frame stands for its own hash, since no two are taken to share one.
+
+use std::collections::BTreeSet;
+
+use stateright::{Model, Property};
+
+pub const NO_FORGERY_APPLIES: &str = "an edge applies only frames that an intake of its network made";
+/// These two guard against rules under which nothing applies.
+pub const ONE_PROOF_SERVES_A_RUN: &str = "one signature or vouch lets every frame apply";
+pub const LINKS_CROSS_AN_OUTLINE: &str = "an unsigned chunk applies while the one after it is still lacking";
+
+const CHUNK_FRAMES: u8 = 2;
+
+/// The rules that a test can remove, one at a time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// A frame with no evidence waits.
+    Quarantine,
+    /// A signature counts only under the intakes' key.
+    IntakesKey,
+    /// It covers the frame's hash, and not only its position.
+    SignedHash,
+    /// It covers the network, since a restored one has the same keys.
+    SignedNetwork,
+    /// A link or a vouch names a hash, and not only a position.
+    NamedHash,
+    /// A frame that names a true one need not be true.
+    LinksLeadBack,
+    /// A frame that waits vouches for no other.
+    OnlyTrueFramesName,
+    /// The links cross an outline only if its last frame is the true one.
+    OutlineMatches,
+}
+
+#[derive(Clone, Debug)]
+pub struct Bounds {
+    pub frames: u8,
+    /// How many frames and outlines may wait at once.
+    pub waiting: usize,
+    pub without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Making {
+    True,
+    /// It is false, and names the true frame before it.
+    Grafted,
+    /// It is false, like all to which its links lead.
+    Chained,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Frame {
+    position: u8,
+    making: Making,
+}
+
+impl Frame {
+    fn true_at(position: u8) -> Self {
+        Self { position, making: Making::True }
+    }
+
+    fn named(self) -> Option<Self> {
+        let making = if self.making == Making::Chained { Making::Chained } else { Making::True };
+        Some(Self { position: self.position.checked_sub(1)?, making })
+    }
+
+    /// The chunk that this frame ends, newest first.
+    fn chunk(self) -> impl Iterator<Item = Self> {
+        std::iter::successors(Some(self), |frame| frame.named()).take(CHUNK_FRAMES.into())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Signature {
+    None,
+    /// An intake's, for the true frame at that position.
+    OfTrueFrame,
+    /// For this very frame, under the thief's key or a former intake key.
+    OtherKey,
+    /// For this very frame, by an intake of the network before a restore.
+    OtherNetwork,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Push(Frame, Signature),
+    /// The chunk that ends in this frame.
+    Chunk(Frame, Signature),
+    Vouch(u8),
+    /// All that waits is dropped.
+    Expire,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Edge {
+    applied: BTreeSet<Frame>,
+    /// The hashes that it takes for true.
+    known: BTreeSet<Frame>,
+    quarantine: BTreeSet<Frame>,
+    /// The last frame of each chunk that was set aside.
+    outlines: BTreeSet<Frame>,
+    /// How many signatures and vouches it has taken, up to two.
+    proofs: u8,
+}
+
+impl Bounds {
+    fn lacks(&self, rule: Rule) -> bool {
+        self.without == Some(rule)
+    }
+
+    fn verifies(&self, frame: Frame, signature: Signature) -> bool {
+        match signature {
+            Signature::None => false,
+            Signature::OfTrueFrame => frame == Frame::true_at(frame.position) || self.lacks(Rule::SignedHash),
+            Signature::OtherKey => self.lacks(Rule::IntakesKey),
+            Signature::OtherNetwork => self.lacks(Rule::SignedNetwork),
+        }
+    }
+
+    fn has_evidence(&self, edge: &Edge, frame: Frame) -> bool {
+        edge.known.contains(&frame)
+            || self.lacks(Rule::Quarantine)
+            || self.lacks(Rule::NamedHash) && edge.known.iter().any(|it| it.position == frame.position)
+            || self.lacks(Rule::LinksLeadBack) && frame.named().is_some_and(|it| edge.known.contains(&it))
+            || self.lacks(Rule::OnlyTrueFramesName)
+                && edge.quarantine.iter().any(|it| it.named() == Some(frame))
+    }
+
+    fn is_reached(&self, edge: &Edge, last: Frame) -> bool {
+        edge.known.contains(&last)
+            || self.lacks(Rule::OutlineMatches) && edge.known.iter().any(|it| it.position == last.position)
+    }
+
+    fn follow_links(&self, edge: &mut Edge) {
+        loop {
+            if let Some(&frame) = edge.quarantine.iter().find(|&&it| self.has_evidence(edge, it)) {
+                edge.quarantine.remove(&frame);
+                edge.applied.insert(frame);
+                edge.known.extend(frame.named());
+            } else if let Some(&last) = edge.outlines.iter().find(|&&it| self.is_reached(edge, it)) {
+                edge.outlines.remove(&last);
+                edge.known.extend(last.chunk().last().and_then(Frame::named));
+            } else {
+                return;
+            }
+        }
+    }
+}
+
+impl Model for Bounds {
+    type State = Edge;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<Edge> {
+        vec![Edge::default()]
+    }
+
+    fn actions(&self, _: &Edge, actions: &mut Vec<Action>) {
+        use Signature::{OfTrueFrame, OtherKey, OtherNetwork};
+        actions.push(Action::Expire);
+        for position in 0..self.frames {
+            actions.push(Action::Vouch(position));
+            for making in [Making::True, Making::Grafted, Making::Chained] {
+                let (frame, ends_chunk) = (Frame { position, making }, (position + 1) % CHUNK_FRAMES == 0);
+                for signature in [Signature::None, OfTrueFrame, OtherKey, OtherNetwork] {
+                    actions.push(Action::Push(frame, signature));
+                    actions.extend(ends_chunk.then_some(Action::Chunk(frame, signature)));
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, edge: &Edge, action: Action) -> Option<Edge> {
+        let mut next = edge.clone();
+        let proven = match action {
+            Action::Push(frame, signature) | Action::Chunk(frame, signature) => {
+                self.verifies(frame, signature).then_some(frame)
+            }
+            Action::Vouch(position) => Some(Frame::true_at(position)),
+            Action::Expire => None,
+        };
+        next.known.extend(proven);
+        next.proofs = 2.min(next.proofs + u8::from(proven.is_some()));
+        match action {
+            Action::Push(frame, _) => _ = next.quarantine.insert(frame),
+            Action::Chunk(last, _) if last.chunk().any(|frame| self.has_evidence(&next, frame)) => {
+                next.quarantine.extend(last.chunk())
+            }
+            Action::Chunk(last, _) => _ = next.outlines.insert(last),
+            Action::Vouch(_) => {}
+            Action::Expire => (next.quarantine, next.outlines) = Default::default(),
+        }
+        self.follow_links(&mut next);
+        Some(next)
+    }
+
+    fn within_boundary(&self, edge: &Edge) -> bool {
+        edge.quarantine.len() + edge.outlines.len() <= self.waiting
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(NO_FORGERY_APPLIES, |_, edge| {
+                edge.applied.iter().all(|frame| frame.making == Making::True)
+            }),
+            Property::<Self>::sometimes(ONE_PROOF_SERVES_A_RUN, |bounds, edge| {
+                edge.proofs == 1 && edge.applied.len() == usize::from(bounds.frames)
+            }),
+            Property::<Self>::sometimes(LINKS_CROSS_AN_OUTLINE, |bounds, edge| {
+                let is_from_the_last =
+                    edge.proofs == 1 && edge.known.contains(&Frame::true_at(bounds.frames - 1));
+                is_from_the_last && edge.applied == Frame::true_at(CHUNK_FRAMES - 1).chunk().collect()
+            }),
+        ]
+    }
+}
