@@ -1,8 +1,9 @@
 //! TLS towards readers and publishers, and towards origins.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -21,6 +22,8 @@ use tokio_rustls::TlsConnector;
 use crate::files::{FileWatch, read_text};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the certificates of hosts that nobody asks for are read.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A listener's PEM files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,15 +48,20 @@ impl TlsFiles {
     pub fn acceptor(&self) -> Result<TlsAcceptor> {
         let mut default = TlsIdentity::new([&*self.certificate, &self.key]);
         default.load(read_identity)?;
-        if let Some(folder) = &self.hosts {
-            folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?;
+        let identities = Arc::new(Identities {
+            default: default.into(),
+            folder: self.hosts.clone(),
+            hosts: Mutex::default(),
+        });
+        if self.hosts.is_some() {
+            identities.survey()?;
+            let followed = Arc::downgrade(&identities);
+            thread::Builder::new().name("certificates".into()).spawn(move || keep_surveying(&followed))?;
         }
-        let identities =
-            Identities { default: default.into(), folder: self.hosts.clone(), hosts: Mutex::default() };
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_cert_resolver(Arc::new(identities));
+            .with_cert_resolver(identities);
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(Arc::new(config).into())
     }
@@ -116,7 +124,7 @@ fn read_identity(files: &[FileWatch]) -> Result<Arc<CertifiedKey>> {
 struct Identities {
     default: Mutex<TlsIdentity>,
     folder: Option<PathBuf>,
-    /// Loaded at first use. Only files have entries, so clients cannot grow it by making up names.
+    /// Only files have entries, so clients cannot grow it by making up names.
     hosts: Mutex<HashMap<PathBuf, TlsIdentity>>,
 }
 
@@ -127,11 +135,37 @@ impl Identities {
         let wildcard = name.split_once('.').map(|(_, parent)| format!("_.{parent}.pem"));
         let files = [format!("{name}.pem")].into_iter().chain(wildcard);
         let path = files.map(|file| folder.join(file)).find(|path| path.is_file())?;
+        self.in_file(path)
+    }
+
+    /// Loads every host's file, so that a broken renewal finds a good certificate in use even if nobody has asked for it.
+    fn survey(&self) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        let listed = folder.read_dir().and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+        let paths: HashSet<_> = listed.with_context(|| format!("cannot read {}", folder.display()))?;
+        for path in paths.iter().filter(|path| path.extension() == Some("pem".as_ref()) && path.is_file()) {
+            self.in_file(path.clone());
+        }
+        self.hosts.lock().retain(|path, _| paths.contains(path) || path.is_file());
+        Ok(())
+    }
+
+    fn in_file(&self, path: PathBuf) -> Option<Arc<CertifiedKey>> {
         self.hosts
             .lock()
             .entry(path)
             .or_insert_with_key(|path| TlsIdentity::new([&**path; 2]))
             .current(read_identity)
+    }
+}
+
+fn keep_surveying(identities: &Weak<Identities>) {
+    loop {
+        thread::sleep(SURVEY_INTERVAL);
+        let Some(identities) = identities.upgrade() else { return };
+        if let Err(error) = identities.survey() {
+            tracing::error!(error = format!("{error:#}"), "cannot look for renewed certificates");
+        }
     }
 }
 

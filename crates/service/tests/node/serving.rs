@@ -268,3 +268,20 @@ async fn each_host_gets_its_own_certificate_even_one_added_later() {
         assert!(connect_tls(&server, name, Some(trusted)).await.is_ok(), "{name}");
     }
 }
+
+#[tokio::test]
+async fn a_broken_renewal_leaves_the_good_certificate_of_a_host_that_nobody_had_asked_for() {
+    let folder = tempfile::tempdir().unwrap();
+    let [default, good] = ["other.example", "a.example"].map(|name| {
+        let issued = rcgen::generate_simple_self_signed([name.into()]).unwrap();
+        let path = folder.path().join(name);
+        std::fs::write(&path, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
+        path
+    });
+    let file = folder.path().join("a.example.pem");
+    std::fs::copy(&good, &file).unwrap();
+    let files = TlsFiles { certificate: default.clone(), key: default, hosts: Some(folder.path().into()) };
+    let server = serve(Some(files.acceptor().unwrap()), HttpLimits::default());
+    std::fs::write(file, "-----BEGIN CERT").unwrap();
+    assert!(connect_tls(&server, "a.example", Some(&good)).await.is_ok());
+}
