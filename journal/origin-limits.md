@@ -83,3 +83,5 @@ The test of a queueing origin draws new seeds, and failed in a later run of the 
 One edge and a hundred never did, in 128 seeds each. The case of five is now an expected failure.
 
 The cause is not traced. An edge drops its limit when its rate of replies halves, and another edge's flood halves that rate. So they may take turns.
+
+One attempt went by that guess, and dropped the limit only once the rate had stayed halved for a whole timeout. One of about 25 seeds still failed, and worse, at 2.2 times what was served. It was not kept.

@@ -99,7 +99,9 @@ impl Throttles {
     }
 
     fn traits(&self, read: &ReaderRequest) -> Traits {
+        let folders = read.origin_uri.path().rsplit_once('/').map_or("", |(folders, _)| folders);
         Traits {
+            folders: [2, 3].map(|place| self.hasher.hash_one(folders.split('/').nth(place))),
             page: self.hasher.hash_one(read.page()),
             path: self.hasher.hash_one((read.url.host().as_str(), read.origin_uri.path())),
             section: self

@@ -32,17 +32,30 @@ pub struct Traits {
     pub path: u64,
     /// The first segment of the path, which may have a backend of its own.
     pub section: u64,
+    /// The next two folders of the path, since many sites begin every path alike.
+    pub folders: [u64; 2],
     /// The reader's address.
     pub reader: u64,
     pub user_agent: u64,
 }
 
 impl Traits {
-    const COUNT: usize = 5;
+    const COUNT: usize = 7;
+    /// The places of the section and of the folders within it.
+    const NESTED: [usize; 3] = [2, 5, 6];
 
     /// Each with its place, so that equal values of two traits differ.
     fn all(self) -> [(usize, u64); Self::COUNT] {
-        [(0, self.reader), (1, self.user_agent), (2, self.section), (3, self.path), (4, self.page)]
+        let within = |depth| FxBuildHasher.hash_one((self.section, &self.folders[..depth]));
+        [
+            (0, self.reader),
+            (1, self.user_agent),
+            (2, self.section),
+            (3, self.path),
+            (4, self.page),
+            (5, within(1)),
+            (6, within(2)),
+        ]
     }
 }
 
@@ -125,8 +138,8 @@ impl Kinds {
     }
 
     /// The request's kind is taken as it is now, so a burst from a new crawler counts only once against others.
-    pub fn refused(&mut self, now: Time, traits: Traits, retry_after: Duration) {
-        self.pace(now, traits).refused(now);
+    pub fn refused(&mut self, now: Time, sent: Time, traits: Traits, retry_after: Duration) {
+        self.pace(now, traits).refused(now, sent);
         self.last_refusal = Some(now);
         for key in traits.all() {
             let outcomes = self.outcomes.entry(key);
@@ -158,7 +171,7 @@ impl Kinds {
     }
 
     fn health(&self, now: Time, traits: Traits) -> [KindHealth; Traits::COUNT] {
-        traits.all().map(|key| match self.outcomes.get(key) {
+        let mut health = traits.all().map(|key| match self.outcomes.get(key) {
             Some(it)
                 if it.streak >= DEAD_STREAK
                     && it.last_success.is_none_or(|time| self.last_success - time > DEAD_TIME) =>
@@ -167,7 +180,12 @@ impl Kinds {
             }
             Some(it) if now - it.last_failure < DOUBT_TIME => KindHealth::InDoubt,
             _ => KindHealth::Sound,
-        })
+        });
+        // Folders only divide what is in doubt. Otherwise a dead section would have a pace for each of its folders.
+        let mut inner = Traits::NESTED.into_iter();
+        inner.find(|&place| !matches!(health[place], KindHealth::InDoubt));
+        inner.for_each(|place| health[place] = KindHealth::Sound);
+        health
     }
 
     fn dead(&self, now: Time, traits: Traits) -> [Option<u64>; Traits::COUNT] {

@@ -106,11 +106,11 @@ impl<R> Throttle<R> {
         }
         match feedback {
             Feedback::TimedOut => {
-                self.kinds.refused(now, traits, Duration::ZERO);
+                self.kinds.refused(now, sent, traits, Duration::ZERO);
                 self.silence.timed_out(sent);
             }
             Feedback::Failed { retry_after } => {
-                self.kinds.refused(now, traits, retry_after);
+                self.kinds.refused(now, sent, traits, retry_after);
                 self.outage.refused(now, traits);
             }
             Feedback::Unsent => {}

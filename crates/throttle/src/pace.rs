@@ -75,6 +75,8 @@ pub struct Pace {
     usual: (f64, Time),
     /// That of the latest success.
     latency: Duration,
+    /// That of the latest refusal. An origin that refuses at once soon shows too high a rate, however slowly it serves.
+    refusal_latency: Duration,
 }
 
 impl Pace {
@@ -98,7 +100,8 @@ impl Pace {
         self.gap = if was_down || gap < spacing / SPARE_TURNS { Duration::ZERO } else { gap };
     }
 
-    pub fn refused(&mut self, now: Time) {
+    pub fn refused(&mut self, now: Time, sent: Time) {
+        self.refusal_latency = now - sent;
         let spacing = self.note_reply(now, false);
         // After a burst of refusals, the first gap may be far too short to limit anything.
         if self.debt >= DEBT_LIMIT && self.gap <= spacing / SPARE_TURNS {
@@ -141,7 +144,7 @@ impl Pace {
     fn step(&self, spacing: Duration) -> f64 {
         // One reply is weak evidence, and larger steps would let chance starve some edges.
         let largest = LARGEST_STEP * spacing.as_secs_f64().min(1.0).sqrt();
-        spacing.div_duration_f64(GROWTH_TIME.max(self.latency * 2)).min(largest)
+        spacing.div_duration_f64(GROWTH_TIME.max(self.latency.min(self.refusal_latency) * 2)).min(largest)
     }
 
     /// Returns the mean time between the latest replies.

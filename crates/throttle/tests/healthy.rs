@@ -42,6 +42,7 @@ fn lost(rate: f64, seconds: u32, seed: u64, change: impl Fn(&mut Request, &mut R
                 section: rng.u64(..8),
                 reader: rng.u64(..),
                 user_agent: 0,
+                folders: [0; 2],
             };
             let mut request = Request { traits, reply: Feedback::Served, came_s: next_s, takes_s: QUICK_S };
             change(&mut request, &mut rng);
@@ -135,6 +136,19 @@ fn dead_sections_cost_the_others_nothing() {
 }
 
 #[test]
+fn nor_does_a_folder_that_dies_within_the_one_section_of_a_site() {
+    for depth in 0..2 {
+        assert_loses_at_most(0.0, 120, |request, rng| {
+            (request.traits.section, request.traits.folders[depth]) = (0, rng.u64(1..4));
+            if rng.u8(..5) < 3 {
+                let reply = if request.came_s < 20.0 { Feedback::Served } else { FAILED };
+                (request.traits.folders[depth], request.reply) = (0, reply);
+            }
+        });
+    }
+}
+
+#[test]
 fn nor_do_dead_sections_and_crawlers_together() {
     assert_loses_at_most(0.0, 120, |request, rng| {
         kill_sections(request, 2);
@@ -170,8 +184,10 @@ fn an_origin_that_succeeds_gets_every_request_however_its_latency_rises() {
             while let Some(due) = in_flight.first_entry().filter(|first| *first.key() <= now) {
                 throttle.settle(now, due.remove(), Feedback::Served);
             }
-            let turn =
-                throttle.try_send(now, Traits { page, path: page, section: 0, reader: 0, user_agent: 0 });
+            let turn = throttle.try_send(
+                now,
+                Traits { page, path: page, section: 0, reader: 0, user_agent: 0, folders: [0; 2] },
+            );
             in_flight.insert(now + Duration::from_millis(page * rise_ms), turn.expect("it is sent at once"));
         }
     }
@@ -186,7 +202,10 @@ fn assert_all_are_sent(rate: impl Fn(f64) -> f64, mut takes_s: impl FnMut(f64) -
         while let Some(due) = in_flight.first_entry().filter(|first| *first.key() <= (now, page)) {
             throttle.settle(due.key().0, due.remove(), Feedback::Served);
         }
-        let turn = throttle.try_send(now, Traits { page, path: page, section: 0, reader: 0, user_agent: 0 });
+        let turn = throttle.try_send(
+            now,
+            Traits { page, path: page, section: 0, reader: 0, user_agent: 0, folders: [0; 2] },
+        );
         let turn = turn.unwrap_or_else(|| panic!("a request is held back after {second} s"));
         in_flight.insert((now + Duration::from_secs_f64(takes_s(second)), page), turn);
         second += 1.0 / rate(second);
@@ -245,5 +264,30 @@ fn that_test_costs_some_ten_seconds_of_sound_requests_and_seldom_errs() {
 fn it_costs_a_quiet_edge_next_to_nothing() {
     for seed in 1..=20 {
         assert!(lost(0.75, 1800, seed, fail_at_random(0.5)) < 0.02, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_origin_with_slow_pages_gets_them_all_soon_after_an_overload() {
+    let (mut throttle, mut in_flight) = (Throttle::new(TIMEOUT), BTreeMap::new());
+    let (mut rng, mut next_served_s) = (Rng::with_seed(1), 0.0);
+    for tick in 0..9000 {
+        let (now, second) = (Time::from_nanos(1 << 40) + POLL_INTERVAL * tick, f64::from(tick) / 100.0);
+        for page in [rng.u64(..), rng.u64(..)] {
+            throttle.enqueue(now, Traits { page, path: page, ..Traits::default() }, ());
+        }
+        for ((), turn) in throttle.poll(now, |()| 1) {
+            assert!(turn.is_some() || second < 46.0, "a request is refused after {second} s");
+            let Some(turn) = turn else { continue };
+            if (14.0..34.0).contains(&second) && second < next_served_s {
+                throttle.settle(now, turn, FAILED);
+            } else {
+                next_served_s = second + 0.1;
+                in_flight.insert((now + Duration::from_secs(6), rng.u64(..)), turn);
+            }
+        }
+        while let Some(due) = in_flight.first_entry().filter(|first| first.key().0 <= now) {
+            throttle.settle(now, due.remove(), Feedback::Served);
+        }
     }
 }

@@ -11,7 +11,14 @@ const FAILED: Feedback = Feedback::Failed { retry_after: Duration::from_secs(1) 
 const LIMITED: Feedback = Feedback::Failed { retry_after: Duration::from_secs(60) };
 
 fn any(rng: &mut Rng) -> Traits {
-    Traits { page: rng.u64(..), path: rng.u64(..), section: rng.u64(..), reader: rng.u64(..), user_agent: 0 }
+    Traits {
+        page: rng.u64(..),
+        path: rng.u64(..),
+        section: rng.u64(..),
+        reader: rng.u64(..),
+        user_agent: 0,
+        folders: [0; 2],
+    }
 }
 
 /// For a minute, 100 requests a second fail. Now and then one comes that the origin would serve.
@@ -47,7 +54,7 @@ fn pages_that_always_fail_slow_no_other_even_of_their_section_and_reader() {
     for feedback in [FAILED, LIMITED] {
         only_the_failing_are_held_back(
             feedback,
-            |_| Traits { page: 1, path: 8, section: 100, reader: 200, user_agent: 0 },
+            |_| Traits { page: 1, path: 8, section: 100, reader: 200, user_agent: 0, folders: [0; 2] },
             sound,
         );
         only_the_failing_are_held_back(
@@ -69,7 +76,7 @@ fn a_reader_who_is_rate_limited_or_causes_errors_slows_no_other() {
     only_the_failing_are_held_back(LIMITED, |it| Traits { section: 4, reader: 1, ..it }, same_page);
     only_the_failing_are_held_back(
         LIMITED,
-        |_| Traits { page: 2, path: 8, section: 4, reader: 1, user_agent: 0 },
+        |_| Traits { page: 2, path: 8, section: 4, reader: 1, user_agent: 0, folders: [0; 2] },
         same_page,
     );
     only_the_failing_are_held_back(FAILED, |it| Traits { reader: 1, ..it }, same_page);

@@ -1,0 +1,13 @@
+# A broken folder got sound pages refused
+
+**Found by** a model tester of the built-in edge.
+
+**How it showed.** While `/en/search/` answered 503, the edge refused most misses in `/en/articles/` for 15 to 20 s.
+
+**Cause.** The throttle knew only the path's first segment, so both were of one kind.
+
+**Fix.** While a section is in doubt, its next two folders divide it into kinds.
+
+**Cost.** An overloaded site can have more kinds, each of which is sent two requests a second at least. Folders below the third are still not told apart.
+
+**Test.** `nor_does_a_folder_that_dies_within_the_one_section_of_a_site` in `crates/throttle/tests/healthy.rs`.
