@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use http::header::{HOST, IF_MATCH, IF_UNMODIFIED_SINCE};
+use http::header::HOST;
 use http::request::Parts;
 use http::{HeaderName, Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
@@ -188,9 +188,7 @@ impl Proxy {
             child.check_origin(&site.publisher.origin)?;
         }
 
-        // A child's conditions are part of its key.
-        let has_conditions = || headers.contains_key(IF_MATCH) || headers.contains_key(IF_UNMODIFIED_SINCE);
-        let is_cacheable = is_read && is_empty && (child.is_some() || !has_conditions());
+        let is_cacheable = is_read && is_empty;
         if is_cacheable
             && let Some(resource) = self.store.get(&aim.key(site, peer, child.map(Arc::as_ref)))
             && let Some(object) = resource.select(headers)

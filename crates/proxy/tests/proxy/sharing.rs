@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::outages::answer_all;
-use crate::rig::{DATED, FRESH, Got, Rig, patient};
+use crate::rig::{DATED, FRESH, Got, Rig, patient, tag};
 
 #[tokio::test]
 async fn a_range_request_does_not_use_up_a_link_that_works_once() {
@@ -87,8 +87,7 @@ async fn one_readers_403_leaves_the_copy_that_stands_in_for_an_error() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a reader has forced a fetch")]
-async fn known_issue_a_precondition_that_holds_sends_a_read_past_a_fresh_copy() {
+async fn a_precondition_sends_no_read_past_a_fresh_copy() {
     let rig = Rig::with(patient()).await;
     let headers = format!("{FRESH}\n{DATED}");
     rig.miss("/", &headers, "page").await;
@@ -96,6 +95,29 @@ async fn known_issue_a_precondition_that_holds_sends_a_read_past_a_fresh_copy() 
         assert_eq!(rig.read(condition, "/", 200, &headers).await.0.status, 200);
     }
     assert_eq!(rig.metric("origin_requests"), 1, "a reader has forced a fetch");
+}
+
+#[tokio::test]
+async fn a_download_that_resumes_under_a_precondition_gets_no_part_of_another_version() {
+    let rig = Rig::with(patient()).await;
+    rig.miss("/", &format!("{FRESH}\n{DATED}"), "page").await;
+    for (condition, status) in [
+        ("If-Match: \"0\", \"1\"", 206),
+        ("If-Match: \"0\"", 412),
+        ("If-Match: W/\"1\"", 412),
+        ("If-Unmodified-Since: Mon, 04 Jan 2021 10:00:00 GMT", 206),
+        ("If-Unmodified-Since: Sun, 03 Jan 2021 10:00:00 GMT", 412),
+    ] {
+        assert_eq!(
+            rig.hit_as(&format!("Range: bytes=1-\n{condition}"), "/").await.status,
+            status,
+            "{condition}"
+        );
+    }
+    rig.purge(tag("t"), false);
+    let (got, head) = rig.read("If-Match: \"1\"", "/", 412, FRESH).await;
+    assert!(got.status == 412 && head.unwrap().contains("if-match"));
+    rig.miss("/", FRESH, "new").await;
 }
 
 #[tokio::test]
