@@ -6,10 +6,12 @@
 
 **Cause.** A miss fetched the whole page. If that could not be stored, the edge dropped it and asked again for the range.
 
-**Fix.** A range that begins within the first MiB is cut from the whole reply. Any other range of a page that the edge lacks goes to the origin as it came. If the 206 shows that the page could be stored, the edge then fetches it for the cache.
+**Fix.** The whole reply answers `bytes=0-`. So it does any range that begins in the first MiB, if it has a length and there is no `If-Range`.
 
-**Not chosen.** Cutting every range from the whole reply would make a seek in a large private film take minutes.
+**Still open.** Any other range is still asked for twice. To cut a late one from the whole reply could take minutes.
 
-**Cost.** Readers of late ranges of a new page share no fetch until the first 206 has come. The first early range of an unstored page gets a whole 200 if it has `If-Range`, or the reply has no length.
+**An attempt that was undone.** Late ranges of unknown pages went to the origin as they came. A model tester found that their readers then shared no fetch and passed the shield's copy by. Worse, a partial 200 or a 404 for one reader's range was stored as the page. The same could already happen to a URL marked as unshared, and is now refused there too. That attempt also answered early resumes with the whole file.
 
-**Test.** `a_range_request_does_not_use_up_a_link_that_works_once`, `a_late_range_of_a_private_file_is_asked_for_once`, `a_late_range_of_a_public_file_brings_the_whole_into_the_cache` in `crates/proxy/tests/proxy/sharing.rs`.
+**Cost.** Up to 1 MiB is read and dropped.
+
+**Test.** `a_range_request_does_not_use_up_a_link_that_works_once` in `crates/proxy/tests/proxy/sharing.rs`, and the four tests after it.

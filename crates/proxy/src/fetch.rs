@@ -46,10 +46,7 @@ pub enum FetchKind {
     Whole,
     /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
     AsSent,
-    /// They go there too for a late part of an unknown page. Were that too large or private, a whole fetch would have to
-    /// be followed by a second, and some links work only once.
-    LatePart,
-    /// The whole page for the cache alone, after a 206 or a 304 has shown that it could be stored.
+    /// The whole page for the cache alone, after a 304 has shown that it could be stored.
     Fill,
 }
 
@@ -178,7 +175,11 @@ impl FetchJob {
         let by_status =
             |status| freshness::storable(status, headers, &self.read.headers, self.proxy.default_ttl_s);
         if self.read.child.is_none() {
-            return by_status(status);
+            // Some origins answer a range with a partial 200, or with an error that has a lifetime.
+            let answers_range = self.kind == FetchKind::AsSent
+                && self.read.headers.contains_key(RANGE)
+                && (status != StatusCode::OK || headers.contains_key(CONTENT_RANGE));
+            return by_status(status).filter(|_| !answers_range);
         }
         // A child's range is part of its key, so a slice is a copy like any other.
         let is_slice = status == StatusCode::PARTIAL_CONTENT && self.read.headers.contains_key(RANGE);
@@ -260,9 +261,10 @@ impl FetchJob {
         let body = renewed_body.or_else(|| new_fill.clone()?.open_for_leader());
         // This origin wants to judge each read, and has sent a page that may differ under the same validators.
         let is_new_each_time = renewed.is_none() && object.freshness.is_single_use();
-        let request = if is_new_each_time { &unconditional_range(&read.headers) } else { &read.headers };
+        let mut request = read.headers.clone();
+        CONDITIONS.iter().filter(|_| is_new_each_time).for_each(|name| _ = request.remove(name));
         let own =
-            body.map(|body| self.for_leader(reply::assemble(reply.status, reply.headers, body), request));
+            body.map(|body| self.for_leader(reply::assemble(reply.status, reply.headers, body), &request));
         let arriving =
             new_fill.map(|fill| Arriving { object: Arc::clone(&object), fill, source: reply.body, stored });
         (FlightOutcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
@@ -301,8 +303,9 @@ impl FetchJob {
                 proxy.store.mark_unshared(read, Unshared { until, stamp, had_credentials });
             }
         }
-        // This page could be stored until now, so it bears a second request.
-        if wants_part && read.wants_late_part() && answer.origin_status == StatusCode::OK {
+        // Some links work only once, so the reply in hand is used if it will do.
+        if wants_part && !read.can_have_part_of(answer.reply.length) && answer.origin_status == StatusCode::OK
+        {
             drop(answer);
             answer = match self.asker().as_sent().await {
                 Ok(answer) => answer,
@@ -326,19 +329,10 @@ impl FetchJob {
         (outcome, Some(self.for_leader(response, &unconditional_range(&read.headers))))
     }
 
-    /// Whether this answers only the request's own range or validators, and the whole page could serve others.
+    /// Whether this answers only a child's own validators, and the whole page could serve others.
     fn is_part_of_storable(&self, reply: &OriginReply) -> bool {
-        let fits = || {
-            let range = reply.headers.get(CONTENT_RANGE)?.as_bytes();
-            let length = fields::number(range.rsplit(|&byte| byte == b'/').next()?)?;
-            Some(length <= self.proxy.shares.largest_body as u64)
-        };
-        let is_partial = match (self.kind, reply.status) {
-            (FetchKind::LatePart, StatusCode::PARTIAL_CONTENT) => fits() == Some(true),
-            (FetchKind::Whole, StatusCode::NOT_MODIFIED) => self.read.child.is_some(),
-            _ => false,
-        };
-        is_partial
+        (self.kind, reply.status) == (FetchKind::Whole, StatusCode::NOT_MODIFIED)
+            && self.read.child.is_some()
             && self.is_confirmed
             && self.storable(StatusCode::OK, &reply.headers).is_some_and(|it| !it.freshness.is_single_use())
     }

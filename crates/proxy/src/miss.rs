@@ -181,7 +181,6 @@ impl Miss {
 
         let kind = match held {
             None if resource.is_unshared(&read.headers, now) => FetchKind::AsSent,
-            None if read.wants_late_part() && !flights.contains_key(&key) => FetchKind::LatePart,
             _ => FetchKind::Whole,
         };
         let step = if kind != FetchKind::Whole || held.is_some_and(|held| held.freshness.is_single_use()) {

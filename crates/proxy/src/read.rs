@@ -136,11 +136,13 @@ impl ReaderRequest {
         headers
     }
 
-    /// Whether it could take minutes to read a whole reply up to the part that the reader wants.
-    pub fn wants_late_part(&self) -> bool {
-        self.method == Method::GET
-            && self.child.is_none()
-            && self.headers.get(RANGE).is_some_and(|it| !range::begins_early(it.as_bytes()))
+    /// Whether a whole reply of this length, which is not stored, answers the reader's range. To read up to a late part
+    /// could take minutes, and only the origin may judge `If-Range`.
+    pub fn can_have_part_of(&self, length: Option<u64>) -> bool {
+        let can_cut = length.is_some() && !self.headers.contains_key(IF_RANGE);
+        self.headers
+            .get(RANGE)
+            .is_none_or(|it| it == "bytes=0-" || can_cut && range::begins_early(it.as_bytes()))
     }
 
     pub fn disk_name(&self) -> CacheKey {

@@ -101,8 +101,11 @@ async fn a_late_range_of_an_arriving_body_is_not_led_by_empty_frames() {
 #[tokio::test]
 async fn ranges_of_an_object_too_large_to_store_come_from_the_origin() {
     let rig = one_mebibyte().await;
-    for _ in 0..2 {
+    for is_known in [false, true] {
         let reader = rig.send("GET", "/video", "Range: bytes=5000000-5000003");
+        if !is_known {
+            rig.asked().await.start(200, &format!("{FRESH}\nContent-Length: 9000000")).await;
+        }
         let asked = rig.asked().await;
         assert!(asked.head.contains("range: bytes=5000000-5000003"));
         asked.reply(206, &format!("{FRESH}\nContent-Range: bytes 5000000-5000003/9000000"), "part").await;

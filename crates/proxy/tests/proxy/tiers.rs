@@ -33,6 +33,12 @@ async fn a_shield_that_lacks_a_page_regains_it_at_a_childs_revalidation() {
         children.push(child);
     }
     children.iter().chain([&shield]).for_each(|rig| rig.purge(tag("t"), true));
+    let first = children[0].get("/");
+    shield.asked().await.reply(304, FRESH, "").await;
+    let fill = shield.asked().await;
+    assert!(!fill.head.contains("\nif-"));
+    fill.reply(200, FRESH, "page").await;
+    assert_eq!(first.await.unwrap().body, "page");
     for child in &children {
         read_through(&shield, child, FRESH).await;
     }
