@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_runtime::{Machine, Protocol};
+use larkspur_types::STALENESS_BOUND;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -11,6 +12,7 @@ use crate::files::FileWatch;
 use crate::{KeysInForce, NodeKeys};
 
 const INTERVAL: Duration = Duration::from_millis(500);
+const BUSY: &str = "the protocol thread is busy";
 
 pub(crate) struct Reloader {
     pub file: FileWatch,
@@ -36,7 +38,7 @@ impl Reloader {
         }
     }
 
-    /// All that can change is which edge this is, and its step in a change of the intake key.
+    /// All that can change is which edge this is, and from which intake keys its own follow.
     async fn reload<M: Machine>(&self, protocol: &Protocol<M>) -> Result<()> {
         let (path, old) = (&self.file.path, self.keys.borrow().node.clone());
         let new = NodeKeys::load(path, old.credentials.intake().is_some())?;
@@ -46,15 +48,23 @@ impl Reloader {
             path.display()
         );
         let [before, after] = [&old, &new].map(|keys| keys.credentials.intakes_public_key());
-        let overlaps = after.accepted().any(|key| key == before.0);
         ensure!(
-            before == after || overlaps && new.credentials.edge().is_some(),
+            before == after || new.credentials.edge().is_some(),
             "{} follows from another intake key than this node started with, which takes a restart",
             path.display()
         );
+        // A server that a rekey has missed has no key in common with its new file, and no working key to lose.
+        if after.accepted().all(|key| key != before.0) {
+            let age_ms = protocol.call(|machine, now| machine.report(now).node().confirmation_age_ms);
+            ensure!(
+                age_ms.await.context(BUSY)?.is_none_or(|ms| Duration::from_millis(ms) > STALENESS_BOUND),
+                "{} follows from another intake key than the one under which this server is confirmed",
+                path.display()
+            );
+        }
         if let Some(keys) = new.credentials.edge().cloned() {
             let replace = move |machine: &mut M, _| machine.set_edge_keys(keys);
-            protocol.call(replace).await.context("the protocol thread is busy")?;
+            protocol.call(replace).await.context(BUSY)?;
         }
         self.keys.send_modify(|keys| {
             keys.is_revoked &= new.enrolled_as == old.enrolled_as;

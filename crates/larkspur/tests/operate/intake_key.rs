@@ -64,3 +64,33 @@ fn an_edge_keeps_its_lease_through_every_step_and_the_former_key_then_proves_not
     daemons.push(site.start(NODES[EDGE]));
     eventually("the edge is back", || site.status(EDGE)["ready"] == true);
 }
+
+fn enrol_edge(site: &Site, secrets: &str) {
+    site.ok(&format!("node enrol lima-1 --out edge.toml --secrets {secrets}"));
+    fs::rename(site.path().join("edge.toml"), site.path().join("lima-1.secrets.toml")).unwrap();
+}
+
+#[test]
+fn an_edge_that_every_step_has_missed_needs_only_its_file() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    take_step(&site, &mut daemons, &token);
+    let advice = take_step(&site, &mut daemons, &token);
+    site.ok(advice.split('`').nth(1).unwrap().strip_prefix("larkspur ").unwrap());
+    take_step(&site, &mut daemons, &token);
+    site.await_status(EDGE, |status| status["ready"] == false);
+    enrol_edge(&site, "secrets.toml");
+    site.await_status(EDGE, |status| status["ready"] == true);
+}
+
+#[test]
+fn a_confirmed_edge_refuses_a_file_of_another_intake_key() {
+    let site = Site::init();
+    site.add_publisher();
+    let _daemons = site.start_all();
+    site.ok("rekey secrets.toml next.toml");
+    enrol_edge(&site, "next.toml");
+    site.await_status(EDGE, |status| status["reload_errors"].to_string().contains("another intake key"));
+    site.await_status(EDGE, |status| status["ready"] == true);
+}

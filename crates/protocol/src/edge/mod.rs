@@ -325,7 +325,8 @@ impl Edge {
     /// Goes on as an edge that has been enrolled anew.
     pub fn set_keys(&mut self, keys: larkspur_credentials::EdgeKeys) {
         // New edges would take what the former intake key has signed for forged.
-        let drops_signatures = self.keys().intakes.1.is_some() && keys.intakes.1.is_none();
+        let drops_signatures =
+            self.keys().intakes.accepted().any(|old| keys.intakes.accepted().all(|new| new != old));
         self.node.table.set_intakes_key(keys.intakes, drops_signatures);
         if drops_signatures {
             self.node.set_network(self.network());
