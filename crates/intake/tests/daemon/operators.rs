@@ -168,6 +168,18 @@ fn servers_and_drains_need_their_roles_and_have_limits() {
 }
 
 #[test]
+fn an_undrain_can_be_repeated_though_its_server_or_city_is_no_longer_known() {
+    let api = Api::start();
+    for (kind, path) in [("server", "servers"), ("city", "cities")] {
+        let drain = json!({"drain": {"kind": kind, "name": "Gone", "draining": true}});
+        api.expect(200, &api.admin, "POST changes", json!({"operations": [drain]}));
+        let undrain = |key| api.send(&api.admin, &format!("DELETE drains/{path}/gone"), key, NONE).status;
+        let keys = ["Idempotency-Key: a", "Idempotency-Key: a", "Idempotency-Key: b"];
+        assert_eq!(keys.map(undrain), [200, 200, 404]);
+    }
+}
+
+#[test]
 fn a_put_can_be_repeated_and_neither_drops_tokens_nor_revives_them() {
     let api = Api::start();
     let (admin, first) = (&api.admin, &api.intake.tokens[0]);

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::intakes;
-use super::visit::OperatorRequest;
+use super::visit::{OperatorRequest, changed_reply};
 use crate::api::common::{ApiReply, json_reply};
 use crate::body::RequestBody;
 use crate::failure::ApiError;
@@ -127,10 +127,17 @@ pub async fn drain(visit: &OperatorRequest<'_>, kind: DrainKind, name: &str) -> 
     let listed = find(visit, &ServerQuery::default(), usize::MAX).await?.servers;
     let listed = listed.into_iter().map(|it| if kind == DrainKind::Server { it.name } else { it.city });
     let drained = table.drains.iter().filter(|it| it.kind == kind).map(|it| it.name);
-    let name = drained.chain(listed).find(|name| name.to_lowercase() == wanted);
-    let name =
-        name.ok_or(ApiError::NotFound("no such server or city is known: see `larkspur status --servers`"))?;
-    visit
-        .answer(vec![Operation::Drain(Drain { kind, name, draining: visit.head.method == Method::PUT })])
-        .await
+    let known = drained.chain(listed).find(|name| name.to_lowercase() == wanted);
+    let drain =
+        |name| vec![Operation::Drain(Drain { kind, name, draining: visit.head.method == Method::PUT })];
+    let number = visit.request_number(&drain(name.into()));
+    // The first try may have ended the last trace of a server that has stopped.
+    if known.is_none()
+        && (visit.idempotency_key().is_none()
+            || visit.service.desk.editor.latest().await?.version_made_by(number).is_none())
+    {
+        return Err(ApiError::NotFound("no such server or city is known: see `larkspur status --servers`"));
+    }
+    let (changed, _) = visit.change_as(number, drain(known.unwrap_or_else(|| name.into()))).await?;
+    Ok(changed_reply(&changed, json!({})))
 }

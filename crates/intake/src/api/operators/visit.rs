@@ -194,7 +194,16 @@ impl<'a> OperatorRequest<'a> {
     }
 
     pub async fn change(&self, operations: Vec<Operation>) -> Result<(Changed, Arc<Publishers>), ApiError> {
-        let (patience, number) = (self.patience()?, self.request_number(&operations));
+        self.change_as(self.request_number(&operations), operations).await
+    }
+
+    /// For operations that depend on more than the request, whose repeat must have the same `number`.
+    pub async fn change_as(
+        &self,
+        number: u64,
+        operations: Vec<Operation>,
+    ) -> Result<(Changed, Arc<Publishers>), ApiError> {
+        let patience = self.patience()?;
         let is_remembered =
             self.idempotency_key().is_some() && operations.iter().any(Operation::is_reversible);
         let request =
