@@ -17,3 +17,5 @@ The same rule catches a `data` folder that is put back in the same boot, and a c
 **Cost.** After a power cut each copy is revalidated once, and one with no validator is fetched again. No reader waits for a sync any more.
 
 **Tests.** `read_only.rs` and `power_cuts.rs` in `crates/larkspur/tests/disk`.
+
+**Afterwards.** A model tester of the fix found that a lifetime of over 68 years outlasted the unknown age. Lifetimes now end there.

@@ -9,3 +9,5 @@
 **Fix.** The list is borrowed, and its length is checked before any pass over it. A pattern for every path on such a list purges everything. Cloudflare's search for zones had the same flaw, and is now charged by the hosts that it reads.
 
 **Test.** `crates/intake/tests/daemon/many_hosts.rs`.
+
+**Afterwards.** A model tester of the fix found that one lookup could then use up a low rate. A listed name, and the first 10,000 hosts, now cost nothing more.

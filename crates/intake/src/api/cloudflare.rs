@@ -2,13 +2,14 @@
 
 use http::{Method, StatusCode};
 use larkspur_history::Api;
+use larkspur_keys::Host;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::cloudflare_lookups::{CloudflareLookup, keep_page};
 use super::common::{
-    ApiReply, BEARER_HEADER, bearer_token, json_reply, require_method, require_own_id, split_once,
+    ApiReply, BEARER_HEADER, bearer_token, json_reply, parameter, require_method, require_own_id, split_once,
     vendor_reply,
 };
 use super::headers;
@@ -21,7 +22,8 @@ use crate::order::PurgeOrder;
 use crate::service::Service;
 
 const MAX_ITEMS: usize = 500;
-/// A search for zones reads every host, and is charged for that.
+/// A search for zones reads every host, and is charged for those past the first few thousand.
+const FREE_HOSTS: usize = 10_000;
 const HOSTS_PER_PURGE: usize = 16;
 
 #[derive(Default, Deserialize)]
@@ -63,8 +65,13 @@ pub async fn answer(
     if let Some(lookup) = CloudflareLookup::of(&segments) {
         require_method(head, "GET")?;
         let publisher = service.authenticate(head, token, BEARER_HEADER)?;
-        let hosts = if matches!(lookup, CloudflareLookup::Zones) { publisher.hosts.len() } else { 0 };
-        service.admit_work(&publisher, 1 + hosts / HOSTS_PER_PURGE).await?;
+        let table = service.publishers()?;
+        let is_listed = |name| Host::parse(name).is_ok_and(|name| table.is_owner(&publisher, &name));
+        let searches =
+            matches!(lookup, CloudflareLookup::Zones) && !parameter(query, "name").is_some_and(is_listed);
+        drop(table);
+        let hosts = if searches { publisher.hosts.len() } else { 0 };
+        service.admit_work(&publisher, 1 + hosts.saturating_sub(FREE_HOSTS) / HOSTS_PER_PURGE).await?;
         let mut body = success(lookup.result(&publisher, &*service.publishers()?, query)?);
         if let (CloudflareLookup::Zones, Some(zones)) = (lookup, body["result"].as_array_mut()) {
             body["result_info"] = keep_page(zones, query)?;

@@ -41,6 +41,8 @@ fn a_purge_on_too_many_hosts_is_refused_as_quickly_as_any_other_mistake() {
 #[test]
 fn a_search_among_many_hosts_for_a_zone_uses_up_the_publishers_rate() {
     let intake = with_hosts(2, 200_000);
+    let look_up = || intake.call("GET /client/v4/zones?name=shop7.example", &[&intake.bearer(2)], "").status;
+    assert_eq!([look_up(), look_up()], [200, 200]);
     let search = || intake.call("GET /client/v4/zones?name=other.example", &[&intake.bearer(2)], "").status;
     assert_eq!([search(), search()], [200, 429]);
 }

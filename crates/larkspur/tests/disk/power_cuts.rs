@@ -40,6 +40,7 @@ fn after_a_power_cut_each_copy_is_revalidated_once_and_after_a_clean_reboot_none
 #[test]
 fn no_older_version_comes_back_with_a_data_folder_that_is_put_back_in_the_same_boot() {
     let mut rig = Rig::new(4);
+    rig.set_cache_control("/9/posted", "max-age=9999999999, stale-while-revalidate=9999999999");
     rig.read("/9/posted");
     rig.until_written(1);
     rig.stop(Signal::TERM);

@@ -13,11 +13,8 @@ use serde_bytes::Bytes;
 use tokio::sync::SetOnce;
 
 use crate::cache::{Object, Objects, WholeBody};
-use crate::rules::freshness::Freshness;
+use crate::rules::freshness::{Freshness, UNKNOWN_AGE};
 use crate::rules::vary::Variant;
-
-/// RFC 9111's value for an age that cannot be counted. Such a copy is revalidated, and never served stale.
-const UNKNOWN_AGE: Duration = Duration::from_secs(1 << 31);
 
 pub struct DiskRecord {
     /// Dead once any of the copies has been superseded.

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{conditional, credentials, fields};
 
 const MAX_HEURISTIC_S: u64 = 24 * 3600;
+/// RFC 9111's value for an age that cannot be counted. No lifetime reaches past it, so such a copy is revalidated.
+pub const UNKNOWN_AGE: Duration = Duration::from_secs(1 << 31);
 
 /// In seconds. Ages run on the monotonic clock, so a wrong wall clock cannot expire or extend a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,19 +37,23 @@ impl Freshness {
     }
 
     pub fn is_fresh(&self, elapsed: Duration) -> bool {
-        self.age(elapsed) < self.lifetime
+        self.age(elapsed) < self.last_age(0)
     }
 
     /// Its `stale-if-error` or `stale-while-revalidate`, unless it is too old for that.
     pub fn stale_window(&self, elapsed: Duration, on_error: bool) -> Option<Duration> {
         let window = if on_error { self.stale_if_error } else { self.stale_while_revalidate };
-        (self.age(elapsed) < self.lifetime.saturating_add(window)).then_some(Duration::from_secs(window))
+        (self.age(elapsed) < self.last_age(window)).then_some(Duration::from_secs(window))
     }
 
     /// For how much longer it may be served unchecked, fresh or stale.
     pub fn seconds_of_use(&self, elapsed: Duration) -> u64 {
         let stale = self.stale_while_revalidate.max(self.stale_if_error);
-        self.lifetime.saturating_add(stale).saturating_sub(self.age(elapsed))
+        self.last_age(stale).saturating_sub(self.age(elapsed))
+    }
+
+    fn last_age(&self, stale_s: u64) -> u64 {
+        self.lifetime.saturating_add(stale_s).min(UNKNOWN_AGE.as_secs())
     }
 
     /// For a shield's copy. Whether a stale one will do is for each child's own rules to say.

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use larkspur_client::Access;
 use larkspur_client::publishers::Method;
 use larkspur_intake::publishers::messages::{JoinedServer, NewServer};
@@ -47,6 +47,11 @@ impl JoinArgs {
             role.data = Some(format!("{STATE_FOLDER}/edge").into());
             role.purge_intakes.clone_from(&self.access.intakes);
             if let Some(ca) = &self.access.ca {
+                ensure!(
+                    ca.is_file(),
+                    "{} is no plain file, so it cannot be kept: save it first",
+                    ca.display()
+                );
                 // The service may be unable to read the given file, and a key beside the certificates must stay there.
                 files::replace(
                     &self.dir.join(INTAKE_CA_FILE),
