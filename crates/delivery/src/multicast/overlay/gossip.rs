@@ -24,6 +24,8 @@ const PEERS_IN_A_LIST: usize = 32;
 const RUNNERS_UP: usize = 12;
 /// A node asks once a second for each so many bytes a second of its link. Two feeders' gossip then fills a twentieth.
 const LINK_BYTES_FOR_AN_ASK: u32 = 16_000;
+/// Below a megabit, more would take room that catch-up needs in order to end in time.
+const LEAST_ASKS_PER_S: u32 = 5;
 
 impl Overlay {
     pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &GossipAsk) {
@@ -187,7 +189,7 @@ impl Overlay {
             self.meet_stranger(now);
         }
         let asks_per_s = self.link.bytes_per_s().unwrap_or(u32::MAX) / LINK_BYTES_FOR_AN_ASK;
-        self.asks_sent.set_rate(asks_per_s.max(10).into(), GOSSIP_BURST);
+        self.asks_sent.set_rate(asks_per_s.max(LEAST_ASKS_PER_S).into(), GOSSIP_BURST);
 
         let (mut turns, intakes) = (Vec::new(), self.peers.intake_addresses());
         let routeless = self.other_intakes().filter(|&intake| self.parents(intake).is_empty());
