@@ -43,7 +43,8 @@ impl Publishers {
                     ..change
                 });
             }
-            None if is_forced || self.is_unused() || change.is_empty() || revision.is_current_in(self) => {
+            None if is_forced && !change.is_empty() => return Ok(self.with_former_terms_of(file, change)),
+            None if self.is_unused() || change.is_empty() || revision.is_current_in(self) => {
                 return Ok(change);
             }
             Some(token) if revision.is_current_in(self) && !self.is_revoked(token) => {
@@ -62,6 +63,17 @@ impl Publishers {
             warning += ". The operators' tokens that it lacks STILL WORK until `larkspur operator revoke`";
         }
         bail!("{cause}{warning}")
+    }
+
+    /// Adds the former origins and graces that only the file knows of, since this table may have lost those changes.
+    fn with_former_terms_of(&self, file: &PublishersFile, change: Change) -> Change {
+        let mut former_graces = BTreeMap::clone(&file.publishers.former_graces);
+        former_graces.retain(|id, graces| {
+            graces.iter().any(|new| self.former_graces(id).iter().all(|known| known.seconds < new.seconds))
+        });
+        let rerouted = file.rerouted.iter().filter(|id| self.rerouted_at(id) == 0).cloned().collect();
+        let former_origin_lease_s = file.publishers.former_origin_lease_s;
+        Change { rerouted, former_graces, former_origin_lease_s, ..change }
     }
 
     /// The change that makes this table equal to `wanted`, except that what is revoked or former stays so.

@@ -147,8 +147,7 @@ fn a_backup_tells_every_later_restore_what_servers_may_still_go_by() {
 }
 
 #[test]
-#[should_panic = "the change of origin is forgotten"]
-fn known_issue_a_forced_backup_brings_what_servers_may_still_go_by() {
+fn a_forced_backup_brings_what_servers_may_still_go_by() {
     let mut lost = Network::with(&["a", "b"]);
     let origin = "http://new.example".parse().ok();
     lost.run(&[set("b", Fields { serve_stale_s: Some(600), ..Fields::default() })]).unwrap();
