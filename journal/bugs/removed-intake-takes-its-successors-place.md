@@ -15,10 +15,11 @@ Chicago is `voting` at its old address, on its old data folder. The command said
 
 **Cause.** The city gets its former index, and `Roster::standing_of` does not compare addresses. So `chore` in `crates/lease/src/steward.rs` promotes the joining member wherever it is heard from.
 
-**Fix.** A process that sees its city joining at another address stays unlisted, even after that successor votes. The others promote a joining intake only at the address that the operator gave.
+**Fix.** An intake whose disk has served before stays unlisted when its city is added again at another address. Its log keeps the former roster, so the next process does likewise.
 
-**Cost.** An intake that was added with a wrong address must be removed and added again.
+**A first try** let an intake join only at the address that the operator gave. Seed 10 of the simulator's random faults showed that this locked out the replacement of a joining intake.
 
-**What remains.** If the old machine is started again after its successor votes, it looks like a replacement, and takes the place whenever that successor is down.
+**What remains.** The old machine can still take the place if it runs 0.5.0, or if it restarts after the list of intakes has grown as well.
+A script also showed that one which restarts after its successor has voted takes the place while that successor is down, as a replaced machine does.
 
-**Test.** `a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city`.
+**Tests.** `a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city` and `a_joining_intake_may_be_replaced_at_another_address`.

@@ -98,8 +98,6 @@ fn chore(
     let is_working = quorum.working(now).any(|other| other == index);
     let address = if index == own { config.address } else { address_of(index) };
     let (standing, address) = match member.standing {
-        // It may be the city's removed intake, and of a release that does not know to keep out.
-        Standing::Joining if address != member.address => return None,
         Standing::Joining if is_working && quorum.caught_up(now).any(|other| other == index) => {
             (Standing::Voting, address)
         }

@@ -92,7 +92,7 @@ pub struct Replication {
     roster: Option<Arc<Roster>>,
     /// Whether the roster has no place for this process.
     is_unlisted: bool,
-    /// Whether it has seen its city added at another address. That place is never this process's, even once it votes.
+    /// Whether it was removed, and its city has been added again at another address.
     has_successor: bool,
     network: NetworkId,
     /// See [`NetworkMarks::leaps`].
@@ -212,15 +212,24 @@ impl Replication {
 
     pub fn follow_roster(&mut self, config: &Config) {
         let (roster, intakes) = (&config.roster, config.roster.members.len());
+        let standing_in = |roster: &Roster| roster.standing_of(self.index, &config.city.name);
+        let is_added_again = matches!(
+            (self.roster.as_deref().map(standing_in), standing_in(roster)),
+            (Some(Standing::Voting), Standing::Joining)
+                | (Some(Standing::Leaving | Standing::Removed), Standing::Joining | Standing::Voting)
+        );
+        let is_elsewhere = roster.find(&config.city.name).is_some_and(|(_, it)| it.address != config.address);
+        // An empty disk at another address is a replacement.
+        self.has_successor =
+            is_elsewhere && (self.has_successor || is_added_again && self.has_ever_recovered());
+        self.is_unlisted = standing_in(roster) == Standing::Removed || self.has_successor;
+        // The former roster tells the next process the same, but the log needs one that has every stream.
+        let keeps_former = self.has_successor && intakes == self.quorum.fences().len();
         // The first is kept too, since the config may be given an `index` in its place.
         let is_tried = self.has_ever_recovered() && !roster.is_unknown();
-        if roster.version > 0 || is_tried || roster.voters() != self.quorum.voters() {
+        if !keeps_former && (roster.version > 0 || is_tried || roster.voters() != self.quorum.voters()) {
             self.roster = Some(Arc::new(roster.clone()));
         }
-        let standing = roster.standing_of(self.index, &config.city.name);
-        let is_elsewhere = roster.find(&config.city.name).is_some_and(|(_, it)| it.address != config.address);
-        self.has_successor = is_elsewhere && (self.has_successor || standing == Standing::Joining);
-        self.is_unlisted = standing == Standing::Removed || self.has_successor;
         self.quorum.widen(intakes);
         self.writer.widen(intakes);
         self.reporter.widen(intakes);

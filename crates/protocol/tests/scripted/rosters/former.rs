@@ -28,6 +28,16 @@ fn a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city() {
     assert_eq!(net.state(3), IntakeState::Unlisted);
 }
 
+#[test]
+fn a_joining_intake_may_be_replaced_at_another_address() {
+    let mut net = network(3);
+    let addition = RosterChange::Add { city: "oslo".into(), address: address(20) };
+    change(&mut net, 0, addition, "oslo", Standing::Joining);
+    let replacement = net.add_newcomer(3, "oslo", 0);
+    net.run_until(secs(12), |net| standing(net, 0, "oslo") == Some(Standing::Voting));
+    assert_eq!(roster(&net, 0).members[3].address, address(replacement));
+}
+
 /// Their versions have leapt past the present ones. A change that they confirmed is lost, and that is reported.
 #[test]
 fn snapshots_that_were_told_to_give_up_the_rest_yield_to_the_present_intakes() {
