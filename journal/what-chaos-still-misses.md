@@ -56,3 +56,33 @@ Doing so only for links that were also lossy left 23. Neither was kept. Reports,
 - An intake pushes only once it hears a majority. Pushing sooner would spread more refused purges, and was not tried.
 - An edge that starts while its city is cut off cannot find its head until the heal. If it can reach only other cities, and has no seeds, it never joins, and the check counts that.
 - The misses of `accepts`, `in-force`, `not-hiding` and `receipt-time` were not studied. In the second sweep they had 3, 1, 3 and 1 seeds.
+
+## After signatures
+
+About 290 fresh seeds from 9100000 ran before the sweep was stopped for lack of processor time. No safety check failed. `fast` missed in 36, `receipt-time` in two, and `accepts` and `in-force` in one each. Those four were not traced.
+
+The 36 ran again with `--settle 1 --trace`, after the mends for [jitter](bugs/jitter-passed-for-a-thin-link.md) and [tolls](bugs/a-toll-kept-a-city-on-a-late-route.md). The labels are model-labelled, from the faults and one server's slowest frames.
+No fresh sweep followed, and any change moves a marginal seed, so this does not show that the share has fallen.
+
+| Beside the miss | Seeds, less 9100000 | What it would take |
+|---|---|---|
+| It now passes | 21, 81, 154, 160, 175, 195, 214 | Only 81 was traced to a mend |
+| A link of 1 to 6 Mbit/s | 27, 61, 118, 135, 185, 241 | A quieter protocol, as above |
+| A split, heavy loss, a long delay or a pause has just ended | 191, 203, 224, 225, 243, 277 | Not traced. One lead: a server with no lease drops frames that it cannot date, until the next vouch |
+| Intakes have just woken or regained a majority | 18, 89, 123, 138, 190 | Pushing what may then be refused |
+| An added delay of over 0.1 s | 1, 146, 170, 176, 287 | Most need a pull, or have a floor near 1 s |
+| A delay of 27 or 57 ms has just begun everywhere | 173, 174 | Routes that adapt within a round trip |
+| Loss in spells, at a city's only server | 0, 238 | More ways, since a pull from afar is too late |
+| Most servers die at once | 3 | A faster failover |
+| Not read | 107, 124 | |
+
+Three seeds of an earlier sweep are now explained.
+
+| Seed | Check | Cause |
+|---|---|---|
+| 8300366 | `catch-up` | [A debt outlasted a mistaken rate](bugs/a-debt-outlasted-a-mistaken-rate.md). Fixed, though it still misses `fast` and `accepts` |
+| 8301153 | `refuses` | [A one-way cut turned round](bugs/an-unheard-intake-held-requests.md). Fixed |
+| 8303757 | `kept` | A sweep reached servers whose clocks stood still. No fetch can then be dated after the sweep, so every read is revalidated until the clock moves. No fix was tried. `a_sweep_on_a_stopped_clock_…` shows it |
+
+In `thin-city`, seed 0, the link is found thin within 0.2 s, but parents overfill it for 0.6 s more. The city's own pushes and gossip overfill the way out meanwhile, which probably loses the asks that would tell them.
+Repairs and their fragments then take about half of the link. No fix was tried.

@@ -103,6 +103,21 @@ fn an_intake_that_reboots_among_peers_that_answer_in_two_seconds_has_no_copy_rev
     reboot_among_slow_peers(1000).is_safe();
 }
 
+/// A bare majority reboots and sweeps. No fetch can be dated after that on a clock that stands still.
+#[test]
+#[should_panic(expected = "copies are revalidated again and again")]
+fn known_issue_a_sweep_on_a_stopped_clock_has_every_read_revalidated() {
+    let intakes = ["washington", "chicago", "frankfurt", "london", "tokyo"].map(String::from).into();
+    let run = Trial::lasting(20)
+        .args(|args| (args.servers, args.intakes, args.settle) = (Some(16), intakes, Some(0.0)))
+        .intakes("kill", 1.0..20.0, &["frankfurt"])
+        .intakes("wipe", 2.0..2.5, &["washington"])
+        .intakes("kill", 2.0..2.5, &["chicago", "london", "tokyo"])
+        .fault("clock_rate", 2.6..20.0, "where = 'na', role = 'edge', percent = 100, ppm = -1000000")
+        .run();
+    assert_eq!(run.report.checks["kept"].violations, 0, "copies are revalidated again and again");
+}
+
 fn chaos(seed: u64) -> Run {
     Run::of(Plan::new(&Args { seed, ..Args::scenario("chaos") }).unwrap(), 1)
 }
