@@ -6,6 +6,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
 - [A 304 that was not kept passed for the reader's own fetch](a-304-that-was-not-kept-passed-for-a-fetch.md)
+- [A Traffic Server reader who tired of waiting had no copy to fall back on](a-reader-who-tired-of-waiting-had-no-fallback.md)
 - [A Traffic Server that was down under its manager held every receipt](a-dead-cache-under-its-manager-held-every-receipt.md)
 - [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)
 - [A URL that was added after `try_shield` did not purge the shield](add-url-after-try-shield.md)
@@ -27,11 +28,18 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A bare majority with a booted snapshot took a revoked token](a-bare-majority-took-a-revoked-token.md)
 - [A batch ignored `If-Match`](batch-ignores-if-match.md)
 - [A brief process left its predecessor in the register](a-brief-process-left-a-ghost.md)
+- [A broken folder got sound pages refused](a-broken-folder-got-sound-pages-refused.md)
+- [A broken renewal displaced a good certificate](a-broken-renewal-displaced-a-good-certificate.md)
 - [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
 - [A built-in shield hid from the origin that its child does ESI](a-shield-hid-that-its-child-does-esi.md)
 - [A burst is slow over thin city links](a-burst-over-thin-city-links.md)
+- [A burst of downloads from the disk outgrew `memory_mib`](downloads-from-the-disk-outgrew-memory.md)
+- [A busy edge fetched copies whole that it had on its disk](copies-on-the-disk-were-fetched-whole.md)
 - [A cache could not tell whether its backend was one](one-cache-behind-another.md)
 - [A cache did not follow its agent to a new tmpfs](a-gate-on-a-new-tmpfs.md)
+- [A cache that had stopped kept its origin lease](stopped-cache-kept-its-origin-lease.md)
+- [A cache that lost its module and was paused at once passed for down](a-cache-that-was-paused-at-once-passed-for-down.md)
+- [A cached `POST` got 412 after a soft purge](a-cached-post-got-412.md)
 - [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
 - [A check that some seeds skipped](a-check-that-half-the-seeds-skipped.md)
 - [A child gave one reader's page to all who waited](waiting-readers-shared-a-personal-page.md)
@@ -39,18 +47,23 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A child's own `Surrogate-Capability` gave its shield's readers the template](a-childs-capability-poisoned-its-shield.md)
 - [A city with an intake is slow on two megabits](an-intake-on-two-megabits.md)
 - [A cluster was ready before its origin leases](ready-before-its-origin-lease.md)
+- [A command overwrote a backup that was newer than the table](a-command-overwrote-a-newer-backup.md)
 - [A command took a recovering intake for one that was not running](recovering-intake-taken-for-absent.md)
 - [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
 - [A copy from 0.4.0 ignored purges after 64 reboots](an-upgraded-copy-ignored-purges-after-64-reboots.md)
 - [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
 - [A copy outlived a publisher that the cache never heard of](a-publisher-that-came-and-went.md)
 - [A crash of the intakes lost a new edge's name](a-crash-lost-a-new-edges-name.md)
+- [A crawler's 403 removed the built-in edge's stale copy](a-crawlers-403-removed-the-edges-copy.md)
 - [A cut copy of the file kept the whole one out](a-cut-copy-spoilt-the-whole-one.md)
 - [A cut-off edge served the former origin's page after `done`](cut-off-edge-asks-former-origin.md)
 - [A damaged request passed for a finished one](a-damaged-request-passed-for-a-finished-one.md)
+- [A debt outlasted a mistaken rate](a-debt-outlasted-a-mistaken-rate.md)
 - [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
 - [A deleted gate was not made again](a-deleted-gate.md)
+- [A disk that was too full to delete from stopped its intake for good](a-full-disk-that-cannot-delete.md)
 - [A drain is in force before `/readyz` fails](drain-is-in-force-before-readyz-fails.md)
+- [A drain took effect after its table did](drain-followed-the-table-late.md)
 - [A dropped host empties the cache of the wildcard's owner](dropped-host-empties-wildcard-owners-cache.md)
 - [A failed command was made when a hung disk returned](a-failed-command-was-made-later.md)
 - [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
@@ -58,8 +71,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A file that was cut short was taken for whole](cut-file-taken-for-whole.md)
 - [A flood's refusals held up other publishers over HTTP/2](refusals-held-up-other-publishers.md)
 - [A folder whose name ends in a comma emptied the host](a-comma-emptied-the-host.md)
+- [A forced push forgot a backup's former origins](forced-push-forgot-former-origins.md)
 - [A foreign folder replaced the table](a-foreign-folder-replaced-the-table.md)
 - [A former customer's token purged the site of the next one with its ID](reused-id-keeps-a-former-token.md)
+- [A former key's signature spoilt a chunk](a-former-keys-signature-spoilt-a-chunk.md)
 - [A frame above a dead intake's hole purged again every minute](stray-frame-applied-every-minute.md)
 - [A frame of unknown age was taken for a new one](unknown-age-taken-for-new.md)
 - [A frame that was fetched again was dated anew](a-cleared-frame-was-dated-anew.md)
@@ -67,21 +82,31 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A full disk counted as up, and hoarded purges](a-full-disk-counted-as-up.md)
 - [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
 - [A full queue hid a dead cache from a new agent](a-full-queue-hid-a-dead-cache-from-a-new-agent.md)
+- [A full tmpfs stalled the agent](a-full-tmpfs-stalled-the-agent.md)
 - [A gateway's headers got purges refused](a-gateways-headers-got-purges-refused.md)
+- [A give-up beside an empty disk revived a token](a-give-up-beside-an-empty-disk-revived-a-token.md)
+- [A goodbye was lost in a short outage](goodbye-lost-in-a-short-outage.md)
 - [A graceful stop began the wait for old leases again](a-stop-began-the-wait-again.md)
+- [A group's invalidation defeated the shield](a-group-invalidation-defeated-the-shield.md)
+- [A hang-up on one reader failed the others](a-hang-up-on-one-reader-failed-the-others.md)
 - [A header that VCL withholds came on a shield's 304](a-withheld-header-came-on-a-304.md)
 - [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
 - [A history that was still being opened passed for an empty one](an-opening-history-passed-for-empty.md)
+- [A hit-for-pass on errors defeated serve-stale in Varnish](a-hit-for-pass-on-errors-defeated-serve-stale.md)
 - [A hold was shown after it had ended](a-hold-was-shown-after-its-end.md)
 - [A host with two final dots took another publisher's site on every agent](a-host-with-two-dots.md)
 - [A hung disk kept a node on the old packet key](a-hung-disk-kept-a-node-on-the-old-key.md)
 - [A hung disk stopped an agent's watch on its cache](a-hung-disk-blinded-the-agent.md)
+- [A hung origin got other publishers' POSTs refused](a-hung-origin-refused-others-posts.md)
+- [A hung origin of many publishers got others' hits refused](a-hung-shared-origin-refused-others-hits.md)
 - [A hung spool stalled its neighbours' catch-up](a-hung-spool-stalled-its-neighbours.md)
 - [A label without keys hid that the reply was shared](a-label-without-keys-hid-a-shared-copy.md)
 - [A large chunked download was reset for a slow reader](slow-reader-of-a-large-download.md)
+- [A large publisher's refused purges delayed other publishers](refused-purges-of-many-hosts-stalled-others.md)
 - [A late ask lifted an unguarded cache's hold](a-late-ask-lifted-a-hold.md)
 - [A late ask undid a goodbye](a-late-ask-undid-a-goodbye.md)
 - [A late ask undid a server's goodbye](late-ask-undoes-a-goodbye.md)
+- [A late backup lost stopped tokens](a-late-backup-lost-stopped-tokens.md)
 - [A late edit for a former customer reached the next one with its ID](late-edit-after-a-hand-over-in-one-version.md)
 - [A late goodbye ended its process's successor](a-late-goodbye-ended-a-successor.md)
 - [A late grant ended a lease](a-late-grant-ended-a-lease.md)
@@ -89,6 +114,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A late hard purge of a tag left a fetch in flight a grace](a-late-purge-of-a-tag-left-a-grace.md)
 - [A late report led a restore back into the lost network](a-late-report-undid-a-restore.md)
 - [A late rule brought back a purged page in Traffic Server](a-late-rule-reopened-traffic-servers-fallback.md)
+- [A length that was stated twice lost the reply](a-length-stated-twice.md)
 - [A log reader that stopped hung every node](a-log-that-nobody-reads.md)
 - [A log that was damaged before it had joined a network was refused for good](damaged-blank-log-taken-for-foreign.md)
 - [A lost gate dropped bodies that no purge matched](a-boot-without-a-checkpoint.md)
@@ -104,9 +130,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A name that did not resolve blocked an era](unresolved-name-blocks-an-era.md)
 - [A narrow token read the reason of a wider purge](a-narrow-token-read-a-reason.md)
 - [A network of one intake acknowledged on one disk, unasked](one-intake-acknowledges.md)
-- [A new `no-cache` page still becomes a 304](no-cache-page-still-becomes-304.md)
+- [A new `no-cache` page became a 304](no-cache-page-still-becomes-304.md)
 - [A new agent ended the wait for a cache that had moved](a-new-agent-ended-a-hold.md)
 - [A new agent took a paused, unguarded cache for a dead one](a-new-agent-took-a-paused-cache-for-a-dead-one.md)
+- [A new disk discarded all that it had copied](a-new-disk-discarded-what-it-had-copied.md)
 - [A new intake counted a returning server twice](a-returning-server-was-counted-twice.md)
 - [A new or returning node took a replaced packet key for 2 s](late-node-keeps-a-revoked-key.md)
 - [A new publisher got a former one's receipts](a-former-publishers-receipts.md)
@@ -118,17 +145,25 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A page that was renamed in front of a guarded cache outlived its purge](a-renamed-page-outlived-its-purge.md)
 - [A passed-over hard purge was forgotten in a restart](a-passed-over-purge-was-forgotten.md)
 - [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
+- [A paused download stopped the other readers](a-paused-download-stopped-the-others.md)
 - [A pending drop hit a bystander](pending-drop-hit-a-bystander.md)
+- [A precondition let any reader force a fetch](a-precondition-forced-a-fetch.md)
 - [A prefix was read apart, and emptied a site](a-prefix-was-read-apart.md)
 - [A prefix with another wildcard was still read apart](other-wildcards-were-read-apart.md)
 - [A publisher below its share got 429 in a flood](a-light-publisher-refused-in-a-flood.md)
 - [A publisher could claim `undefined` as a token](publisher-claims-a-guessable-token.md)
 - [A publisher whose origin hung could not purge at its site](a-hung-origin-blocked-purges-at-the-site.md)
+- [A publisher with thousands of hosts could not make a token](many-hosts-left-no-room-for-tokens.md)
 - [A purge made Varnish go back to an object that it had replaced](a-purge-uncovered-an-older-object.md)
+- [A purge of a prefix took a loose pattern of hosts](a-prefix-purge-took-a-loose-host-pattern.md)
+- [A purge of one variant dropped the others if `Vary` had no spaces](a-vary-without-spaces-dropped-other-variants.md)
 - [A purge sent readers back to an older copy](a-purge-uncovered-an-older-copy.md)
 - [A push left an administrator whose line had been taken out](master-copy-leaves-an-operator.md)
 - [A push waited for another publisher's change of origin](push-waits-for-anothers-origin.md)
+- [A query that an `if` or a `rewrite` supplied escaped the purge of its path](a-query-that-a-script-supplied-escaped-the-purge.md)
+- [A range used up a link that works once](a-range-used-up-a-one-time-link.md)
 - [A read that outlasted a restore left an old page as a hit](a-read-outlasted-a-restore.md)
+- [A reboot among slow peers had every copy fetched again](a-reboot-among-slow-peers-swept.md)
 - [A receipt stayed at `first` though the second purge had come](a-receipt-stayed-at-first.md)
 - [A redirect's tag missed a target that Traffic Server had already](a-redirects-tag-missed-its-cached-target.md)
 - [A refresh in `vcl_hit` looped behind a shield](a-refresh-in-vcl-hit-looped-behind-a-shield.md)
@@ -144,8 +179,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A removed intake whose disk had failed never exited](removed-intake-with-a-failed-disk.md)
 - [A repeated removal was called in force while an edge asked the former origin](repeated-removal-is-in-force-too-early.md)
 - [A repeated request that had changed nothing undid a later change](needless-request-undoes-a-later-change.md)
+- [A repeated undrain got 404](a-repeated-undrain-got-404.md)
 - [A report's pooled figures were better than its own rows](a-report-flattered-itself.md)
 - [A request that an intake had never read passed for a finished one](a-missing-request-passed-for-a-finished-one.md)
+- [A restart emptied a cache whose landmark no living intake had](a-landmark-that-no-intake-had.md)
 - [A restarted child went back to an older page through its shield](a-restarted-child-went-back.md)
 - [A restarted edge passed for a newcomer](a-restarted-edge-passed-for-a-newcomer.md)
 - [A restarted intake said `both` within a grace](a-restarted-intake-said-both-within-a-grace.md)
@@ -154,13 +191,18 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A restore forgot an edge that was cut off](a-restore-forgot-a-cut-off-edge.md)
 - [A restore forgot every revocation](restore-forgets-revocations.md)
 - [A restore forgot stopped tokens](a-restore-forgot-stopped-tokens.md)
+- [A restore held receipts for a `serve_stale_s` that had long ended, and gave no reason](restore-waited-for-a-long-ended-serve-stale.md)
 - [A restore stranded the history of an added intake](a-restore-stranded-history.md)
 - [A restore used positions again](a-restore-used-positions-again.md)
+- [A restore waited only for the origins and graces that its backup named](restore-trusted-its-backup-for-origins.md)
 - [A restore with a shorter `origin_lease_s` called a change of origin done too early](restore-shortens-the-origin-lease.md)
 - [A resumed download killed an nginx worker](nginx-worker-dies-on-a-renewed-412.md)
+- [A retry by VCL repeated the backend that the shield had just asked](an-operators-retry-repeated-the-failing-backend.md)
 - [A revalidation gave one reader's cookie to another](a-cookie-crossed-a-304.md)
 - [A revocation cut off edges that reached the intakes only through others](packet-key-on-a-detour.md)
+- [A revocation in a backup missed stopped children](a-revocation-in-a-backup-missed-stopped-children.md)
 - [A revocation in a master copy was lost](master-copy-revokes-nothing.md)
+- [A revocation took another publisher's token](a-revocation-took-another-publishers-token.md)
 - [A revocation took unrelated tokens after an upgrade](a-revocation-took-unrelated-tokens-after-an-upgrade.md)
 - [A revoked edge asked a former origin](a-revoked-edge-asked-a-former-origin.md)
 - [A revoked edge was told that it was free](a-revoked-edge-was-told-that-it-was-free.md)
@@ -170,6 +212,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A search left out a former owner's purge of everything](history-omitted-a-former-owners-purge.md)
 - [A second purge waited for other publishers'](a-second-purge-waited-for-other-publishers.md)
 - [A second start hid a loss, and so did `--trust-disks`](a-second-start-hid-a-loss.md)
+- [A server that could only send held every `wait=connected`](deaf-server-held-connected.md)
 - [A server with the same port on another address was taken for a dead cache](a-neighbour-was-taken-for-a-dead-cache.md)
 - [A shared copy was held only to the bound of the publisher that filled it](a-shared-copy-ignored-the-readers-bound.md)
 - [A sheet of prefixes was purged as single URLs](a-sheet-of-prefixes-purged-urls.md)
@@ -178,7 +221,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A shield gave a waiting child the copy that the awaited purge had killed](a-waiting-child-got-a-purged-copy.md)
 - [A shield mixed what an nginx child kept apart by cache zone](a-shield-mixed-a-childs-zones.md)
 - [A shield mixed what its child kept apart](a-shield-mixed-what-its-child-kept-apart.md)
+- [A shield never regained a page that its children had](a-shield-never-regained-a-page.md)
 - [A shield sent a director's load to one backend](shield-took-a-directors-turns.md)
+- [A shield spared an origin that it could not reach](a-shield-spared-an-origin-that-it-could-not-reach.md)
 - [A shield stored what its child withheld](a-shield-stored-what-its-child-withheld.md)
 - [A shield went on serving a child's former backend](shield-serves-a-former-backend.md)
 - [A shield's 304 had another reader's cookie](a-shields-304-had-anothers-cookie.md)
@@ -189,6 +234,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A slow install revived a token](a-slow-install-revived-a-token.md)
 - [A slow page was fetched twice through a shield](a-slow-page-was-fetched-twice.md)
 - [A slow start set the streams' clocks back](a-slow-start-set-the-clocks-back.md)
+- [A small step of the clock ended a whole origin lease](small-clock-step-ended-the-origin-lease.md)
 - [A stale fallback stored a member's page for every guest](a-stale-fallback-stored-a-members-page-for-guests.md)
 - [A stale fallback used up a restart that the VCL counted](a-stale-fallback-used-up-a-restart.md)
 - [A stale range went out as the whole file](a-stale-range-went-out-as-the-whole-file.md)
@@ -202,9 +248,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A stopped cache holds up receipts of hard purges](stopped-cache-holds-hard-purge-receipts.md)
 - [A stopped grantor set its edges' estimates back](a-stopped-grantor-set-estimates-back.md)
 - [A sweep stood in for the first purge only](a-sweep-stood-in-for-the-first-purge-only.md)
+- [A tag in a trailer that was not announced was lost](a-tag-in-an-unannounced-trailer-was-lost.md)
 - [A third intake's slow clock dated purges late](a-third-clock-dated-purges-late.md)
 - [A token outlived its maker's revocation while its publisher's line was out](child-of-a-stopped-token-comes-back.md)
 - [A token that was taken out by hand still works, if another intake's copy added it](a-token-taken-out-at-another-intake.md)
+- [A toll kept a city on a late route](a-toll-kept-a-city-on-a-late-route.md)
 - [A ttl from VCL was lived once in each tier](a-ttl-from-vcl-added-up-over-two-tiers.md)
 - [A very long backlog could never be proven](a-long-backlog-was-never-proven.md)
 - [A wall clock that was wrong by more than the retention deleted history](history-loses-purge-under-a-wrong-clock.md)
@@ -219,15 +267,21 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [After a restore, the history mixed up two networks' purges at one position](history-mixes-two-networks.md)
 - [After an upgrade, a newcomer stands in for an edge that is cut off](a-newcomer-stood-in-after-an-upgrade.md)
 - [Amid an upgrade, a command blamed the secrets](an-upgrade-blamed-the-secrets.md)
+- [An `error_page` with a whole URL hid a cache behind that no purge reached](an-error-page-with-a-url-escaped-purges.md)
 - [An added intake refuses a removed one's address](added-intake-refuses-a-removed-ones-address.md)
+- [An address stood in for proof that a process had ended](successor-was-judged-by-its-address.md)
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
 - [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
 - [An edge could lose its authorities for good, and never read `origin_ca` again](authorities-for-origins.md)
 - [An edge that could not reach its parents got no others](cut-off-from-both-parents.md)
+- [An edge that crashed in a split answered 503](crash-in-a-split-lost-the-origin-lease.md)
+- [An edge that joined with `--ca` answered every `PURGE` with 503](a-joined-edge-passed-no-purge-on.md)
 - [An edge that restarted without a path to an intake never joined](joining-without-an-intake.md)
 - [An edge that started in a split emptied its cache at the heal](start-in-a-split-lost-the-cache.md)
 - [An edge that started in a split was not waited for](an-edge-that-starts-in-a-split-is-not-waited-for.md)
 - [An edge that was off at a restore on clocks that had gone back stays out](edge-stays-out-after-clocks-went-back.md)
+- [An edge with no disk kept every purge](an-edge-with-no-disk-kept-every-purge.md)
+- [An edge would not start on a read-only disk](a-read-only-disk-stopped-the-edge.md)
 - [An edge's record of its routes trusted its disk and its name](an-edges-record-and-its-disk.md)
 - [An edit for a former customer reached the next one with its ID](late-edit-reaches-the-next-customer.md)
 - [An edit of the file was made twice, or never](file-edit-made-twice-or-never.md)
@@ -238,12 +292,16 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An era and the packet key waited for each other](an-era-and-the-packet-key-waited-for-each-other.md)
 - [An error for two readers cost an unconfirmed Varnish its copy](an-error-hid-a-copy.md)
 - [An error in the arguments quoted a whole token](a-token-in-a-usage-error.md)
+- [An error page with a ttl replaced a soft-purged copy in Varnish](an-error-page-with-a-ttl-replaced-a-copy.md)
 - [An error quoted a token in the log and the unsigned status](a-token-in-an-error.md)
 - [An expired copy uncovered an older variant in Varnish](an-expired-copy-uncovered-an-older-variant.md)
+- [An intake never learned of a goodbye that it had missed](intakes-missed-goodbyes.md)
 - [An intake of 0.4.0 denies the IDs of an upgraded one](an-old-intake-denies-new-ids.md)
 - [An intake refuses purges after a heal in a burst](refusals-after-a-heal-in-a-burst.md)
+- [An intake that nobody heard held requests for over two seconds](an-unheard-intake-held-requests.md)
 - [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
 - [An intake that returned from a split said `done` too soon](a-returning-intake-said-done.md)
+- [An intake that was resumed from a snapshot of its memory kept its vote](a-resumed-snapshot-kept-its-vote.md)
 - [An intake took an upgraded peer for silent, and skipped a refill of its history](an-upgraded-peer-stayed-silent.md)
 - [An intake trusted an old register, and distrusted a good one](an-intake-trusted-an-old-register.md)
 - [An intake whose disk hung said that it was ready](hung-disk-stays-ready.md)
@@ -263,14 +321,18 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An older file was applied, and so was a refused one after a restart](older-or-refused-file-applied.md)
 - [An operator did not find a removed publisher's purge by its ID](a-removed-publishers-id-was-not-found.md)
 - [An origin that had been undone came back](an-undone-origin-came-back.md)
+- [An origin with slow pages stayed throttled](a-slow-origin-stayed-throttled.md)
+- [An origin's errors were not counted](an-origins-errors-were-not-counted.md)
 - [An origin's headers could abort an edge, or take 1.4 GB of it](headers-that-grow.md)
 - [An unchanged `ETag` defeated a hard purge on a cut-off server](etag-defeats-a-missed-hard-purge.md)
 - [An unconfirmed child told its shield that a URL had not been purged](an-unconfirmed-child-vouched.md)
+- [An unconfirmed nginx cut off sliced downloads from its shield](an-unconfirmed-child-cut-off-sliced-downloads.md)
 - [An unguarded cache was forgotten when its agent stopped](an-unguarded-cache-was-forgotten-when-its-agent-stopped.md)
 - [An unguarded cache was forgotten when its agent was cut off](an-unguarded-cache-was-forgotten-in-a-split.md)
 - [An untouched file was called an older copy after an upgrade](an-untouched-file-was-called-older.md)
 - [An upgrade kept copies that the earlier release had misread](an-upgrade-kept-misread-copies.md)
 - [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
+- [An upgraded agent forgot where its cache listens](an-upgraded-agent-forgot-where-its-cache-listens.md)
 - [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
 - [Behind a Varnish shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-varnish.md)
 - [Behind an nginx shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-nginx.md)
@@ -283,6 +345,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Catch-up read one epoch in two round trips](one-epoch-at-a-time.md)
 - [Catch-up shared a full link with copies of everything](catch-up-shared-its-link-with-copies.md)
 - [Changes to a large publisher swelled the table until it could not be copied](history-swells-the-table.md)
+- [Checking each copy in place of emptying the cache saves nothing](checking-copies-in-place-of-emptying.md)
 - [Checks that rested on chance](checks-that-rested-on-chance.md)
 - [Children kept a page past its lifetime at their Varnish shield](children-outlived-their-varnish-shields-copy.md)
 - [Children of an nginx shield mixed what `Vary` keeps apart](an-nginx-shield-went-by-half-of-vary.md)
@@ -291,6 +354,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Commands aborted when their output was closed](commands-and-a-closed-output.md)
 - [Copies that nginx kept from 0.2.0 missed purges](nginx-keeps-unpurgeable-copies-from-0.2.0.md)
 - [Counts stood in for servers, and publishers for hosts](counts-stood-in-for-servers.md)
+- [Debian's `esi.so` crashed Traffic Server](debians-esi-crashed-traffic-server.md)
+- [Drops that piled up while the agent was away removed other pages](pending-drops-piled-up-on-bystanders.md)
 - [Eras that came late or never](eras-that-never-came.md)
 - [Every read cost the origin a whole download](a-download-for-every-read.md)
 - [Far servers lost their margin](far-servers-lost-their-margin.md)
@@ -312,16 +377,19 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [In nginx, an unrelated `set` made a purge drop queries](an-unrelated-set-made-a-purge-drop-queries.md)
 - [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
 - [Intakes with slow disks said that they were ready](slow-disks-stay-ready.md)
+- [Jitter passed for a thin link](jitter-passed-for-a-thin-link.md)
 - [Letter case decided Greek, Turkish and German tags](letter-case-decided-some-tags.md)
 - [Long reply heads stayed in every connection's memory](long-reply-heads-stayed-in-memory.md)
 - [Lost changes raised no alarm once the restored table had passed the edges' version](lost-changes-behind-a-higher-version.md)
 - [Lost logs and tables passed for new ones](lost-files-passed-for-new.md)
 - [Members waited for seeders that never came](members-waited-for-seeders-that-never-came.md)
+- [New keys left the former name's origin lease](new-keys-left-an-origin-lease.md)
 - [New uploads broke off running ones](new-uploads-broke-off-running-ones.md)
 - [No edge joined a restore on new addresses from a backup older than a `node revoke`](moved-restore-with-an-earlier-key.md)
 - [No purge reached a Varnish behind a default nginx](no-purge-reached-varnish-behind-a-default-nginx.md)
 - [No purge reached a fragment whose page's host was rewritten](a-fragment-lost-its-publisher.md)
 - [Old peers slowed an upgraded server's catch-up](old-peers-slowed-an-upgraded-servers-catch-up.md)
+- [On a link of under a megabit, gossip took room that catch-up needed](gossip-took-the-room-of-catch-up.md)
 - [On a small edge with many threads, a scan evicted the hot pages](a-scan-evicted-hot-pages.md)
 - [One 503 from the origin cost an unconfirmed Varnish its copy](an-error-replaced-an-unconfirmed-object.md)
 - [One cache's many sockets hid that another had lost its module](many-sockets-hid-an-unguarded-cache.md)
@@ -329,10 +397,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [One client's unread replies had every HTTP/2 request refused](unread-replies-lock-out-http2.md)
 - [One failed fetch failed other accounts, and a broken body destroyed the fallback](failures-that-spread.md)
 - [One flipped bit made the history name another URL](history-lists-a-flipped-bit.md)
+- [One intake's wall clock decided a token's life](one-wall-clock-decided-a-tokens-life.md)
 - [One lie and a slow catch-up passed for a fork](lies-passed-for-a-fork.md)
 - [One line that no node could read back stopped the network for good](unreadable-change-stops-the-network.md)
 - [One of two caches on an agent froze unseen](one-of-two-caches-froze-unseen.md)
+- [One publisher's connections locked the others out of an intake](busy-connections-locked-others-out.md)
 - [One publisher's hung origin stopped an edge from serving the others](a-hung-origin-stalled-the-edge.md)
+- [One reader's 403 removed the copy that an unconfirmed cache could fall back on](one-readers-refusal-removed-a-copy-in-doubt.md)
 - [One reader's `Connection` header decided what a child stored](connection-header-poisons-a-child.md)
 - [One reader's `Surrogate-Capability` gave all the template](a-readers-capability-poisoned-a-cache.md)
 - [One request with 57 header lines held every receipt](one-request-held-every-receipt.md)
@@ -340,6 +411,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [One shield's 304 answered a soft purge that it never saw](another-shields-304.md)
 - [One small `PURGE` took 630 MiB of an intake](a-path-on-many-hosts.md)
 - [One stalled upload held up every other on its HTTP/2 connection](one-upload-held-up-a-connection.md)
+- [One token for a huge publisher stopped everyone's purges](one-token-stopped-everyones-purges.md)
 - [Operators' VCL restarted the module's own replies](vcl-restarted-the-modules-replies.md)
 - [Path patterns were read as plain text](patterns-read-as-text.md)
 - [Plain drift made a hard purge act as a soft one](drift-softened-a-hard-purge.md)
@@ -347,8 +419,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Random configs failed by chance](random-configs-failed-by-chance.md)
 - [Readers got tag headers from Varnish and nginx](readers-got-tag-headers.md)
 - [Readers of a built-in edge hung on a frozen shield](a-frozen-shield.md)
+- [Readers of a changed page waited for a slow disk](readers-waited-for-a-slow-sync.md)
 - [Readers who log in by `X-AuthToken` counted as guests](joined-names-of-credentials.md)
 - [Relays that waited for each other](relays-that-waited-for-each-other.md)
+- [Removing an intake that was given up hung changes of origin](removal-after-give-up-lost-the-leases.md)
 - [Replacing intakes one at a time lost history](history-lost-in-a-rolling-replacement.md)
 - [Requests of 10,000 keys escaped the total limit](full-requests-escaped-the-total.md)
 - [Restarted edges never joined a restored network whose clock was behind](restarted-edge-stranded-by-a-clock.md)
@@ -356,7 +430,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Restores that never came up](restores-that-never-came-up.md)
 - [Revoking an edge named İzmir-1 ended backups](revoked-name-breaks-pull.md)
 - [Skips of epochs did not add up](skips-did-not-add-up.md)
+- [Slow or departed readers filled a publisher's fetches](a-crowd-filled-a-publishers-fetches.md)
 - [Slow revalidations took an edge far past `memory_mib`](revalidations-held-evicted-bodies.md)
+- [Snapshots that gave up the rest outranked the present intakes](snapshots-outranked-the-present-intakes.md)
+- [Some spellings of a host or a redirect escaped purges](some-spellings-of-a-request-escaped-purges.md)
 - [Sound servers are slow behind starved feeders](starved-feeders-slow-sound-servers.md)
 - [Tags in a trailer never purged a child's copy](tags-in-a-trailer.md)
 - [Tags in a trailer were lost](tags-in-a-trailer-were-lost.md)
@@ -383,12 +460,16 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The plugin broke a request that `s3_auth` had signed](the-plugin-broke-a-signed-request.md)
 - [The status page drew wrong conclusions from silence](status-page-guesses-at-silence.md)
 - [The third replaced intake never recovers](third-replaced-intake-never-recovers.md)
+- [The throttles of many publishers outgrew `memory_mib`](throttles-outgrew-memory.md)
 - [The way back from a mistaken start kept changes of origin done](way-back-keeps-origins-done.md)
 - [Three near spellings of mended requests still got 200 and missed](three-near-spellings-that-missed.md)
 - [Through a shield, every download of a changed file ended early](shield-keeps-a-sliced-download-broken.md)
+- [Traffic Server compressed each slice by itself](traffic-server-compressed-each-slice-by-itself.md)
+- [Traffic Server did not escalate a failure after it had dropped a shield's reply](traffic-server-did-not-escalate-after-a-shields-reply.md)
 - [Traffic Server fell back on a page that was purged while its origin hung](traffic-server-fell-back-on-a-page-purged-in-mid-fetch.md)
 - [Traffic Server joined slices of two versions](traffic-server-joined-slices-of-two-versions.md)
 - [Traffic Server measured a range by the purged copy](traffic-server-measured-a-range-by-the-purged-copy.md)
+- [Traffic Server resumed a download from another version's stored ranges](traffic-server-resumed-from-another-versions-ranges.md)
 - [Traffic Server resumed a download of a purged file](traffic-server-resumed-a-purged-download.md)
 - [Traffic Server transformed a page twice behind a shield](traffic-server-transformed-a-page-twice.md)
 - [Traffic Server's children shared nothing at their shield](traffic-servers-children-shared-nothing.md)
@@ -406,9 +487,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Two restores never came up once an intake had been moved](restores-after-a-move.md)
 - [Two things that only a Varnish shield does miss some of its child's readers](lines-that-only-a-varnish-shield-has.md)
 - [Unread private replies had every miss refused](unread-private-replies-lock-out-misses.md)
+- [Unsigned chunks overflowed the quarantine](unsigned-chunks-overflowed-the-quarantine.md)
 - [Untidy lists still lost keys](more-rows-of-lists-were-dropped.md)
 - [Uploads to a hung origin had other publishers' hits refused](hung-uploads-refused-others-hits.md)
+- [Varnish ended a broken-off body as if it were whole](varnish-ended-a-broken-body-as-if-whole.md)
+- [Varnish panicked after a VCL was discarded](varnish-panicked-after-a-vcl-was-discarded.md)
 - [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
+- [Varnish went from a silent shield to a backend that had fallen sick](a-retry-went-to-a-backend-that-had-fallen-sick.md)
 - [Varnish's `.host_header` kept a former backend behind the shield](host-header-named-a-former-backend.md)
 - [Waiting readers asked a former origin after the change was done](waiting-readers-ask-a-former-origin.md)
 - [What a record under faults still shows](what-the-record-still-shows.md)
@@ -418,11 +503,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [With no checkpoint, a reboot lost the caches' addresses](with-no-checkpoint-a-reboot-lost-the-caches-addresses.md)
 - [With one fast wall clock, a reused ID read the former customer's history](reused-id-reads-history-under-skew.md)
 - [With the manual's shield lines, an nginx child gave one site's pages to another's readers](an-nginx-child-mixed-its-sites.md)
+- [With two million keys, checkpoints came a minute apart](checkpoints-came-a-minute-apart.md)
 - [`.+` in a URL was read as text](dot-plus-was-read-as-text.md)
 - [`/*?lang=de` emptied the host](a-top-level-pattern-with-a-query.md)
 - [`BAN` on another publisher's site emptied the token's own](a-ban-on-anothers-site.md)
 - [`CHANGES LOST` was wrong both ways after an era](changes-lost-and-eras.md)
 - [`X-TYPO3-Pid` and `X-Cache-Groups` were misread](tag-headers-with-an-x.md)
+- [`check` passed a config that could not start](check-passed-a-config-that-could-not-start.md)
 - [`done` came early after a restore, and IDs repeated](done-and-ids-after-a-restore.md)
 - [`done` was false beside a cache that moved as it lost the module](a-cache-moved-as-it-lost-the-module.md)
 - [`done` was false once an unguarded cache's agent stopped, or if the cache shared it](done-beside-an-unguarded-cache.md)
@@ -436,6 +523,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [`larkspur forget` came too soon, or too late](forget-came-too-soon-or-too-late.md)
 - [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
 - [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
+- [`larkspur purge` could never finish a long list on a slow link or under a low rate](a-long-list-never-got-through.md)
 - [`larkspur status` exited 0 for a dead intake](status-falls-through-to-an-edge.md)
 - [`larkspur up` could fail to restart a cluster](up-lost-a-race-for-the-table.md)
 - [`larkspur_url` gave 502 in front of a cache](larkspur-url-gave-502-before-a-cache.md)
@@ -450,6 +538,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [nginx dropped a `PURGE`'s header with an underscore](nginx-drops-a-purges-header.md)
 - [nginx ignored a 304's new `Vary`](nginx-keeps-an-old-vary.md)
 - [nginx joined slices of two versions across a purge](nginx-joins-slices-across-a-purge.md)
+- [nginx never used an `upstream` of shields over TLS](nginx-never-used-listed-shields-over-tls.md)
+- [nginx sent a WebSocket's handshake to its shield](a-websocket-went-to-the-shield.md)
+- [nginx served no stale page when the origin's name did not resolve](no-stale-page-when-the-origins-name-failed.md)
 - [nginx shared across tiers what one tier keeps apart](nginx-shares-what-a-tier-keeps-apart.md)
 - [nginx stored an uncacheable reply for a reader who had waited](nginx-waiter-stores-an-uncacheable-reply.md)
 - [nginx tried `proxy_no_cache` on half a reply](nginx-tried-no-cache-on-half-a-reply.md)
