@@ -4,12 +4,13 @@
 //! its descendants, and then by itself again. Release 0.5.0 named each token once, somewhere after its maker, and such
 //! *flat* tokens end a list. Each of those counts as made by all before it, unless it works again: then its record decides.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use anyhow::Result;
 use rustc_hash::FxHashMap;
 
-use crate::former::FormerPublisher;
-use crate::{Publisher, Publishers, TokenHash};
+use crate::{Change, Publisher, Publishers, TokenHash};
 
 impl Publisher {
     /// Its tokens, as they are stored while they are stopped.
@@ -37,40 +38,64 @@ impl Publisher {
 
 impl Publishers {
     /// These tokens, and all that were made from them. A stopped token may also work for another publisher, and have
-    /// descendants there.
+    /// descendants there. A `file` that is to replace this table may list families that the table never had.
+    /// `is_claimed` tells which tokens the change under way gives to a publisher.
     pub(crate) fn with_descendants(
         &self,
         tokens: impl IntoIterator<Item = TokenHash>,
+        file: Option<&Self>,
+        is_claimed: impl Fn(&TokenHash) -> bool,
     ) -> BTreeSet<TokenHash> {
+        let sources = || [self].into_iter().chain(file);
+        // The list of a former ID may have nothing to add about a token that works again. A record that also has the
+        // maker names the real parents, and a maker that this table has revoked took other publishers' tokens then.
+        let is_outdated = |id: &str, (maker, token): &(TokenHash, TokenHash)| {
+            let mut records = sources().filter_map(|source| source.by_token_hash(token));
+            records.any(|it| it.token(maker).is_some() || it.id != id && self.is_revoked(maker))
+        };
+        let works = |token: &TokenHash| self.by_token_hash(token).is_some() || is_claimed(token);
         let (mut family, mut searched) = (BTreeSet::from_iter(tokens), 0);
         while std::mem::replace(&mut searched, family.len()) < family.len() {
-            let holders = family.iter().filter_map(|hash| self.by_token_hash(hash));
-            let holders = FxHashMap::from_iter(holders.map(|holder| (&holder.id, holder)));
-            let working = holders.values().flat_map(|it| it.families(|token| family.contains(&token.hash)));
-            let stopped = self.former_publishers.iter().flat_map(|it| self.stopped_descendants(it, &family));
-            let found = Vec::from_iter(working.map(|token| token.hash).chain(stopped));
+            let holders = sources().flat_map(|source| source.holders(&family));
+            let working = holders.flat_map(|it| it.families(|token| family.contains(&token.hash)));
+            let mut found = Vec::from_iter(working.map(|token| token.hash));
+            for former in sources().flat_map(|source| source.former_publishers.iter()) {
+                let (nested, flat) = split(&former.stopped_tokens);
+                let certain = nested_in(nested, &family).filter(|pair| !is_outdated(&former.id, pair));
+                let possible = nested_in(flat, &family).filter(|(_, token)| !works(token));
+                found.extend(certain.chain(possible).map(|(_, token)| token));
+            }
             family.extend(found);
         }
         family
     }
 
-    fn stopped_descendants(
+    /// Each publisher that has any of these tokens, in the order of their IDs.
+    pub(crate) fn holders<'a>(
         &self,
-        former: &FormerPublisher,
-        makers: &BTreeSet<TokenHash>,
-    ) -> impl Iterator<Item = TokenHash> {
-        let (nested, flat) = split(&former.stopped_tokens);
-        let certain =
-            nested_in(nested, makers).filter(|(maker, it)| !self.knows_better(&former.id, maker, it));
-        let possible = nested_in(flat, makers).filter(|(_, it)| self.by_token_hash(it).is_none());
-        certain.chain(possible).map(|(_, token)| token)
+        tokens: impl IntoIterator<Item = &'a TokenHash>,
+    ) -> Vec<&Arc<Publisher>> {
+        let holders = tokens.into_iter().filter_map(|hash| self.by_token_hash(hash));
+        BTreeMap::from_iter(holders.map(|holder| (&holder.id, holder))).into_values().collect()
     }
 
-    /// Whether the list of that `id` has nothing to add about a token that works again. A record that also has the
-    /// maker names the real parents, and a maker that is already revoked took other publishers' tokens along then.
-    fn knows_better(&self, id: &str, maker: &TokenHash, token: &TokenHash) -> bool {
-        self.by_token_hash(token)
-            .is_some_and(|it| it.token(maker).is_some() || it.id != id && self.is_revoked(maker))
+    /// Takes these revoked tokens out of any record that still has one.
+    pub(crate) fn cleared_of(mut self, revoked: &[TokenHash]) -> Result<Self> {
+        let holders = Vec::from_iter(self.holders(revoked).into_iter().cloned());
+        if holders.is_empty() {
+            return Ok(self);
+        }
+        let updates = holders.into_iter().map(|it| (it.id.clone(), Some(self.strip_revoked(it)))).collect();
+        self.updated(self.version, &Change { updates, ..Change::default() })
+    }
+
+    /// The record without its revoked tokens and their descendants, which are revoked too.
+    pub(crate) fn strip_revoked(&mut self, mut record: Arc<Publisher>) -> Arc<Publisher> {
+        if record.tokens.iter().any(|token| self.is_revoked(&token.hash)) {
+            let taken = Arc::make_mut(&mut record).take_tokens(|token| self.is_revoked(&token.hash));
+            taken.into_iter().for_each(|token| self.revoke(token));
+        }
+        record
     }
 }
 

@@ -41,6 +41,7 @@ struct RemovedLine {
     #[serde(skip_serializing_if = "Option::is_none")]
     reused_at_ms: Option<u64>,
     /// A restored table could not revoke them otherwise, and they would return with their publisher's line.
+    /// Revoked ones are not written. So if a file revokes one of these, its descendants have yet to go with it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     stopped_tokens: Vec<TokenHash>,
 }
@@ -143,7 +144,12 @@ impl PublishersFile {
         let removed = table.former_publishers.sorted().into_iter().map(|former| RemovedLine {
             removed_publisher: former.id.clone(),
             reused_at_ms: Some(former.reused_at_ms).filter(|&ms| ms > 0),
-            stopped_tokens: former.stopped_tokens.clone(),
+            stopped_tokens: former
+                .stopped_tokens
+                .iter()
+                .copied()
+                .filter(|it| !table.is_revoked(it))
+                .collect(),
         });
         let hosts = (table.former_hosts.sorted().into_iter())
             .map(|former| FormerHostLine { former_host: former.name.clone(), owners: former.owners.clone() });

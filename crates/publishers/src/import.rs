@@ -34,7 +34,8 @@ impl Publishers {
         change.revoked.sort_unstable();
         change.revoked.dedup();
         let cause = match revived {
-            None if self.is_unused() && revision.version > 0 && !revision.is_of(self) => {
+            // A restore does not wait for a revoked token's descendants to be taken out by hand.
+            _ if self.is_unused() && revision.version > 0 && !revision.is_of(self) => {
                 return Ok(Change {
                     descent: Some(Descent::Backup),
                     rerouted: file.rerouted_for_restore(),
@@ -80,6 +81,9 @@ impl Publishers {
     pub fn plan_replacement(&self, request: u64, wanted: &Self) -> Result<Change> {
         let mut updates = wanted.updates_since(self);
         let revoked = self.revocations(&updates, wanted);
+        // A descendant may work for a publisher whose line is unchanged. Release 0.5.0 needs to be given that record.
+        let unchanged = self.holders(&revoked).into_iter().filter(|it| wanted.by_id(&it.id) == Some(it));
+        updates.extend(unchanged.map(|it| (it.id.clone(), Some(Arc::clone(it)))));
         let is_revoked = |hash: &TokenHash| self.is_revoked(hash) || revoked.binary_search(hash).is_ok();
         for publisher in updates.iter_mut().flat_map(|(_, publisher)| publisher) {
             if publisher.tokens.iter().any(|token| is_revoked(&token.hash)) {
@@ -132,11 +136,7 @@ impl Publishers {
             }
         }
         revoked.retain(|token| wanted.by_token_hash(token).is_none() && !self.is_revoked(token));
-        // A backup lists families that this table may never have had.
-        let (mut family, mut searched) = (BTreeSet::from_iter(revoked), 0);
-        while std::mem::replace(&mut searched, family.len()) < family.len() {
-            family = self.with_descendants(wanted.with_descendants(family));
-        }
+        let family = self.with_descendants(revoked, Some(wanted), |it| wanted.by_token_hash(it).is_some());
         family.into_iter().filter(|token| !self.is_revoked(token)).collect()
     }
 

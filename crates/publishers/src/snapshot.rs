@@ -45,7 +45,7 @@ impl Snapshot {
         for ((_, publisher), EntryVersions { generations, since, bound_since }) in
             publishers.into_iter().zip(dates)
         {
-            let publisher = publisher.context("a snapshot removes a publisher")?;
+            let publisher = table.strip_revoked(publisher.context("a snapshot removes a publisher")?);
             table.index(
                 PublisherEntry { publisher, since, bound_since, place: table.added, least_generation: 0 },
                 generations.into_iter(),

@@ -338,7 +338,9 @@ impl Planner<'_> {
 
     fn revoke_descendants(&mut self) {
         let draft = self.draft;
-        let mut family = draft.table.with_descendants(self.change.revoked.iter().copied());
+        let records = self.touched.values().flat_map(|(_, record)| record);
+        let is_claimed = |hash: &TokenHash| records.clone().any(|record| record.token(hash).is_some());
+        let mut family = draft.table.with_descendants(self.change.revoked.iter().copied(), None, is_claimed);
         self.change.revoked.iter().for_each(|named| _ = family.remove(named));
         for id in BTreeSet::from_iter(family.iter().filter_map(|hash| Some(&draft.holder(hash)?.id))) {
             let taken =

@@ -298,7 +298,8 @@ impl Publishers {
         change.operators.iter().try_for_each(|operator| next.put_operator(operator.clone()))?;
         change.former_publishers.iter().for_each(|former| next.note_former_publisher(former.clone()));
         change.former_hosts.iter().for_each(|former| next.note_former_host(former.clone()));
-        Ok(next)
+        // No version has a working token that is revoked, whoever planned the change.
+        next.cleared_of(&change.revoked)
     }
 
     /// With no record, the publisher is removed.

@@ -158,3 +158,91 @@ fn a_backup_that_is_pushed_over_an_earlier_table_keeps_its_stopped_tokens() {
         assert!(network.intake.is_revoked(&TokenHash::of(b"unlisted")));
     }
 }
+
+fn revoking(file: &PublishersFile, token: &str) -> PublishersFile {
+    with_line(file, serde_json::json!({"revoked_token": TokenHash::of(token.as_bytes())}))
+}
+
+impl Network {
+    fn with_moved_cousin() -> Self {
+        let mut network = Self::suspended();
+        network.run(&[add_token("b", "cousin")]).unwrap();
+        network
+    }
+
+    fn assert_cousin_is_gone(&mut self) {
+        for _ in 0..2 {
+            assert_eq!(self.revoked(), "other cousin");
+            assert!(self.intake.by_token(b"cousin").is_none());
+            assert_eq!(**self.intake.by_host("b.example").unwrap().publisher, publisher("b"));
+            assert!(self.pull().is_unedited());
+            self.reload();
+        }
+    }
+}
+
+#[test]
+fn a_forced_push_takes_a_revoked_token_from_a_publisher_whose_line_is_unchanged() {
+    let mut network = Network::with_moved_cousin();
+    let file = revoking(&network.pull(), "other");
+    assert!(network.push(&file, false).unwrap_err().contains("take that out too"));
+    let change = network.intake.plan_file(1, &file, true).unwrap();
+    // An intake of release 0.5.0 goes by the records alone.
+    assert_eq!(change.updates(), [("b".into(), Some(publisher("b").into()))]);
+    network.commit(&change);
+    network.assert_cousin_is_gone();
+}
+
+#[test]
+fn a_stored_change_or_snapshot_that_leaves_a_revoked_token_in_a_record_opens_without_it() {
+    // Where neither token works, the change has nothing but the revocations.
+    let change = Network::suspended().intake.plan(1, &[revoke("other")]).unwrap().encode();
+    let [mut replayed, mut loaded] = [(); 2].map(|()| Network::with_moved_cousin());
+    let (version, snapshot) = (loaded.intake.version() + 1, loaded.intake.snapshot());
+    let secret = [&snapshot.secret, &change.secret[1..]].concat();
+    loaded.intake = Publishers::from_snapshot(version, &snapshot.public, &secret).unwrap();
+    replayed.intake.apply(version, &change.public, &change.secret).unwrap();
+    assert_eq!(replayed.intake.digest(), loaded.intake.digest());
+    for mut network in [replayed, loaded] {
+        assert_eq!(network.intake.snapshot().public, snapshot.public);
+        network.assert_cousin_is_gone();
+    }
+}
+
+#[test]
+fn a_revocation_that_is_added_to_a_backup_takes_a_child_that_works_for_another_publisher() {
+    Network::founded_on(&revoking(&Network::with_moved_cousin().pull(), "other")).assert_cousin_is_gone();
+}
+
+#[test]
+fn a_token_that_was_detached_after_a_renaming_outlives_its_maker_in_a_push_and_a_restore() {
+    let mut network = Network::with(&["b"]);
+    let family = [("a", ""), ("child", "a")];
+    network.run(&[Operation::Add(record(&family))]).unwrap();
+    for tokens in [&family[..], &[("a", ""), ("child", "")], &[("child", "")]] {
+        let renamed = Publisher { id: "c".into(), ..record(tokens) };
+        let line = serde_json::to_string(&renamed).unwrap();
+        let text = network.pull().to_text();
+        let old = text.lines().find(|it| it.contains(r#""hosts":["a.example"]"#)).unwrap();
+        network.push(&PublishersFile::parse(text.replace(old, &line).as_bytes()).unwrap(), false).unwrap();
+    }
+    for network in [Network::founded_on(&network.pull()), network] {
+        assert_eq!(network.revoked(), "a");
+        assert!(network.intake.by_token(b"child").is_some());
+    }
+}
+
+#[test]
+fn a_list_of_release_0_5_0_takes_no_token_that_comes_back_in_the_same_change() {
+    let flat = ["a", "other", "child"].map(|text| TokenHash::of(text.as_bytes()));
+    let line = serde_json::json!({"removed_publisher": "a", "stopped_tokens": flat});
+    let backup = with_line(&Network::with(&["b"]).pull(), line);
+    let [mut pushed, mut added] = [(); 2].map(|()| Network::founded_on(&backup));
+    let back = record(&[("other", "")]);
+    pushed.push(&with_line(&pushed.pull(), serde_json::json!(back)), false).unwrap();
+    added.run(&[Operation::Add(back)]).unwrap();
+    for network in [pushed, added] {
+        assert_eq!(network.revoked(), "a child");
+        assert!(network.intake.by_token(b"other").is_some());
+    }
+}
