@@ -12,6 +12,6 @@
 
 **Test.** `test_a_purge_of_the_path_reaches_the_default_that_a_script_makes_and_no_other_query`.
 
-**Limit.** `try_files` and `error_page` are not run again. If the query that one gives contains the reader's, and the config has read `$args`, it counts as a copy of that. Any other counts as fixed, which can only cost a fetch.
+**Later.** It still guessed at [`try_files` and `error_page`](a-query-that-try-files-supplied-escaped-the-purge.md), and it missed [signed URLs](signed-urls-escaped-the-purge-of-their-path.md).
 
 **Wrong at first.** An `auth_request` runs the server's `set` again. The replay took that value for another module's, and so purged every query.

@@ -8,6 +8,8 @@
 
 **Fix.** If the copy may stand in, the module turns the failure into an answer with no address. nginx then finds no live server, and falls back.
 
-**Cost.** None. The module wraps the lookup at the end of the event loop's turn. By the source, a request that joins another's lookup in the very turn in which that fails still gets 502.
+**Cost.** None.
+
+**Later.** This fix [crashed on a timeout](a-dns-timeout-crashed-nginx.md), and [missed quick failures](a-quick-dns-failure-gave-502.md).
 
 **Test.** `test_it_stands_in_when_the_origins_name_does_not_resolve`.

@@ -37,11 +37,7 @@ static likeness_t compare_passed_url(ngx_http_request_t *r, ngx_http_request_t *
     return url.len >= length && !ngx_memcmp(url.data + url.len - length, real.data + 1, length) ? SAME_KEY : OTHER_KEY;
 }
 
-/* Has nginx make the key for a replay of the request. */
-static likeness_t try_key(ngx_http_request_t *r, replay_mode_t mode, ngx_http_request_t *copy) {
-    replay_end_t end = ngx_larkspur_replay(r, mode, copy);
-    if (end != REPLAY_ARRIVED)
-        return end == REPLAY_ANSWERED ? OTHER_KEY : UNKNOWN_KEY;
+static likeness_t compare_key(ngx_http_request_t *r, ngx_http_request_t *copy) {
     ngx_http_cache_t tried = {0};
     if (ngx_array_init(&tried.keys, r->pool, 2, sizeof(ngx_str_t)) != NGX_OK)
         return UNKNOWN_KEY;
@@ -56,6 +52,18 @@ static likeness_t try_key(ngx_http_request_t *r, replay_mode_t mode, ngx_http_re
     if (!is_same_text(real[0], parts[0]))
         return OTHER_KEY;
     return is_default_key(r->cache) ? compare_passed_url(r, copy, real[1], parts[1]) : SAME_KEY;
+}
+
+/* Has nginx make the key for a replay of the request. */
+static likeness_t try_key(ngx_http_request_t *r, replay_mode_t mode, ngx_http_request_t *copy) {
+    if (ngx_larkspur_replay(r, mode, copy) != REPLAY_ARRIVED)
+        return UNKNOWN_KEY;
+    likeness_t likeness = compare_key(r, copy);
+    if (likeness != OTHER_KEY || mode == WITH_QUERY || is_same_text(copy->uri, r->uri))
+        return likeness;
+    /* A check may refuse the copy by rewriting it to another page. */
+    copy->uri = r->uri;
+    return compare_key(r, copy);
 }
 
 ngx_int_t ngx_larkspur_try_bare_url(ngx_http_request_t *r, larkspur_request *request) {

@@ -1,6 +1,6 @@
 /*
  * Each block that a request passes through is noted, with the request as it came and as it left. A replay runs the same
- * blocks' scripts. What happened between them, such as a try_files or a location's captures, is taken from the notes.
+ * blocks' scripts. The paths between them, and a location's captures, are taken from the notes.
  */
 
 #include "replay.h"
@@ -16,7 +16,9 @@ typedef struct block {
     struct block *next;
     void **location;
     moment_t before, after;
-    bool is_location, has_read_query, has_answered, has_moved;
+    /* As an internal redirect to this block left them, or NULL. */
+    ngx_http_variable_value_t *redirected;
+    bool is_location, is_origins_choice, has_answered, has_moved;
     /* Those of a pattern that the path or the host has matched. */
     u_char *captured;
     int *captures;
@@ -29,14 +31,6 @@ static const ngx_array_t *kinds_of(ngx_http_request_t *r) {
 
 static bool is_named(const ngx_http_variable_t *kind, const char *name) {
     return is_same_text(kind->name, (ngx_str_t){ngx_strlen(name), (u_char *)name});
-}
-
-static bool has_read_query(ngx_http_request_t *r) {
-    const ngx_http_variable_t *kind = kinds_of(r)->elts;
-    for (ngx_uint_t index = 0; index < kinds_of(r)->nelts; index++, kind++)
-        if (r->variables[index].valid && (is_named(kind, "args") || is_named(kind, "query_string") || is_named(kind, "request_uri")))
-            return true;
-    return false;
 }
 
 #if (NGX_PCRE)
@@ -62,9 +56,11 @@ ngx_int_t ngx_larkspur_enter_block(ngx_http_request_t *r) {
         .location = r->loc_conf,
         .before = {r->uri, r->args, NULL},
         .is_location = (ngx_uint_t)r->phase_handler >= core->phase_engine.location_rewrite_index,
-        .has_read_query = r->internal && r->args.len && has_read_query(r),
+        .is_origins_choice = r->upstream && r->upstream->headers_in.x_accel_redirect,
         .has_answered = true,
     };
+    if (r->internal && !block->is_location && !(block->redirected = copy_variables(r)))
+        return NGX_HTTP_INTERNAL_SERVER_ERROR;
     bool is_nowhere = block->is_location && r->loc_conf == server->ctx->loc_conf;
     if (!is_nowhere && ngx_larkspur_has_script(r->loc_conf) && !(block->before.variables = copy_variables(r)))
         return NGX_HTTP_INTERNAL_SERVER_ERROR;
@@ -107,8 +103,8 @@ ngx_str_t ngx_larkspur_first_query(ngx_http_request_t *r) {
 }
 
 bool ngx_larkspur_has_run_script(ngx_http_request_t *r) {
-    const block_t *block = first_block(r);
-    while (block && !block->before.variables)
+    const block_t *first = first_block(r), *block = first;
+    while (block && !block->before.variables && (block == first || !block->redirected))
         block = next_of(block->request, block->next);
     return block;
 }
@@ -135,20 +131,18 @@ static void take_assigned(ngx_http_request_t *r, ngx_http_request_t *copy, const
     }
 }
 
-/* The copy's query after a step outside any script, which has taken the request's from `old` to `new`. */
-static bool follow_query(ngx_http_request_t *copy, ngx_str_t old, ngx_str_t new, bool may_be_copied) {
-    if (old.len == new.len && (!old.len || old.data == new.data))
+/* Sets the copy's query after a step outside any script, which has brought the request to `block` from the query `old`. */
+static bool follow_query(ngx_http_request_t *copy, ngx_str_t old, const block_t *block) {
+    ngx_str_t new = block->before.args, made;
+    if (old.len && old.len == new.len && old.data == new.data)
         return true;
-    const u_char *found = may_be_copied && old.len ? memmem(new.data, new.len, old.data, old.len) : NULL;
-    if (!found) {
+    ngx_int_t outcome = block->redirected && !block->is_origins_choice ? ngx_larkspur_try_fallbacks(copy, block->before.uri, &made) : NGX_DECLINED;
+    if (outcome == NGX_OK)
+        copy->args = made;
+    /* A query of unknown making counts as the same for every reader, which can only cost a fetch. */
+    else if (old.len || new.len)
         copy->args = new;
-        return true;
-    }
-    size_t head = found - new.data, tail = new.len - head - old.len;
-    u_char *start = ngx_pnalloc(copy->pool, head + copy->args.len + tail);
-    if (start)
-        copy->args = (ngx_str_t){ngx_sprintf(start, "%*s%V%*s", head, new.data, &copy->args, tail, found + old.len) - start, start};
-    return start;
+    return outcome != NGX_ERROR;
 }
 
 static replay_end_t run_block(ngx_http_request_t *copy, const block_t *block, replay_mode_t mode) {
@@ -164,11 +158,12 @@ static replay_end_t run_block(ngx_http_request_t *copy, const block_t *block, re
 #endif
         if (!block->before.variables)
             return REPLAY_ARRIVED;
-        ngx_int_t status = ngx_larkspur_try_script(copy, mode == WITHOUT_ANY_QUERY);
+        /* A check that the request has passed, as of a signature, must not hide the key from the copy. */
+        ngx_int_t status = ngx_larkspur_try_script(copy, mode == WITHOUT_ANY_QUERY, !block->has_answered);
         if (block->has_answered)
             return status == NGX_DECLINED ? REPLAY_LOST : REPLAY_ARRIVED;
         if (status != NGX_DECLINED)
-            return status == NGX_HTTP_INTERNAL_SERVER_ERROR || has_error_page(copy, status) ? REPLAY_LOST : REPLAY_ANSWERED;
+            return REPLAY_LOST;
         if (!block->is_location || !copy->uri_changed || block->has_moved)
             return REPLAY_ARRIVED;
         /* Only the copy looks for a location again. With the same path, it finds this one. */
@@ -209,7 +204,11 @@ replay_end_t ngx_larkspur_replay(ngx_http_request_t *r, replay_mode_t mode, ngx_
         return REPLAY_LOST;
     const ngx_http_variable_value_t *known = NULL;
     for (const block_t *last = NULL, *block = first_block(r); block; last = block, block = next_of(block->request, block->next)) {
-        if (last && !(is_same_text(copy->uri, last->after.uri) && follow_query(copy, last->after.args, block->before.args, block->has_read_query)))
+        if (last && block->redirected) {
+            take_assigned(r, copy, known, block->redirected);
+            known = block->redirected;
+        }
+        if (last && !(is_same_text(copy->uri, last->after.uri) && follow_query(copy, last->after.args, block)))
             return REPLAY_LOST;
         copy->uri = block->before.uri;
         if (mode == WITHOUT_ANY_QUERY)

@@ -9,8 +9,6 @@ typedef enum { WITH_QUERY, WITHOUT_READERS_QUERY, WITHOUT_ANY_QUERY } replay_mod
 typedef enum {
     /* The copy has come to the request's own location. */
     REPLAY_ARRIVED,
-    /* The config answers it without a cache. */
-    REPLAY_ANSWERED,
     /* It has gone where the request has not been, or memory has run out. */
     REPLAY_LOST,
 } replay_end_t;
@@ -29,6 +27,11 @@ replay_end_t ngx_larkspur_replay(ngx_http_request_t *r, replay_mode_t mode, ngx_
 
 bool ngx_larkspur_has_script(void **location);
 /* Runs that of the copy's location, and sends nothing. Returns the status that it would answer with, or NGX_DECLINED. */
-ngx_int_t ngx_larkspur_try_script(ngx_http_request_t *copy, bool drops_queries);
+ngx_int_t ngx_larkspur_try_script(ngx_http_request_t *copy, bool drops_queries, bool skips_answers);
+
+/* fallbacks.c */
+
+/* The query that the try_files or error_page of the copy's location gives with `path`. NGX_DECLINED unless there is just one. */
+ngx_int_t ngx_larkspur_try_fallbacks(ngx_http_request_t *copy, ngx_str_t path, ngx_str_t *query);
 
 #endif

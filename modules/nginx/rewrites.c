@@ -63,13 +63,30 @@ static void try_if(ngx_http_script_engine_t *e) {
     e->ip += holds ? sizeof *step : step->next;
 }
 
-ngx_int_t ngx_larkspur_try_script(ngx_http_request_t *copy, bool drops_queries) {
+/* The length of a step that would answer the request with no cache, or else 0. */
+static size_t answer_length(ngx_http_request_t *copy, const void *step) {
+    const ngx_http_script_return_code_t *answer = step;
+    if (answer->code == ngx_http_script_return_code)
+        return has_error_page(copy, answer->status) ? 0 : sizeof *answer;
+#if (NGX_PCRE)
+    const ngx_http_script_regex_code_t *rewrite = step;
+    if (rewrite->code == ngx_http_script_regex_start_code && rewrite->redirect)
+        return has_error_page(copy, rewrite->status) ? 0 : rewrite->next;
+#endif
+    return 0;
+}
+
+ngx_int_t ngx_larkspur_try_script(ngx_http_request_t *copy, bool drops_queries, bool skips_answers) {
     const rewrite_conf_t *conf = ngx_http_get_module_loc_conf(copy, ngx_http_rewrite_module);
     ngx_http_script_engine_t e = {.ip = conf->script->elts, .request = copy, .quote = 1, .status = NGX_DECLINED};
     if (!(e.sp = ngx_pcalloc(copy->pool, conf->stack_size * sizeof *e.sp)))
         return NGX_HTTP_INTERNAL_SERVER_ERROR;
     /* A rewrite that redirects has its status before it adds a header. */
     for (ngx_http_script_code_pt step; e.status == NGX_DECLINED && (step = *(ngx_http_script_code_pt *)e.ip);) {
+        size_t skipped = skips_answers ? answer_length(copy, e.ip) : 0;
+        e.ip += skipped;
+        if (skipped)
+            continue;
         if (step == ngx_http_script_return_code)
             return ((ngx_http_script_return_code_t *)e.ip)->status;
 #if (NGX_PCRE)

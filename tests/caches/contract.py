@@ -457,7 +457,9 @@ class Contract(unittest.TestCase):
                 for _ in range(3):
                     eventually("a worker serves", is_hit)
                     for child in Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text().split():
-                        os.kill(int(child), signal.SIGKILL)
+                        # One that the last round killed may have been listed still.
+                        with contextlib.suppress(ProcessLookupError):
+                            os.kill(int(child), signal.SIGKILL)
             finally:
                 done.set()
         eventually("a worker serves", is_hit)

@@ -1,4 +1,4 @@
-"""A name server on loopback. Names with `gone` in them do not exist, and all others are loopback's."""
+"""A name server on loopback. Names with `gone` do not exist, `silent` get no answer, and others are ours."""
 
 import contextlib
 import socketserver
@@ -6,13 +6,16 @@ import threading
 from collections.abc import Iterator
 
 
-class Resolver(socketserver.DatagramRequestHandler):
+class Resolver(socketserver.BaseRequestHandler):
     def handle(self) -> None:
-        query = self.rfile.read()
+        query, server = self.request
+        if b"silent" in query:
+            return
         head, answer = "8180 0001 0001 0000 0000", "c00c 0001 0001 00000000 0004 7f000001"
         if b"gone" in query:
             head, answer = "8183 0001 0000 0000 0000", ""
-        self.wfile.write(query[:2] + bytes.fromhex(head) + query[12:] + bytes.fromhex(answer))
+        reply = query[:2] + bytes.fromhex(head) + query[12:] + bytes.fromhex(answer)
+        server.sendto(reply, self.client_address)
 
 
 @contextlib.contextmanager

@@ -94,6 +94,36 @@ class Keys(ConfigTest):
                 self.change(path)
                 self.assertEqual([site.get(f"{path}?page={page}").body for page in (1, 2)], [b"2", b"1"])
 
+    def test_a_purge_of_the_path_reaches_the_default_that_a_fallback_makes_and_no_other_query(self) -> None:
+        steps = [
+            "try_files /none /app$uri?page=$page;",
+            "try_files /none /app$whole?page=$page&from=$whole;",
+            "error_page 404 /missing; error_page 418 = /app$uri?page=$page; return 418;",
+        ]
+        for number, step in enumerate(steps):
+            with self.subTest(step):
+                server = f"""if ($request_uri ~ ^/admin) {{ return 403; }}
+                    location ~ (?<whole>.+) {{ {step} }} location ^~ /app/ {{ proxy_pass http://origin/; }}"""
+                site = self.nginx(server, "map $arg_page $page { '' 1; default $arg_page; }")
+                path = f"/fallen/{number}"
+                for page in 1, 2:
+                    site.warm(f"{path}?page={page}")
+                self.change(path)
+                self.assertEqual([site.get(f"{path}?page={page}").body for page in (1, 2)], [b"2", b"1"])
+
+    def test_a_purge_of_a_path_that_needs_a_token_reaches_the_queries_that_share_its_key(self) -> None:
+        steps = ["return 403", "return 302 /login", "rewrite ^ /login redirect", "rewrite ^ /denied break"]
+        for number, step in enumerate(steps):
+            with self.subTest(step):
+                site = self.nginx(f"""location / {{ set $size $arg_size; if ($arg_token = "") {{ {step}; }}
+                    proxy_cache_key $uri:$size; proxy_pass http://origin; }}""")
+                path = f"/signed/{number}"
+                urls = [f"{path}?token=a", f"{path}?token=a&size=m"]
+                for url in urls:
+                    site.warm(url)
+                self.change(path)
+                self.assertEqual([site.get(url).body for url in urls], [b"2", b"1"])
+
     def test_a_redirect_for_the_path_alone_is_not_sent_to_the_reader_of_a_query(self) -> None:
         for number, step in enumerate(["return 302 /elsewhere", "rewrite ^ /elsewhere redirect"]):
             site, path = self.nginx(f'if ($args = "") {{ {step}; }} {PLAIN}'), f"/redirecting/{number}"

@@ -21,6 +21,18 @@ ON_ERROR = "max-age=3600, stale-if-error=3600"
 LONG_S, SHORT_S = 3600, 12
 
 
+def first_miss(site: sites.Site, path: str, host: str, **headers: str) -> Reply:
+    """A receipt for the connected servers passes over an agent that is slow."""
+    replies = []
+
+    def misses() -> bool:
+        replies.append(site.get(path, host, **headers))
+        return not replies[-1].is_hit
+
+    eventually("the cache has the purge", misses)
+    return replies[-1]
+
+
 class Choice(unittest.TestCase):
     cache: ClassVar[str | None]
     world = SMALL_WORLD
@@ -256,7 +268,7 @@ class Varnish(Choice):
             site.warm(path, self.host)
             page.status, asked = status, len(page.requests)
             self.ask_intake("?wait=connected", {"urls": [self.host + path], "soft": True})
-            self.assert_stale("soft-purged-stale-if-error", site.get(path, self.host))
+            self.assert_stale("soft-purged-stale-if-error", first_miss(site, path, self.host))
             self.assertEqual(len(page.requests), asked + 1)
 
     def test_it_stands_in_although_errors_become_a_hit_for_pass(self) -> None:
@@ -278,17 +290,39 @@ class Nginx(Choice):
     def test_one_readers_refusal_costs_no_other_the_copy(self) -> None:
         self.assert_refusals_leave_the_copy()
 
-    def test_it_stands_in_when_the_origins_name_does_not_resolve(self) -> None:
+    def resolving_site(self, more: str = "") -> sites.Site:
+        """The header Name chooses the origin's name. The page has a soft-purged copy."""
         self.begin(LONG_S)
         server = f"""resolver 127.0.0.1:{self.enterContext(resolver.serving())} ipv6=off; proxy_cache_key $uri;
-            location / {{ proxy_pass http://$http_name.test:{self.cluster.origin_port}; }}"""
+            {more} location / {{ proxy_pass http://$http_name.test:{self.cluster.origin_port}; }}"""
         site = self.enterContext(sites.nginx(sites.beside(self.cluster), server))
         PAGES[self.path].headers = {"Cache-Control": ON_ERROR}
         site.warm(self.path, self.host, Name="known")
         self.ask_intake("?wait=connected", {"urls": [self.host + self.path], "soft": True})
+        self.assertEqual(first_miss(site, self.path, self.host, Name="gone").status, 200)
+        return site
+
+    def test_it_stands_in_each_time_that_the_name_server_is_silent(self) -> None:
+        site = self.resolving_site("resolver_timeout 2s;")
+        for name in "silent", "silent", "silent", "gone":
+            self.assert_stale("soft-purged-stale-if-error", site.get(self.path, self.host, Name=name))
+        self.assertEqual(site.get(f"{self.path}/new", self.host, Name="silent").status, 502)
+        site.warm(self.path, self.host, Name="known")
+        self.assertNotIn("[alert]", site.log())
+
+    def test_it_stands_in_for_a_fragment_whose_lookup_fails_at_once(self) -> None:
+        PAGES[self.path].text = f'<p><!--# include virtual="{self.path}/part" -->'
+        PAGES[f"{self.path}/part"].headers = {"Cache-Control": ON_ERROR}
+        site = self.resolving_site("ssi on;")
+        with ThreadPoolExecutor(8) as pool:
+            bodies = set(pool.map(lambda _: site.get(self.path, self.host, Name="gone").body, range(400)))
+        self.assertEqual(bodies, {b"<p>1"})
+
+    def test_it_stands_in_when_the_origins_name_does_not_resolve(self) -> None:
+        site = self.resolving_site()
         self.assert_stale("soft-purged-stale-if-error", site.get(self.path, self.host, Name="gone"))
         self.ask_intake("?wait=connected", {"urls": [self.host + self.path]})
-        self.assertEqual(site.get(self.path, self.host, Name="gone").status, 502)
+        eventually("the copy is gone", lambda: site.get(self.path, self.host, Name="gone").status == 502)
 
 
 class Child(Choice):

@@ -113,6 +113,15 @@ class Stacked(unittest.TestCase):
             self.assertEqual(versions, [b"1", b"2", b"3"], (outer, inner))
             self.assertIsNone(site.get(path).headers["Larkspur-Asked"])
 
+    def test_the_publishers_host_may_come_later_among_the_forwarded_ones(self) -> None:
+        for (outer, inner), site in self.pairs.items():
+            path = f"/cached/listed/{outer}/{inner}"
+            for version in b"1", b"2":
+                reply = site.get(path, "cache.internal", X_Forwarded_Host="balancer.internal, p0.example")
+                self.assertEqual((reply.status, reply.body), (200, version), (outer, inner))
+                PAGES[path].version += 1
+                self.cluster.purge(urls=[f"p0.example{path}"])
+
     def serves_unlisted(self, site: Site) -> bool:
         return site.get("/cached/hostless", "unlisted.test").status == 200
 

@@ -18,7 +18,5 @@ pub fn is_from_cache<'a>(reply: impl IntoIterator<Item = HeaderLine<'a>>) -> boo
 /// Whether such a reply to the request `sent` must give way to [`REFUSAL`]. Ask for each `GET` and `HEAD`, and for any
 /// other request that was looked up.
 pub fn escapes_purges(gate: &SharedGate, sent: &CacheRequest<'_>, reader: &CacheRequest<'_>) -> bool {
-    // Varnish's module of release 0.5.0 reads only the first of several.
-    let front_host = sent.front_host.split(|&byte| byte == b',').next().unwrap_or_default();
-    !gate.covers(&CacheRequest { front_host, ..*sent }, reader)
+    !gate.covers(sent, reader)
 }

@@ -75,7 +75,7 @@ impl HeaderLine<'_> {
 }
 
 impl CacheRequest<'_> {
-    fn front_hosts(&self) -> impl Iterator<Item = &[u8]> {
+    pub(crate) fn front_hosts(&self) -> impl Iterator<Item = &[u8]> {
         let hosts = self.front_host.split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
         hosts.filter(|host| !host.is_empty()).take(MAX_FRONT_HOSTS)
     }

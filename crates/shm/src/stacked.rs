@@ -33,9 +33,9 @@ impl SharedGate {
         // The host may have a publisher of which the gate has not heard.
         let is_sent = |wanted: &Spelling<'_>| {
             let is_its = |host: &[u8]| Host::parse(host.trim_ascii()).ok() == Host::parse(wanted.host).ok();
-            sent.urls
-                .iter()
-                .any(|url| url.target == wanted.target && (is_its(url.host) || is_its(sent.front_host)))
+            sent.urls.iter().any(|url| {
+                url.target == wanted.target && (is_its(url.host) || sent.front_hosts().any(is_its))
+            })
         };
         reader.urls.iter().all(is_sent)
     }
