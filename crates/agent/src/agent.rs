@@ -38,6 +38,7 @@ use crate::vitals::{OwnBounds, Vitals};
 const HAND_OVER_POLL: Duration = Duration::from_millis(20);
 /// How long the first readers are kept waiting for an origin lease.
 const START_PATIENCE: Duration = Duration::from_secs(2);
+const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const START_POLL: Duration = Duration::from_millis(10);
 
 /// What a cache consults on each request.
@@ -77,7 +78,9 @@ pub struct Agent {
     spool_folder: PathBuf,
     look: Option<Look>,
     ended: Option<u64>,
-    outlived: Vec<u64>,
+    /// The file of the [`crate::lineage`] and its witness, once the lock is held.
+    lineage: Option<(PathBuf, PathBuf)>,
+    folder_in_memory: Option<PathBuf>,
     /// Where the lock is lost in a reboot, the [`crate::lineage`] is kept beside this file.
     pub(crate) lasting_file: Option<PathBuf>,
     draining: Arc<AtomicBool>,
@@ -103,7 +106,8 @@ impl Agent {
             spool_folder: config.spool.clone(),
             look: None,
             ended: None,
-            outlived: Vec::new(),
+            lineage: None,
+            folder_in_memory: None,
             lasting_file: None,
             draining: Arc::default(),
         })
@@ -121,26 +125,52 @@ impl Agent {
     /// Lets receipts stop waiting for the last process, if the `lock` file proves that it has ended. Call it once that
     /// process's `gate` is unconfirmed, if it had one in shared memory.
     pub fn succeed(&mut self, lock: &Path, gate: Option<&Path>) {
+        self.ended = self.take_lock(lock, gate);
+        if gate.is_none() && self.lineage.is_some() {
+            self.keep_lease(lock);
+        }
+    }
+
+    /// For an edge with no folder. It ends the origin leases of the processes that had its address in this boot.
+    pub fn succeed_in_memory(&mut self) {
+        let name = digest(&self.guard().fingerprinter, &[&self.node.protocol.address.to_string()]);
+        match crate::lineage::folder_in_memory(name) {
+            Ok(folder) => {
+                self.take_lock(&folder.join("process"), None);
+                self.folder_in_memory = self.lineage.is_some().then_some(folder);
+            }
+            Err(error) => tracing::warn!(%error, "after a crash, changes may wait for an origin lease"),
+        }
+    }
+
+    /// Returns the last process, if it has ended.
+    fn take_lock(&mut self, lock: &Path, gate: Option<&Path>) -> Option<u64> {
         // `machine` is a hash of the boot's ID.
-        let Config { machine, incarnation, address, .. } = self.node.protocol;
+        let Config { machine, incarnation, .. } = self.node.protocol;
         match crate::tenure::take(lock, gate, machine, incarnation) {
             Ok((held, ended)) => {
-                let lineage = self.lasting_file.as_deref().unwrap_or(lock).with_added_extension("lineage");
-                let outlived =
-                    crate::lineage::extend(&lineage, gate.unwrap_or(lock), machine, address, incarnation);
-                self.outlived = ended.into_iter().chain(outlived).collect();
-                self.outlived.dedup();
+                let path = self.lasting_file.as_deref().unwrap_or(lock).with_added_extension("lineage");
+                self.lineage = Some((path, gate.unwrap_or(lock).into()));
                 // Only the end of the process may release it.
                 std::mem::forget(held);
-                self.ended = ended;
-                if gate.is_none() {
-                    self.keep_lease(lock);
-                }
+                ended
             }
             Err(error) => {
-                tracing::warn!(%error, file = %lock.display(), "after a crash, receipts will wait for a lease")
+                tracing::warn!(%error, file = %lock.display(), "after a crash, receipts will wait for a lease");
+                None
             }
         }
+    }
+
+    /// Returns the processes that have ended. It comes last, or starts that fail would push out one that had a lease.
+    fn extend_lineage(&self) -> Vec<u64> {
+        let Config { machine, incarnation, address, .. } = self.node.protocol;
+        let mut outlived = Vec::from_iter(self.ended);
+        if let Some((path, witness)) = &self.lineage {
+            outlived.extend(crate::lineage::extend(path, witness, machine, address, incarnation));
+        }
+        outlived.dedup();
+        outlived
     }
 
     fn keep_lease(&mut self, lock: &Path) {
@@ -200,7 +230,15 @@ impl Agent {
         };
         _ = tokio::time::timeout(START_PATIENCE, self.node.shutdown.run_until_cancelled(first_lease)).await;
         if let Some(kept) = self.kept_lease.clone() {
-            let live = self.node.publishers.clone();
+            let (live, running) = (self.node.publishers.clone(), Arc::clone(&kept));
+            tokio::spawn(self.shutdown().run_until_cancelled_owned(async move {
+                loop {
+                    // A note that is skipped only leaves less time for a restart.
+                    running.try_lock().into_iter().for_each(|mut kept| kept.note_alive());
+                    tokio::time::sleep(ALIVE_INTERVAL).await;
+                }
+            }));
+            kept.lock().note_alive();
             tokio::task::spawn_blocking(move || kept.lock().borrow(&live)).await?;
         }
         Ok(running)
@@ -247,7 +285,7 @@ impl Agent {
             core.use_origins();
         }
         self.ended.into_iter().for_each(|ended| core.succeed(ended));
-        core.outlive(&self.outlived);
+        core.outlive(&self.extend_lineage());
         if let Some(claim) = self.node.remembered_table {
             core.recall_table(claim);
         }
@@ -268,7 +306,12 @@ impl Agent {
             admin,
         )?;
         inquiries::answer(&self.node, self.look.take());
-        Ok(Running { protocol, keeper: None, kept_lease: self.kept_lease.clone() })
+        Ok(Running {
+            protocol,
+            keeper: None,
+            kept_lease: self.kept_lease.clone(),
+            folder_in_memory: self.folder_in_memory.take(),
+        })
     }
 
     fn start_installer(
@@ -309,6 +352,7 @@ impl Agent {
 pub struct Running {
     protocol: Protocol<EdgeMachine>,
     keeper: Option<CheckpointThread>,
+    folder_in_memory: Option<PathBuf>,
     kept_lease: Option<Arc<Mutex<KeptLease>>>,
 }
 
@@ -339,6 +383,9 @@ impl Running {
                 "no majority of intakes has answered this server's goodbye, so changes of origin may wait for it. \
                  Start it again, or use `larkspur node give-up`"
             );
+        } else if let Some(folder) = &self.folder_in_memory {
+            // One that stays only makes the next process repeat these goodbyes.
+            _ = std::fs::remove_dir_all(folder);
         }
         self.leave_cache_running().await;
     }

@@ -3,6 +3,8 @@
 //! The intakes still wait for that process, until this one has a lease of its own and says its goodbye. They may have
 //! heard of any version of the table that it had. So the lease is used only with a table of the same network that is as new.
 //!
+//! An operator may have given up a server that stayed off for longer than [`LEASE_BORROWED_WITHIN`], so it borrows nothing.
+//!
 //! The lease is kept in `/dev/shm`, where a write does not wait and no reboot leaves it. The table is kept on disk.
 
 use std::fs::{self, File};
@@ -13,7 +15,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use larkspur_protocol::NetworkId;
+use larkspur_protocol::{LEASE_BORROWED_WITHIN, NetworkId};
 use larkspur_publishers::Publishers;
 use larkspur_runtime::Clock;
 use larkspur_service::{LivePublishers, files};
@@ -36,6 +38,8 @@ struct Record {
     version: u64,
     end_ns: u64,
     wall_offset_ns: i64,
+    /// When a process last ran. A start that fails does not count.
+    alive_ns: u64,
 }
 
 pub struct KeptLease {
@@ -73,8 +77,9 @@ impl KeptLease {
             serde_json::from_reader::<_, Record>(&file).ok().filter(|it| Some(it.incarnation) == ended);
         let (last, wall_offset_ns) = (last.unwrap_or_default(), clock.wall_offset_ns());
         // A step of the wall clock meanwhile may have made up for a freeze.
-        let end_ns =
-            last.end_ns.saturating_sub(wall_offset_ns.saturating_sub(last.wall_offset_ns).max(0) as u64);
+        let lost_ns = wall_offset_ns.saturating_sub(last.wall_offset_ns).max(0) as u64;
+        let off_for = clock.now() - Time::from_nanos(last.alive_ns.saturating_sub(lost_ns));
+        let end_ns = if off_for < LEASE_BORROWED_WITHIN { last.end_ns.saturating_sub(lost_ns) } else { 0 };
         let (table_path, (tables, queue)) = (lock.with_added_extension("table"), mpsc::channel());
         let written = table_path.clone();
         std::thread::Builder::new()
@@ -145,6 +150,12 @@ impl KeptLease {
             }
         }
         self.lend();
+    }
+
+    /// Call it often while the edge runs.
+    pub fn note_alive(&mut self) {
+        self.record.alive_ns = self.clock.now().as_nanos();
+        self.write();
     }
 
     /// Leaves nothing for the next process.
@@ -228,11 +239,31 @@ mod tests {
             (Time::ZERO, Some(1), 7, 5, false),
         ];
         for case @ (end, ended, network, version, is_valid) in cases {
-            start(None, 1, 7, 5).set_end(end);
+            let mut first = start(None, 1, 7, 5);
+            first.set_end(end);
+            first.note_alive();
             let mut next = start(ended, 2, network, version);
             next.borrow(&LivePublishers::default());
             next.discard();
             assert_eq!(next.lease.is_valid(clock.now()), is_valid, "{case:?}");
         }
+    }
+
+    #[test]
+    fn a_server_that_was_off_for_long_borrows_nothing_however_often_it_starts() {
+        let (lock, clock) = (tempfile::NamedTempFile::new().unwrap(), Clock::default());
+        let start = |own: u64| {
+            KeptLease::open(lock.path(), Some(own - 1), own, Default::default(), clock.clone()).unwrap()
+        };
+        let mut first = start(1);
+        first.record.alive_ns = (clock.now() - LEASE_BORROWED_WITHIN).as_nanos();
+        first.set_end(clock.now() + Duration::from_secs(3600));
+        let ends = [2, 3].map(|own| {
+            let mut next = start(own);
+            next.note_alive();
+            next.record.end_ns
+        });
+        first.discard();
+        assert_eq!(ends, [0; 2]);
     }
 }

@@ -5,13 +5,22 @@
 //! of a running server's disk is started at another.
 
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use larkspur_service::files;
 
 const PROCESSES_KEPT: usize = 32;
+
+/// A private folder for the lock and the lineage of an edge that has no `data`. It lasts until a reboot.
+pub fn folder_in_memory(name: u64) -> Result<PathBuf> {
+    let path = format!("/dev/shm/larkspur-edge-{name:016x}");
+    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    let found = std::fs::symlink_metadata(&path)?;
+    ensure!(found.is_dir() && found.uid() == rustix::process::geteuid().as_raw(), "{path} is another user's");
+    Ok(path.into())
+}
 
 /// Adds this process, and returns those that have ended, newest first. `witness` is the gate, or else the lock.
 pub fn extend(path: &Path, witness: &Path, boot: u64, address: SocketAddr, incarnation: u64) -> Vec<u64> {

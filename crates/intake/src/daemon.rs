@@ -110,6 +110,10 @@ impl Daemon {
                 && owner::may_be_restore(&config.publishers, &NodeKeys::of(config)?.fingerprint_key.0),
             origin_lease: Duration::from_secs(settings.origin_lease_s.into()),
         };
+        let first_file = match intake_config.may_be_restore {
+            true => owner::unmarked_first_file(&config.publishers, &NodeKeys::of(config)?.fingerprint_key.0),
+            false => None,
+        };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = BoundNode::start(config, seams)?;
         node.stored_table = stored_table.entries();
@@ -242,6 +246,7 @@ impl Daemon {
                 table,
                 Services {
                     one_disk_trial: settings.one_disk_trial,
+                    first_file,
                     recorder: recorder.clone(),
                     bulk: node.bulk.clone(),
                     health,

@@ -106,6 +106,8 @@ pub struct Services {
     pub roster: watch::Sender<Roster>,
     /// As in [`crate::IntakeSettings`].
     pub one_disk_trial: bool,
+    /// The fingerprint of a first file that needs an approval only because its folder is read-only.
+    pub first_file: Option<u64>,
     pub succession: SuccessionFile,
     pub stopwatch: Arc<Stopwatch>,
     pub receipt_times: ReceiptTimes,
@@ -175,6 +177,7 @@ impl IntakeMachine {
             one_disk_trial,
             stopwatch,
             receipt_times,
+            first_file,
         }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
@@ -184,7 +187,7 @@ impl IntakeMachine {
             intake.succeed(succession);
         }
         Self {
-            done: DoneTracker::new(table.publishers.clone()),
+            done: DoneTracker::new(table.publishers.clone(), first_file),
             intake,
             disk,
             table,
@@ -385,7 +388,8 @@ impl Machine for IntakeMachine {
                 self.intake.set_drains(Arc::clone(&self.table.publishers.current().drains));
                 self.intake.handle_table_installed(now, snapshot);
                 self.intake.notice_graces(self.table.publishers.current().with_graces().next().is_some());
-                self.intake.notice_table(now, self.table.publishers.current().is_restored());
+                self.intake.notice_table(now, self.table.publishers.current().resumed_at());
+                self.done.notice_approval(&mut self.intake);
             }
         }
     }

@@ -61,6 +61,16 @@ pub fn may_be_restore(publishers: &Path, fingerprint_key: &[u8; 32]) -> bool {
     needs_approval(publishers, fingerprint_key, can_be_marked(publishers))
 }
 
+/// The fingerprint of a file that was never pulled, and that needs an approval only because no mark can be left.
+pub fn unmarked_first_file(publishers: &Path, fingerprint_key: &[u8; 32]) -> Option<u64> {
+    if can_be_marked(publishers) || needs_approval(publishers, fingerprint_key, true) {
+        return None;
+    }
+    // The watcher reports a file that cannot be read.
+    let file = publishers_file::read(publishers).ok()?;
+    file.revision.is_none_or(|it| it.version == 0).then(|| file.fingerprint())
+}
+
 fn needs_approval(publishers: &Path, fingerprint_key: &[u8; 32], can_be_marked: bool) -> bool {
     let lets_anyone_in = || match publishers_file::read(publishers) {
         Ok(file) => {

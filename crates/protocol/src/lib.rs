@@ -65,7 +65,9 @@ mod liar;
 mod node;
 mod status;
 
-pub use larkspur_base::timing::{BEAT, BULK_BURST, GOODBYE_TIMEOUT, next_beat};
+pub use larkspur_base::timing::{
+    BEAT, BULK_BURST, GIVE_UP_WAIT, GOODBYE_TIMEOUT, LEASE_BORROWED_WITHIN, next_beat,
+};
 pub use larkspur_base::{
     BULK_MARKS, City, Config, Counters, Event, EventCursor, Events, HeadCause, InNetwork, IntakeConfig,
     IntakeState, MAX_CITY_NAME_BYTES, MAX_DATAGRAM_BYTES, Member, Network, NetworkId, PATIENT_MARK, Roster,

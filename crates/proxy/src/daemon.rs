@@ -28,8 +28,9 @@ fn called_at(config: &NodeConfig<EdgeSettings>, port: u16) -> Vec<SocketAddr> {
 async fn serve(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
     let settings = &config.role;
     let mut agent = Agent::open(config, seams)?;
-    if let Some(data) = &settings.data {
-        agent.succeed(&data.join("edge.process"), None);
+    match &settings.data {
+        Some(data) => agent.succeed(&data.join("edge.process"), None),
+        None => agent.succeed_in_memory(),
     }
     let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
     let workers = [vec![Handle::current()], workers::start(config.http_threads()? - 1)?].concat();

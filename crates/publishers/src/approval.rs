@@ -24,6 +24,18 @@ impl Publishers {
         self.provenance.descent != Descent::New
     }
 
+    /// The first version after the latest restore or loss of changes, or else 0. A server without it may go by origins and
+    /// graces that this table never had.
+    pub fn resumed_at(&self) -> u64 {
+        // Snapshots of 0.5.0 and earlier do not have it.
+        self.provenance.resumed_at.max(self.is_restored().into())
+    }
+
+    /// Whether it began with the file that has this fingerprint, and has had no edit or approval.
+    pub fn is_first_file(&self, fingerprint: u64) -> bool {
+        !self.provenance.is_edited && self.version_made_by_file(fingerprint).is_some()
+    }
+
     /// Whether it may lack a revocation, so that no purge may be taken until [`crate::Operation::Approve`].
     /// An approved restore has given up the earlier table's changes, so an edge that shows them later stops nothing.
     pub fn awaits_approval(&self) -> bool {

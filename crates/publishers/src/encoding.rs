@@ -23,6 +23,9 @@ const FORMAT: u8 = 2;
 const COMPRESSED: u8 = 0x80;
 /// A smaller part travels in one datagram anyway.
 const COMPRESSED_FROM_BYTES: usize = 400;
+/// A snapshot gives [`Publishers::resumed_at`] as the version that this request made, since 0.5.0 would refuse a new item.
+/// Real requests are random numbers.
+const RESUMPTION: u64 = u64::from_be_bytes(*b"resumed!");
 const UNREADABLE: &str = "the publishers are damaged, or use something of a later release: upgrade this node";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -145,6 +148,12 @@ impl Publishers {
             .chain(self.former_hosts.sorted().into_iter().map(Cow::Borrowed).map(SecretItem::FormerHost))
             .chain([SecretItem::Descent(provenance.descent), SecretItem::Table { id, changed_at, is_edited }])
             .chain(
+                (provenance.resumed_at > 0).then_some(SecretItem::MadeRequest {
+                    request: RESUMPTION,
+                    version: provenance.resumed_at,
+                }),
+            )
+            .chain(
                 provenance
                     .requests
                     .iter()
@@ -209,6 +218,7 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
             SecretItem::Table { id, changed_at, is_edited } => {
                 (provenance.id, provenance.changed_at, provenance.is_edited) = (id, changed_at, is_edited);
             }
+            SecretItem::MadeRequest { request: RESUMPTION, version } => provenance.resumed_at = version,
             SecretItem::MadeRequest { request, version } => {
                 Arc::make_mut(&mut provenance.requests).push_back((request, version))
             }

@@ -22,6 +22,8 @@ pub(crate) struct TableProvenance {
     pub last_file: Option<(u64, u64)>,
     pub descent: Descent,
     pub lost_after: Option<u64>,
+    /// See [`crate::Publishers::resumed_at`].
+    pub resumed_at: u64,
     /// The latest requests, oldest first, each with the version that made it.
     pub requests: Arc<VecDeque<(u64, u64)>>,
 }
@@ -43,6 +45,9 @@ impl TableProvenance {
         // Earlier releases marked each change that was no edit as a file's, whatever the table had.
         self.is_edited |= change.file.is_none() || !(was_unused || change.is_legacy);
         self.last_file = change.file.filter(|_| !change.is_legacy).map(|it| (it, version)).or(self.last_file);
+        if self.descent == Descent::New && change.descent.is_some_and(|it| it != Descent::New) {
+            self.resumed_at = version;
+        }
         self.descent = change.descent.unwrap_or(self.descent);
         if change.is_approval {
             self.lost_after = None;
@@ -59,6 +64,9 @@ impl TableProvenance {
                 Descent::Restored if reports_own_loss(from, to) => Descent::Backup,
                 descent => descent,
             };
+            if self.descent != Descent::Restored {
+                self.resumed_at = to;
+            }
         }
     }
 

@@ -28,6 +28,8 @@ pub(super) struct Birth {
     /// The network of the table that it started with, unless that was empty.
     table: Option<NetworkId>,
     latest: NetworkId,
+    /// Whether it had heard of an earlier network when it entered this one.
+    pub has_met_earlier: bool,
     peers: [Option<(Blank, Time)>; MAX_INTAKES],
     /// Since when each has said so without a break.
     blank_since: [Time; MAX_INTAKES],
@@ -49,6 +51,7 @@ impl Birth {
             not_before: now + BIRTH_WAIT,
             table,
             latest: table.unwrap_or_default(),
+            has_met_earlier: false,
             peers: [None; _],
             blank_since: [now; _],
             outsiders: [None; _],
@@ -107,8 +110,12 @@ impl Birth {
 
     /// Whether this machine, or a node that it has heard of, may have been in a network before that one.
     pub fn may_know_earlier(&self, network: NetworkId) -> bool {
+        self.own.may_be_restore || self.knows_earlier(network)
+    }
+
+    pub fn knows_earlier(&self, network: NetworkId) -> bool {
         let was_shown = self.latest.is_named() && self.latest < network;
-        self.own.may_be_restore || was_shown || self.table.is_some_and(|table| table != network)
+        was_shown || self.table.is_some_and(|table| table != network)
     }
 
     /// Whether this intake's table of publishers, if it has one, belongs with that network. Another table would replace

@@ -24,6 +24,10 @@ pub enum Rule {
     ListedBecomeHolders,
     /// After a restore, receipts wait even if the table shows no change of origin.
     RestoreHoldsEveryone,
+    /// They wait until a majority has released, and not just until an intake knows every holder.
+    HoldLastsUntilRelease,
+    /// A server that was off for as long as a give-up takes borrows no lease.
+    LongStopEndsBorrowing,
 }
 
 #[derive(Clone, Debug)]
@@ -45,6 +49,8 @@ pub enum Action {
     HearGoodbye(usize, usize),
     AskOthers(usize, usize),
     GiveUp(usize, usize),
+    /// The server crashes, stays off while every intake gives it up, and starts again.
+    GiveUpWhileOff,
     /// With whether that intake lists this server.
     GiveUpUnlisted(usize, bool),
     TableDone,
@@ -82,6 +88,10 @@ impl Bounds {
     fn is_done(&self, world: &World) -> bool {
         2 * world.released.iter().filter(|&&it| it).count() > INTAKES
             || self.is_restored && world.is_table_done && !self.has(Rule::RestoreHoldsEveryone)
+            || self.is_restored
+                && world.is_table_done
+                && world.knows_all[0]
+                && !self.has(Rule::HoldLastsUntilRelease)
     }
 
     fn note(&self, entry: &mut Entry) {
@@ -104,7 +114,7 @@ impl Model for Bounds {
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
-        actions.extend([Action::Void, Action::SwitchHolder, Action::TableDone]);
+        actions.extend([Action::Void, Action::GiveUpWhileOff, Action::SwitchHolder, Action::TableDone]);
         let mut allow = |action, is_allowed: bool| actions.extend(is_allowed.then_some(action));
         allow(Action::TwinSaysGoodbye, !self.has(Rule::GoodbyeNeedsProof));
         let may_adopt = !world.said[world.holder] || !self.has(Rule::NoLeaseAfterGoodbye);
@@ -144,6 +154,12 @@ impl Model for Bounds {
             Action::GiveUp(intake, holder) => {
                 next.entries[intake][holder] = Entry::GivenUp;
                 next.was_word_wrong |= !world.said[holder];
+            }
+            Action::GiveUpWhileOff => {
+                let awaited = next.entries.iter_mut().flatten().filter(|it| **it == Entry::Awaited);
+                awaited.for_each(|it| *it = Entry::GivenUp);
+                next.has_lease &= !self.has(Rule::LongStopEndsBorrowing);
+                (next.holder, next.has_switched) = (other, true);
             }
             Action::GiveUpUnlisted(intake, is_listed) => {
                 next.knows_all[intake] = true;

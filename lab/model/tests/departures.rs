@@ -15,7 +15,8 @@ fn each_rule_is_needed() {
     use Rule::*;
     let cases = [
         (false, &[GoodbyeNeedsProof, GoodbyeAfterLeaseIsReplaced, NoLeaseAfterGoodbye, NoteEndsGivingUp][..]),
-        (true, &[ListedBecomeHolders, RestoreHoldsEveryone]),
+        (true, &[ListedBecomeHolders, RestoreHoldsEveryone, HoldLastsUntilRelease]),
+        (false, &[LongStopEndsBorrowing]),
     ];
     for (is_restored, rules) in cases {
         for &rule in rules {

@@ -201,7 +201,7 @@ impl IntakeProcess {
             Input::TableSynced => core.handle_table_synced(now),
             Input::Install(update) => {
                 core.handle_table_installed(now, table::install(&mut daemon.table, &update, host));
-                core.notice_table(now, daemon.table.is_restored());
+                core.notice_table(now, daemon.table.resumed_at());
                 // An offer is carried only on the version that it was made on, or the next.
                 for edit in daemon.edits.clone() {
                     offer(core, edit, &mut DiskHost { host, now, disk, daemon });

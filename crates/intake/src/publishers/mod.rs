@@ -44,6 +44,7 @@ pub(crate) struct TableProgress {
     pub routes_done: u64,
     /// See [`larkspur_protocol::Intake::restore_awaits`].
     pub restore_awaits: Option<u64>,
+    pub knows_leases: bool,
     pub last_revocation: Option<EdgeRevocation>,
 }
 

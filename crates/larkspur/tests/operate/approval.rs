@@ -7,7 +7,7 @@ use larkspur_harness::Signal;
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
-use crate::site::NODES;
+use crate::site::{Daemon, NODES};
 
 /// Revokes the first token, and leaves every intake stopped, with an empty disk and this file.
 fn lose_a_revocation(machines: &mut Machines, backup: &str) {
@@ -194,4 +194,35 @@ fn tables_that_outlive_their_logs_are_held_even_in_a_network_that_was_once_resto
     }
     machines.start_intakes();
     try_the_revoked_token_until_it_is_held(&machines);
+}
+
+/// As with the packages, no intake can write beside its publishers file.
+fn start_in_read_only_folders() -> Machines {
+    const SCRIPT: &str = r#"mkdir "$0/data" && mount --bind "$0" "$0" && mount --bind "$0/data" "$0/data" &&
+        mount -o remount,bind,ro "$0" && exec "$1" intake --config "$0/$0.toml""#;
+    let mut machines = Machines::prepare();
+    for (intake, name) in NODES[..EDGE].iter().enumerate() {
+        let mut command = Command::new("unshare");
+        command.args(["-rm", "sh", "-c", SCRIPT, name, env!("CARGO_BIN_EXE_larkspur")]);
+        command.current_dir(machines.site.path()).env("LARKSPUR_LOG", "off");
+        machines.daemons[intake] = Some(Daemon(command.spawn().unwrap()));
+    }
+    await_the_alarm(&machines, "RESTORED");
+    machines
+}
+
+#[test]
+fn a_new_network_in_read_only_folders_waits_for_nothing_but_its_approval() {
+    let machines = start_in_read_only_folders();
+    machines.approve_publishers();
+    (0..EDGE).for_each(|intake| _ = machines.purge(intake, &machines.tokens[0], "a.example"));
+}
+
+#[test]
+fn a_first_file_in_read_only_folders_is_a_backup_if_changes_are_repeated_before_its_approval() {
+    let machines = start_in_read_only_folders();
+    machines.run(0, &format!("token revoke {}", machines.tokens[0]));
+    machines.approve_publishers();
+    machines.run(0, "token add b");
+    assert_eq!(machines.site.status(0)["intake"]["awaits_lost_leases"], true);
 }

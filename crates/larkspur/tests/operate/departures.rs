@@ -1,6 +1,7 @@
 //! A change of origin waits for no lease of an edge that has gone.
 
 use std::fs;
+use std::net::TcpListener;
 
 use larkspur_harness::Signal;
 
@@ -90,6 +91,52 @@ fn a_dead_edge_that_is_given_up_hangs_no_change_of_origin() {
 }
 
 #[test]
+fn an_edge_that_was_given_up_asks_no_origin_when_it_starts_in_a_split() {
+    let mut machines = start_intakes();
+    start_edge(&mut machines);
+    let table = machines.site.path().join(format!("{0}/data/{0}/edge.process.table", NODES[EDGE]));
+    eventually("it has saved its table", || table.exists());
+    machines.site.await_status(EDGE, |status| status["edge"]["awaits_origin_lease"] != true);
+    stop_edge(&mut machines, Signal::KILL);
+    assert!(
+        machines
+            .site
+            .refused(&machines.on(0, "node give-up --unlisted --timeout-s 5"))
+            .contains("takes 10 s")
+    );
+    run_until_done(&machines, &machines.on(0, "node give-up lima-1"));
+    machines.daemons.fill_with(|| None);
+    let _edge = machines.site.start(&format!("{0}/{0}", NODES[EDGE]));
+    machines.site.await_status(EDGE, |status| status["ready"] == false);
+    assert_eq!(machines.read("a.example"), Err(503));
+}
+
+#[test]
+fn starts_that_fail_after_a_crash_hang_no_change_of_origin() {
+    let mut machines = start_intakes();
+    start_edge(&mut machines);
+    stop_edge(&mut machines, Signal::KILL);
+    let port = TcpListener::bind((machines.site.ip(EDGE), 8080)).unwrap();
+    for _ in 0..40 {
+        assert!(!machines.site.run(&format!("edge --config {0}/{0}.toml", NODES[EDGE])).status.success());
+    }
+    drop(port);
+    start_edge(&mut machines);
+    assert_reroute_is_done(&machines);
+}
+
+#[test]
+fn a_crashed_edge_with_no_data_folder_hangs_no_change_of_origin() {
+    let mut machines = start_intakes();
+    machines.site.edit(&format!("{0}/{0}.toml", NODES[EDGE]), "\ndata = ", "\n# data = ");
+    start_edge(&mut machines);
+    stop_edge(&mut machines, Signal::KILL);
+    start_edge(&mut machines);
+    assert_reroute_is_done(&machines);
+    stop_edge(&mut machines, Signal::TERM);
+}
+
+#[test]
 fn a_drain_shows_as_soon_as_it_is_in_force() {
     let mut machines = start_intakes();
     start_edge(&mut machines);
@@ -98,5 +145,6 @@ fn a_drain_shows_as_soon_as_it_is_in_force() {
         machines.run(0, "node drain lima-1");
         assert_eq!(client.get(&url).send().unwrap().status(), 503);
         machines.run(0, "node undrain lima-1");
+        eventually("it takes readers again", || client.get(&url).send().unwrap().status() == 200);
     }
 }

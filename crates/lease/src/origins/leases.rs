@@ -50,10 +50,10 @@ pub struct OriginLeases {
     unknown_term: Duration,
     network: NetworkId,
     voters: Voters,
-    /// Whether the table has shown that an earlier network had these keys.
+    /// Whether the table has ever shown a restore or a loss of changes.
     is_restored: bool,
-    /// A version of the table that is no older than that restore.
-    restored_by: Option<u64>,
+    /// The first version after the latest of those.
+    resumed_at: u64,
     /// Until it has recovered: whether its disk is from a release that granted none.
     predates_leases: bool,
     knowledge: Knowledge,
@@ -114,7 +114,7 @@ impl OriginLeases {
             network: NetworkId::default(),
             voters: Voters::default(),
             is_restored: false,
-            restored_by: None,
+            resumed_at: 0,
             predates_leases: false,
             knowledge: Knowledge::default(),
             holders: Holders::default(),
@@ -220,7 +220,8 @@ impl OriginLeases {
         self.begin_copying(self.knowledge.under(self.index, old, voters));
     }
 
-    fn knows_all(&self) -> bool {
+    /// Whether it knows every lease that it must wait for.
+    pub fn knows_all(&self) -> bool {
         self.knowledge.is_whole(self.voters)
     }
 
@@ -235,25 +236,19 @@ impl OriginLeases {
         (self.has_news_for_disk, self.has_stored_voters) = (true, [false; 2]);
     }
 
-    /// No intake knows the leases of the network from which the table came. That may show only after a while.
-    pub fn notice_restore(&mut self, now: Time) {
-        if !std::mem::replace(&mut self.is_restored, true) {
+    /// Changes from before this version are lost, and the leases that covered them may be lost too. That may show only
+    /// after a while. Once the version is done, no such lease matters.
+    pub fn notice_loss(&mut self, now: Time, resumed_at: u64) {
+        self.is_restored |= resumed_at > 0;
+        if std::mem::replace(&mut self.resumed_at, resumed_at) != resumed_at && self.done < resumed_at {
             self.restore_noticed = now;
             self.begin_copying(Knowledge::default());
         }
     }
 
-    /// The intake is confirmed, and has this version.
-    pub fn notice_version(&mut self, version: u64) {
-        if self.is_restored && version > 0 {
-            self.restored_by.get_or_insert(version);
-        }
-    }
-
-    /// While a server may hold a lease of a lost network: a version that is not done, and that all receipts wait for.
+    /// While a server may go by a change that is lost: a version that is not done, and that all receipts wait for.
     pub fn restore_awaits(&self) -> Option<u64> {
-        let version = self.restored_by.unwrap_or(self.done + 1);
-        (self.is_restored && self.knowledge.complete_to.is_none() && self.done < version).then_some(version)
+        (self.done < self.resumed_at).then_some(self.resumed_at)
     }
 
     /// Takes an operator's word that no intake which is left has an old file.
@@ -279,7 +274,8 @@ impl OriginLeases {
         }
     }
 
-    fn know_all(&mut self) {
+    /// No lease can be in use but those that it knows of.
+    pub fn know_all(&mut self) {
         if !self.knows_all() {
             (self.knowledge, self.copying, self.has_news_for_disk) =
                 (self.knowledge.whole(self.voters), None, true);

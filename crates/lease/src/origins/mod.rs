@@ -12,7 +12,8 @@
 //!
 //! Any two majorities meet, so a version that a majority has released is *done*: no edge asks an origin by an earlier one.
 //!
-//! After a restore, leases of the lost network may cover any origin and any grace. So no purge is done until rule 3 is met.
+//! After a restore or a loss of changes, leases may cover any origin and any grace. So each intake must meet rule 3 anew,
+//! and no purge is done until the first version after the loss is.
 //!
 //! An unconfirmed cache serves stale only on such a lease too, so agents hold them as well. Purges are released in the same
 //! way: see [`crate::graces::Graces`].

@@ -28,6 +28,12 @@ impl Intake {
         (silent, !heard.is_empty())
     }
 
+    /// The processes whose origin leases have not ended, though it does not list their servers.
+    pub fn unlisted_holders(&self) -> Vec<HolderId> {
+        let ids = self.origins.lacking(u64::MAX).map(|it| it.id);
+        ids.filter(|id| self.fleet.city_of(id.0).is_none()).collect()
+    }
+
     /// Takes an operator's word, and passes it on. Returns whether a majority has heeded it, this intake included. Repeat
     /// it under the same `number` until then. It names at most [`IDS_IN_A_MESSAGE`] processes.
     pub fn take_word(&mut self, now: Time, number: u64, word: OperatorsWord) -> bool {

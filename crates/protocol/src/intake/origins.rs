@@ -20,7 +20,7 @@ impl Intake {
         self.origins.done()
     }
 
-    /// After a restore, a server that is cut off may go by any origin or grace that the backup lacks. Until that is over,
+    /// After a restore or a loss of changes, a cut-off server may go by any origin or grace. Until that is over,
     /// every publisher must count as rerouted at this version, which is not done.
     pub fn restore_awaits(&self) -> Option<u64> {
         self.origins.restore_awaits()
@@ -47,14 +47,22 @@ impl Intake {
         self.origins.recall(stored);
     }
 
-    /// Call it for each table that is installed. One that `is_restored` came from an earlier network, whose leases edges
-    /// may still hold.
-    pub fn notice_table(&mut self, now: Time, is_restored: bool) {
+    /// Call it for each table that is installed, with its first version after any restore or loss of changes, or else 0.
+    pub fn notice_table(&mut self, now: Time, resumed_at: u64) {
         // A table that it has not seen begin may have been kept from an earlier network by another intake.
-        self.has_first_table = !is_restored && (self.has_first_table || self.node.table.installed() == 1);
-        if is_restored {
-            self.origins.notice_restore(now);
+        self.has_first_table = resumed_at == 0 && (self.has_first_table || self.node.table.installed() == 1);
+        self.origins.notice_loss(now, resumed_at);
+    }
+
+    /// An operator has approved a first file as it stands, and nothing on this machine shows an earlier network.
+    pub fn notice_first_approval(&mut self) {
+        if self.is_founder() && !self.replication.has_met_earlier_network() {
+            self.origins.know_all();
         }
+    }
+
+    pub fn knows_all_origin_leases(&self) -> bool {
+        self.origins.knows_all()
     }
 
     /// Origin leases that it does not know of are waited out as if they had this term, unless its own is longer.
@@ -98,6 +106,12 @@ impl Intake {
         self.origins.handle_written(now);
     }
 
+    /// Whether this index has had no earlier process, and the voters are the first.
+    fn is_founder(&self) -> bool {
+        let quorum = self.replication.quorum();
+        quorum.epoch() == 1 && quorum.voters().since == 0
+    }
+
     fn process_at(&self, index: u8) -> Option<u64> {
         let report = self.roster().has(index).then(|| self.replication.quorum().latest(index)).flatten();
         report.filter(|(report, _)| report.recovered).map(|(report, _)| report.nonce.incarnation)
@@ -124,16 +138,14 @@ impl Intake {
             voters: quorum.voters(),
             processes: self.processes(),
             confirmed_as_of: quorum.confirmed_as_of(now),
-            table_done: self.table_done(),
+            // Only a version that is installed has shown whether it follows a loss.
+            table_done: self.table_done().min(self.node.table.installed()),
             step_horizon: clocks.horizon(now, ORIGIN_STEP),
             lease_horizon: clocks.horizon(now, lease_wait(STALENESS_BOUND)),
         };
         let is_first_network = self.has_fresh_keys || self.has_first_table && !self.began_with_table;
-        if is_first_network && quorum.epoch() == 1 && outlook.voters.since == 0 {
+        if is_first_network && self.is_founder() {
             self.origins.notice_birth();
-        }
-        if self.node.lease.is_valid(now) {
-            self.origins.notice_version(self.node.table.installed());
         }
         self.origins.tick(now, &outlook);
         self.origins.graces.tick(now, quorum.saved(), self.receipts.done(), clocks);

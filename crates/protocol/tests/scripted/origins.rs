@@ -334,9 +334,9 @@ fn only_a_network_whose_table_was_begun_afresh_knows_of_no_earlier_leases() {
         net.acknowledged_change(0, b"a");
         net.run(secs(1));
         // An edge may show only later that the table is a restored one.
-        for is_restored in [false, is_restored] {
+        for resumed_at in [0, if is_restored { net.table(0).version + 1 } else { 0 }] {
             (0..3).for_each(|intake| {
-                net.with_intake(intake, |intake, now, _| intake.notice_table(now, is_restored))
+                net.with_intake(intake, |intake, now, _| intake.notice_table(now, resumed_at))
             });
             net.run(secs(1));
         }
@@ -597,7 +597,7 @@ fn empty_intakes_that_are_handed_a_kept_table_take_it_for_no_first_networks() {
     (0..3).for_each(|intake| net.restart(intake));
     net.run(secs(15));
     assert!(net.all_have(version), "the script has missed its aim");
-    (0..3).for_each(|intake| net.with_intake(intake, |intake, now, _| intake.notice_table(now, false)));
+    (0..3).for_each(|intake| net.with_intake(intake, |intake, now, _| intake.notice_table(now, 0)));
     let next = net.acknowledged_change(0, b"c");
     net.run_while(secs(20), |net| net.routes_done() < next);
 }

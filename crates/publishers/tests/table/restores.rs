@@ -164,3 +164,22 @@ fn a_forced_backup_brings_what_servers_may_still_go_by() {
         network.push(&backup, true).unwrap();
     }
 }
+
+#[test]
+fn the_version_after_each_loss_outlasts_its_approval_and_a_snapshot() {
+    let new = Network::with(&["a"]);
+    let restored = Network::founded_on(&new.pull());
+    assert_eq!([new.intake.resumed_at(), restored.intake.resumed_at()], [0, 1]);
+    for mut network in [new, restored] {
+        for _ in 0..2 {
+            network.skip_versions();
+            let version = network.intake.version();
+            network.run(&[Operation::Approve {}]).unwrap();
+            network.reload();
+            if network.intake.is_restored() {
+                network.pass_a_replaced_table();
+            }
+            assert_eq!(network.intake.resumed_at(), version);
+        }
+    }
+}

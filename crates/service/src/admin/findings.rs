@@ -42,8 +42,9 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
     let places = intake.misrouting.iter().chain(&unknown).collect();
     if intake.awaits_lost_leases {
         let advice = format!(
-            "a server that is cut off may go by an origin or `serve_stale_s` from before the restore. No receipt is done for up \
-             to {} more minutes. If every server that runs is in `larkspur status --servers`, use `larkspur node give-up --unlisted`",
+            "a server that is cut off may go by an origin or `serve_stale_s` that was lost in a restore or with intakes' \
+             disks. No receipt is done for up to {} more minutes. If every server that runs is in `larkspur status --servers`, \
+             use `larkspur node give-up --unlisted`. Then give up by name any listed server that is off",
             intake.misrouting_for_s.div_ceil(60)
         );
         add("lost_leases", &advice, places);

@@ -18,7 +18,8 @@ const ABSENT_AFTER: Duration = Duration::from_secs(4);
 const ABSENT: &str =
     "Edges that are out of touch serve nothing from cache until they have it. See `larkspur status`.";
 const LOST_LEASES: &str = "Purges apply, but no receipt is done while a server may hold an origin lease from before the \
-                           restore. `larkspur status` says how to end that wait.";
+                           restore or the loss of intakes' disks. If every server is in `larkspur status --servers` \
+                           or off, end that wait with `larkspur node give-up --unlisted`.";
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Awaited {
@@ -76,7 +77,7 @@ impl Awaited {
         let Service { clock, confirmation, protocol, shutdown, .. } = service;
         let (saved_at, mut progress) = (clock.now(), confirmation.in_force.subscribe());
         loop {
-            let TableProgress { table_done, routes_done, restore_awaits, last_revocation } =
+            let TableProgress { table_done, routes_done, restore_awaits, knows_leases, last_revocation } =
                 *progress.borrow_and_update();
             let rerouted_at = rerouted_at.max(restore_awaits.filter(|_| sets_terms).unwrap_or(0));
             let revocation =
@@ -94,7 +95,11 @@ impl Awaited {
             let has_leases = revocation.is_some_and(|it| now < it.saved_by + lease_wait(STALENESS_BOUND));
             if table_done >= version && routes_done >= rerouted_at && !has_leases && grace_s.is_none() {
                 let message = (now - saved_at > ABSENT_AFTER && revocation.is_none()).then_some(ABSENT);
-                let message = restore_awaits.map(|_| LOST_LEASES).or(message).map(String::from);
+                let message = restore_awaits
+                    .filter(|_| !knows_leases)
+                    .map(|_| LOST_LEASES)
+                    .or(message)
+                    .map(String::from);
                 return Ok(Changed { version, error: None, message });
             }
             if now >= saved_at + patience {

@@ -2,11 +2,11 @@
 
 use anyhow::anyhow;
 use http::{Method, StatusCode};
-use larkspur_protocol::{EdgeId, IDS_IN_A_MESSAGE, OperatorsWord, ServerName, Standing};
+use larkspur_protocol::{EdgeId, GIVE_UP_WAIT, IDS_IN_A_MESSAGE, OperatorsWord, ServerName, Standing};
 use larkspur_publishers::{AuditAction, Operation, OperatorRole, check_edge_name};
 use larkspur_service::servers::{ServerPage, ServerQuery, page_size};
 use larkspur_service::{IntakeEntry, Secrets, random_u64};
-use larkspur_types::{Drain, DrainKind};
+use larkspur_types::{Drain, DrainKind, Time};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -80,6 +80,7 @@ pub async fn give_up(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Res
     visit.require(OperatorRole::Administrator)?;
     let (deadline, given_up) = (visit.came + visit.patience()?, visit.json(body).await?);
     visit.require_majority()?;
+    let GivenUp { unlisted, .. } = given_up;
     let (words, whom) = match given_up {
         GivenUp { server: None, unlisted: true } => {
             (vec![OperatorsWord::UnlistedAreOff], "every unlisted server".into())
@@ -89,8 +90,34 @@ pub async fn give_up(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Res
         }
         _ => return Err(ApiError::BadRequest("give either `server` or `\"unlisted\": true`".into())),
     };
+    let off_until = visit.came + GIVE_UP_WAIT;
+    if deadline <= off_until {
+        let seconds = GIVE_UP_WAIT.as_secs();
+        return Err(ApiError::BadRequest(format!("a give-up takes {seconds} s, so allow a longer timeout")));
+    }
     // Intakes of 0.5.0 could not read a new action.
     visit.note(AuditAction::ChangeIntakes, format!("asked to give up {whom}")).await?;
+    while visit.service.clock.now() < off_until {
+        intakes::pause(visit, deadline).await?;
+    }
+    tell_intakes(visit, words, deadline).await?;
+    if unlisted {
+        // Only now has this intake read the others' leases.
+        let ids = intakes::ask(visit, |machine, _| Some(Ok(machine.core().unlisted_holders()))).await?;
+        tell_intakes(visit, are_off(&ids), deadline).await?;
+    }
+    Ok(json_reply(StatusCode::OK, &json!({})))
+}
+
+fn are_off(ids: &[(EdgeId, u64)]) -> Vec<OperatorsWord> {
+    ids.chunks(IDS_IN_A_MESSAGE).map(|ids| OperatorsWord::AreOff(ids.into())).collect()
+}
+
+async fn tell_intakes(
+    visit: &OperatorRequest<'_>,
+    words: Vec<OperatorsWord>,
+    deadline: Time,
+) -> Result<(), ApiError> {
     for word in words {
         let number = random_u64();
         let tell =
@@ -99,15 +126,13 @@ pub async fn give_up(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Res
             intakes::pause(visit, deadline).await?;
         }
     }
-    Ok(json_reply(StatusCode::OK, &json!({})))
+    Ok(())
 }
 
 async fn words_for(visit: &OperatorRequest<'_>, name: &str) -> Result<Vec<OperatorsWord>, ApiError> {
     let name = name.parse().map_or_else(|_| ServerName::Enrolled(EdgeId::named(name)), ServerName::Address);
     match intakes::ask(visit, move |machine, now| Some(Ok(machine.core().lease_holders(now, name)))).await? {
-        (silent, _) if !silent.is_empty() => {
-            Ok(silent.chunks(IDS_IN_A_MESSAGE).map(|ids| OperatorsWord::AreOff(ids.into())).collect())
-        }
+        (silent, _) if !silent.is_empty() => Ok(are_off(&silent)),
         (_, true) => Err(intakes::conflict(anyhow!("that server has been heard in the last few seconds"))),
         (_, false) => Err(ApiError::NotFound(
             "this intake waits for no server of that name or address: see `larkspur status` on each intake",

@@ -81,7 +81,7 @@ impl DrainArgs {
 
 #[derive(clap::Args)]
 pub struct GiveUpArgs {
-    /// Its name or address, as `larkspur status` shows it. Its cache must be off too
+    /// Its name or address, as `larkspur status` shows it. It and its cache must stay off until this returns, in about 10 s
     #[arg(required_unless_present = "unlisted", conflicts_with = "unlisted")]
     server: Option<String>,
     /// Every server that `larkspur status --servers` does not list, as after a restore
@@ -96,7 +96,7 @@ pub struct GiveUpArgs {
 
 impl GiveUpArgs {
     pub fn send(self) -> Result<ExitCode> {
-        const DONE: &str = "The intakes have taken your word. If such a server still runs, it can serve a former origin's \
+        const DONE: &str = "The intakes have taken your word. If such a server ran meanwhile, it can serve a former origin's \
                             pages, or stale ones, after receipts say done, until its origin lease ends.";
         let Self { server, unlisted, timeout_s, operator } = self;
         let body = json!({"server": server, "unlisted": unlisted}).to_string().into();

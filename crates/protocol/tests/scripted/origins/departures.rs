@@ -122,6 +122,29 @@ fn a_word_on_unlisted_servers_leaves_the_wait_for_a_listed_one() {
 }
 
 #[test]
+fn each_loss_holds_every_receipt_until_both_unlisted_and_listed_servers_are_accounted_for() {
+    let (mut net, [edge, _]) = network(3);
+    let holding =
+        |net: &Net| (0..3).filter(|&it| net[it].intake().unwrap().restore_awaits().is_some()).count();
+    for is_cut_off in [false, true, false] {
+        net.run(secs(5));
+        if is_cut_off {
+            net.isolate(&[edge]);
+        }
+        let version = net.table(0).version + 1;
+        (0..3).for_each(|it| net.with_intake(it, |intake, now, _| intake.notice_table(now, version)));
+        assert_eq!(net.acknowledged_change(0, b"b"), version);
+        net.run_while(secs(20), |net| holding(net) == 3);
+        assert!(is_heeded(&mut net, OperatorsWord::UnlistedAreOff));
+        if is_cut_off {
+            net.run_while(secs(20), |net| holding(net) == 3);
+            net.heal();
+        }
+        net.run_until(secs(5), |net| holding(net) == 0);
+    }
+}
+
+#[test]
 fn giving_up_an_intake_after_a_power_cut_costs_no_wait_and_forgets_no_lease() {
     let (mut net, [edge, _]) = network(3);
     net.step = ms(1);
