@@ -92,3 +92,78 @@ These are the remedies in the Python tests. The changed checker judged the seven
 | nginx's HTTP/2, `SweptVarnish`, and another program on a cache's former port | Not done. |
 
 Later, `unordered_at_start_us` took the tighter formula, after the looser one had failed the checker's own test. The scripted network exempts only catch-up messages with at most four signatures. Hostile chunks have true, absent and false signatures, and the test that stray frames die out is back, with signed frames. The excuse for [a held-back read](bugs/checker-blamed-a-held-back-read.md) was read by a second model, which found it no wider than the documented behaviour.
+
+## Second review: the changes after 7abfcff4
+
+Another model reader, who wrote none of the changes, read every test, rig, checker and model that changed after 7abfcff4. It ran nothing, so each risk below is inferred from the code.
+The last commit that it read is 3f9425f9. This section describes those commits.
+
+### Weaker, with the system still to fix
+
+| Change | What now passes unnoticed | What would make it as strict |
+|---|---|---|
+| `a_transit_city_whose_link_carries_twice_the_purges_…` passed, and is now an expected failure. Signed frames broke it. | Any lateness in that city, however long. The known issues say "a second or two", the journal saw up to 4.7 s, and nothing holds it to either. | Fix [the repairs on that link](signed-frames.md#thin-links), and remove the mark. Until then, add a plain test of the same run that demands `is_safe` and `catch-up`, and bounds its tail at the present figure. |
+
+### Weaker without need
+
+| Change | What now passes unnoticed | What would make it as strict |
+|---|---|---|
+| The lab's `no-over-purge` and `kept` allow a sweep beside a one-way delay of over 3 s (`silences`). Seeds 8201242 and 8301512 pass only by this. | The excuse is sound while the peer is silent, but it lasts for the whole fault. A peer whose reports have long been arriving 4 s late is heard, and answers within the 10 s. A sweep there is the bug that was just fixed, and it is excused. | Count the peer as silent only from the delay's start until that delay has passed once. After that, excuse only a round trip of over 10 s. Test both sides, and keep the two seeds as tests. |
+| `test_tiers` runs after the caches' other suites, since it failed `no-over-purge` beside them | Its limits are the same, but its load was lowered after a failure whose [cause is only inferred](bugs/a-starved-benchmark-of-tiers-failed.md). Other checks still run beside it, so it can fail again. | Record the machine's stalls and excuse only those, as `tests/promises` does. Then run it beside the others again. |
+| `right_page` excuses a fallback with no request until 5 s after the origin was down | It covers an outage from its first moment, and one of any length, though an edge holds back only after failures. | Also demand an earlier read at that edge or its shield that met this outage. |
+| Traffic Server's `…_gives_up_waiting_for_another` releases the first fetch after 0.4 s | The former test could never pass. But this one misses a reader who gives up later, and on a slow machine it passes though no reader waited. | Hold one of the 20 rounds for 5 s. |
+| `an_edge_that_starts_in_a_split_…` stops the edge with TERM, and used to kill it | The fix needs that. But no real process now shows a 503 after a crash that left no usable lease. Only a unit test of `KeptLease` does. | Add a case with KILL that removes the edge's file in `/dev/shm`, as a reboot would. |
+| `the_longest_wait_of_the_heaviest_connection_…` calls `make_room`, since `trim` is gone | The order of eviction is no longer tested through `displace_greedy`, which took its place. They share `heaviest`. | Run the same case through both, with waits that count as greedy. |
+
+### Weaker, and forced by a fix
+
+| Change | The fix | What would make it as strict as it can be |
+|---|---|---|
+| `Machines::approve`, `keep_only_the_tables`, `lose_every_disk` and `tests/install/deployed` run `node give-up --unlisted` | A restore holds receipts | Their assertions are the same, and a new test shows the hold. None shows that receipts come by themselves once the wait is over. Add that on a scripted clock. |
+| The scripted network and the simulator give every restarted edge its lineage | An address alone proves no process's end | Only one scripted test loses it. Let the simulator's edges sometimes return without their folder. |
+| `revoking_takes_the_bound` adds the longest grace | A revocation outwaits serve-stale | It is as the first review asked. In a run with frequent faults, nearly every revocation is within the 130 s. |
+| A long catch-up is 393,216 keys, and was 420,864. A chunk's piece may exceed a datagram by four signatures. | Signed frames | The first is exact. The second covers any catch-up message, and could name only the last piece. |
+| Checkpoints rest for 9 times their work, not 400 | They stay 5 s apart | It asserts the new rule as exactly. |
+
+### As strict
+
+| Change | Why |
+|---|---|
+| Former expected failures: read-only disks, the borrowed label, false purges, the reboot among slow peers, a restore's lost origin, and nginx's default query and trailer | Each demands as much or more. The trailer's page is no longer warmed, since it is not kept, and a harmless trailer must be. |
+| `forged_frames_die_out_…` | It is split in two. Signed frames keep its assertions, and unsigned ones must have no effect. |
+| `one_word_from_the_operator_…` and `the_operators_word_may_go_…` | Their wiped cases asserted the bug. All cases now also say whether a loss is reported. |
+| The model of disks | It gains a fault. A disk that is given up may cause an alarm, and nothing changes without that fault. |
+| The simulator's `receipt`, `unordered_at_start_us`, its check of applied frames, and its cost of signatures | These are stricter. |
+| `no_over_purge`, `unsure_never_serves`, `refuses` and `any_majority_serves` | These are stricter, and have doctored records. |
+| Escalation after a shield's refusal, TLS to a shield, Traffic Server's dead socket, ambiguous `PURGE`s, the clocks' leaps, arrival times on every lane, and hostile chunks | They have more cases or assertions. |
+| `called_at`, labels' addresses, `came`, `folders`, `batches`, the scripted table, the liar, a frame's size, and more publishers for serve-stale | They follow a changed interface or set-up. The wire's golden file only gains lines. |
+
+### New tests that can fail by chance or under load
+
+| Test | How it fails | The edit |
+|---|---|---|
+| `test_a_page_with_tags_in_a_trailer_that_was_not_announced_is_not_kept` in `test_children.py` | A shield that is 0.3 s late has the trailer before it replies, and adds `Trailer`. The test forbids that header. | Replace `self.assertIsNone(child.get(self.path).headers["Trailer"])` with `child.get(self.path)`. The last assertion still shows the bug. |
+| `a_list_waits_out_what_its_earlier_batches_have_cost` | `--timeout 2` at one intake fails on a stall or a 503 of 2 s. | Use `--purges-per-s 250` and `--timeout 20`. The wait is still longer than the timeout. |
+| `an_edge_that_joined_with_a_private_authority_passes_purges_on` | It sends one `PURGE`, and the edge gives the one intake with TLS 3 s. | Send it inside `eventually` until it gets 200. Without the fix it never does. |
+| `test_an_error_page_with_a_ttl_leaves_the_copy` and `test_it_stands_in_when_the_origins_name_does_not_resolve` | `wait=connected` passes over a starved agent, and the next read is a hit. | After each of the three purges, repeat the read until it is no hit, and judge that reply. Hits leave the count of requests alone. |
+| `copies_that_are_evicted_as_soon_as_they_are_read_…` | Sixty threads make 600 reads. One that takes the disk 2 s, or finds the edge unconfirmed, sends no validator. | Repeat the parallel pass inside `eventually`, until one pass adds 600 conditional requests. Call `until_ready(true)` before each. |
+| `after_a_power_cut_each_copy_is_revalidated_once_…` | A sync of over 7 s at the last stop leaves the journal open, so the last scan costs 10. | Repeat the last stop, start and scan inside `eventually`, until the scan costs 0. |
+| `test_one_that_loses_the_module_and_is_paused_…` | Its one receipt has 4 s, and the agent's report may not have reached the intake. | Before it, add `eventually("a receipt waits", lambda: self.receipt(1)["servers"].get("unguarded"))`, as its siblings do. |
+| `an_edge_that_crashes_in_a_split_goes_on_asking_the_origin` | It waits for any saved table. If a second version comes, that is saved up to 60 s later, and the crash then gives 503. | Stop the intakes first. Then wait until bytes 8 to 16 of the file, little-endian, equal the edge's `table_version`. |
+| `one_wrong_wall_clock_…` | Its last purge has one try, and may get 202 or 503. | Put the last comparison inside `eventually`. |
+| `a_burst_of_slow_downloads_…` | It reads `disk_reads` once, and slow reads end after their readers have gone to the origin. | Wait for `disk_reads > 3` with `eventually`, before the check of memory. |
+| `drops_that_pile_up_while_the_agent_is_away_…` | Its keys are random. Once the drops are applied, the ledger mistakes one of 500 bystanders in roughly one run of several thousand. | Loop `for allowed in [0, 2]`, and demand that at most `allowed` bystanders get `Refetch`. The first pass, which shows the bug, stays exact. |
+
+### New tests that show less than they seem to
+
+Each new test asserts something.
+
+| Test | The gap | The edit |
+|---|---|---|
+| `an_edge_keeps_to_its_memory_with_12_000_publishers_…` | It is ignored, and allows 15% more than `memory_mib`. It failed at 242 MiB of 192. It passes at 216 after a fix, but also with half the requests. | Run it with the first number of requests. |
+| `a_drain_shows_as_soon_as_it_is_in_force` | A `/readyz` that always says 503 passes. | After each undrain, wait for 200. |
+| `an_intake_recovers_again_when_the_hypervisor_…` | If the one `status` call fails, `epoch` is `None`, and any epoch passes. | Read it inside `eventually` until it is a number. |
+
+### What was done about it
+
+The new tests that could fail by chance got these edits, and the test of memory has its first number of requests again. The weaker tests are as the review found them.

@@ -37,3 +37,7 @@ None of these was built.
 | Draw a branch's name again if its short form is known | In a fork the other name is the very thing that was forgotten. A wider name changes the form of IDs |
 | Hold `done`, or issue old IDs, beside an intake of 0.4.0 or earlier | Those speak another wire version. The upgrade's steps stop them first |
 | Give a restored network a later identity when a stranded server shows one | Every log and ID is bound to the identity. Writing it into backups looks simpler, and is untried |
+
+## The choice that is left
+
+A sweep could send a strong `ETag` again, while an unconfirmed server still fetches whole pages. A power cut would then cost 304s, and sweeping in place of emptying would keep the bodies. The price is an old page where a hard purge is lost for good and the origin has kept a strong `ETag` for a changed page. It is untried.

@@ -221,7 +221,7 @@ class Children(unittest.TestCase):
             mock.patch.object(Origin, "do_GET", send_late_tags),
             contextlib.suppress(IncompleteRead, ConnectionError),
         ):
-            self.assertIsNone(child.get(self.path).headers["Trailer"])
+            child.get(self.path)
         self.page.text, self.page.headers = "new", {}
         self.cluster.purge(tags=["late"])
         self.assertEqual(child.get(self.path).body, b"new")

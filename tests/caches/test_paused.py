@@ -20,5 +20,6 @@ class Nginx(test_restarts.Site):
         os.killpg(self.processes["cache"].pid, signal.SIGSTOP)
         os.killpg(self.processes["agent"].pid, signal.SIGCONT)
         eventually("the agent has noticed", lambda: self.details()["cache_fault"])
+        eventually("a receipt waits", lambda: self.receipt(1)["servers"].get("unguarded"))
         receipt = self.receipt(4)
         self.assertEqual((receipt["done"], receipt["servers"].get("unguarded")), (False, 1))

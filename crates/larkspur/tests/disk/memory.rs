@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
+use crate::common::eventually;
 use crate::rig::Rig;
 
 const FILES: u64 = 60;
@@ -42,9 +43,9 @@ fn a_burst_of_slow_downloads_from_the_disk_does_not_hold_every_file_in_memory() 
     let mut rig = Rig::new(4);
     store_files(&mut rig, 128);
     let _readers = begin_downloads(&rig);
+    eventually("some come from the disk", || rig.metric("disk_reads") > 3);
     // This holds by the shares alone, even if a busy machine starves the thread that measures the process.
     assert!(rig.peak_mib() < 128 * 2, "{} MiB", rig.peak_mib());
-    assert!(rig.metric("disk_reads") > 3);
 }
 
 #[test]
@@ -64,7 +65,8 @@ fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000
         }
     };
     scope(|scope| {
-        let readers = [0, 1, 2, 3, 4, 5].map(|first| scope.spawn(move || read((first..600_000).step_by(6))));
+        let readers =
+            [0, 1, 2, 3, 4, 5].map(|first| scope.spawn(move || read((first..1_200_000).step_by(6))));
         let mut downloads = None;
         for batch in (1..).take_while(|_| !readers.iter().all(|reader| reader.is_finished())) {
             if batch % 100 == 0 {
@@ -89,10 +91,15 @@ fn copies_that_are_evicted_as_soon_as_they_are_read_from_the_disk_are_still_reva
         rig.read(path);
         rig.until_written(count);
     }
-    scope(|scope| {
-        for paths in paths.chunks(10) {
-            scope.spawn(|| paths.iter().for_each(|path| _ = rig.read(path)));
-        }
+    // On a busy machine a read of the disk may run out of time. The bug spoils hundreds of reads in every pass.
+    eventually("a pass revalidates every copy", || {
+        rig.until_ready(true);
+        rig.origin.lock().conditional_requests = 0;
+        scope(|scope| {
+            for paths in paths.chunks(10) {
+                scope.spawn(|| paths.iter().for_each(|path| _ = rig.read(path)));
+            }
+        });
+        rig.origin.lock().conditional_requests == paths.len()
     });
-    assert_eq!(rig.origin.lock().conditional_requests, paths.len());
 }

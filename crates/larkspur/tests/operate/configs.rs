@@ -49,8 +49,8 @@ fn an_edge_that_joined_with_a_private_authority_passes_purges_on() {
     let _edge = site.start("edge-oslo/edge");
     site.await_status(4, |status| status["ready"] == true);
 
-    let purge = client().request("PURGE".parse().unwrap(), format!("http://{listen}/"));
-    let reply = purge.header("host", "a.example").bearer_auth(&machines.tokens[0]).send().unwrap();
-    let (status, text) = (reply.status(), reply.text().unwrap());
-    assert_eq!(status, 200, "{text}");
+    eventually("a purge is passed on", || {
+        let purge = client().request("PURGE".parse().unwrap(), format!("http://{listen}/"));
+        purge.header("host", "a.example").bearer_auth(&machines.tokens[0]).send().unwrap().status() == 200
+    });
 }

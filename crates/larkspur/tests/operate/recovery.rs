@@ -178,7 +178,11 @@ fn an_intake_recovers_again_when_the_hypervisor_says_that_it_was_moved_or_restor
     machines.daemons[0] = Some(Daemon(command.spawn().unwrap()));
     machines.restart(&[1, 2, EDGE]);
     machines.site.await_status(0, |status| status["ready"] == true);
-    let epoch = machines.site.status(0)["intake"]["epoch"].as_u64();
+    let mut epoch = None;
+    eventually("it shows its epoch", || {
+        epoch = machines.site.status(0)["intake"]["epoch"].as_u64();
+        epoch.is_some()
+    });
     page.write_all_at(&[1], 16).unwrap();
     machines.site.await_status(0, |it| it["intake"]["epoch"].as_u64() > epoch && it["ready"] == true);
     machines.purge(0, &machines.tokens[0], "a.example");

@@ -129,9 +129,13 @@ fn an_edge_that_is_cut_off_asks_the_origin_for_its_lease_and_then_refuses() {
 fn an_edge_that_crashes_in_a_split_goes_on_asking_the_origin() {
     let mut machines = start(Machines::prepare());
     let table = machines.site.path().join(format!("{0}/data/{0}/edge.process.table", NODES[EDGE]));
-    eventually("it has saved its table", || table.exists());
     machines.site.await_status(EDGE, |status| status["edge"]["awaits_origin_lease"] != true);
     machines.daemons[..EDGE].fill_with(|| None);
+    // The file begins with the network and the version.
+    let saved = || Some(u64::from_le_bytes(*std::fs::read(&table).ok()?.as_chunks().0.get(1)?));
+    machines
+        .site
+        .await_status(EDGE, |status| saved().is_some_and(|it| status["edge"]["table_version"] == it));
     for _ in 0..2 {
         stop_edge(&mut machines, Signal::KILL);
         machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));

@@ -113,6 +113,8 @@ fn one_wrong_wall_clock_neither_prolongs_a_token_nor_shortens_one() {
         eventually("it goes by the others' clocks", || {
             [&brief, &lasting].map(|token| machines.site.purge(2, token)) == [401, 200]
         });
-        assert_eq!([&brief, &lasting].map(|token| machines.site.purge(0, token)), [401, 200]);
+        eventually("the others go by theirs", || {
+            [&brief, &lasting].map(|token| machines.site.purge(0, token)) == [401, 200]
+        });
     }
 }

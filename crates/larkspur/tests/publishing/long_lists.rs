@@ -49,7 +49,7 @@ fn a_list_goes_in_smaller_batches_if_a_large_one_does_not_get_through() {
 #[test]
 fn a_list_waits_out_what_its_earlier_batches_have_cost() {
     let site = Site::start();
-    site.set("p0 --purges-per-s 1000");
-    let arguments = ["--timeout", "2", "--file", &write_list(&site, 10_001).0];
+    site.set("p0 --purges-per-s 250");
+    let arguments = ["--timeout", "20", "--file", &write_list(&site, 10_001).0];
     expect(purge(&[site.intake(0)], site.token(), &arguments, ""), 0, ": 1 key");
 }

@@ -401,9 +401,13 @@ fn drops_that_pile_up_while_the_agent_is_away_spare_other_pages() {
     // Their keys fill the inbox.
     (8500..75_000).for_each(|page| drop(fill(page)));
     dropped.iter().for_each(|stamp| site.cache.0.drop_copies(stamp.as_bytes(), true));
-    for _ in 0..2 {
+    // Once the drops are applied, the ledger mistakes about one key in a million.
+    for mistakes in [0, 2] {
         assert!(dropped[..500].iter().all(|stamp| site.cache.verdict(stamp) == Verdict::Refetch));
-        assert!(bystanders.iter().all(|stamp| site.cache.verdict(stamp) != Verdict::Refetch));
+        assert!(
+            bystanders.iter().filter(|stamp| site.cache.verdict(stamp) == Verdict::Refetch).count()
+                <= mistakes
+        );
         site.agent.purger().keep_up();
     }
 }
