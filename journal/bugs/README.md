@@ -72,6 +72,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A flood's refusals held up other publishers over HTTP/2](refusals-held-up-other-publishers.md)
 - [A folder whose name ends in a comma emptied the host](a-comma-emptied-the-host.md)
 - [A forced push forgot a backup's former origins](forced-push-forgot-former-origins.md)
+- [A forced push left a revoked token working](a-forced-push-left-a-revoked-token-working.md)
 - [A foreign folder replaced the table](a-foreign-folder-replaced-the-table.md)
 - [A former customer's token purged the site of the next one with its ID](reused-id-keeps-a-former-token.md)
 - [A former key's signature spoilt a chunk](a-former-keys-signature-spoilt-a-chunk.md)
@@ -115,6 +116,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A late report led a restore back into the lost network](a-late-report-undid-a-restore.md)
 - [A late rule brought back a purged page in Traffic Server](a-late-rule-reopened-traffic-servers-fallback.md)
 - [A length that was stated twice lost the reply](a-length-stated-twice.md)
+- [A line that returned after an upgrade lost a token](a-line-that-returned-after-an-upgrade-lost-a-token.md)
+- [A link that a token bucket shapes can pass for ample](a-shaped-link-passes-for-ample.md)
 - [A log reader that stopped hung every node](a-log-that-nobody-reads.md)
 - [A log that was damaged before it had joined a network was refused for good](damaged-blank-log-taken-for-foreign.md)
 - [A lost gate dropped bodies that no purge matched](a-boot-without-a-checkpoint.md)
@@ -135,6 +138,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A new agent took a paused, unguarded cache for a dead one](a-new-agent-took-a-paused-cache-for-a-dead-one.md)
 - [A new disk discarded all that it had copied](a-new-disk-discarded-what-it-had-copied.md)
 - [A new intake counted a returning server twice](a-returning-server-was-counted-twice.md)
+- [A new network in read-only folders held every receipt](new-network-in-read-only-folders-held-receipts.md)
 - [A new or returning node took a replaced packet key for 2 s](late-node-keeps-a-revoked-key.md)
 - [A new publisher got a former one's receipts](a-former-publishers-receipts.md)
 - [A new publisher read the history of a former one with its ID](reused-id-reads-former-history.md)
@@ -158,9 +162,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A purge of a prefix took a loose pattern of hosts](a-prefix-purge-took-a-loose-host-pattern.md)
 - [A purge of one variant dropped the others if `Vary` had no spaces](a-vary-without-spaces-dropped-other-variants.md)
 - [A purge sent readers back to an older copy](a-purge-uncovered-an-older-copy.md)
+- [A push after a renaming took a detached token](a-push-after-a-renaming-took-a-detached-token.md)
 - [A push left an administrator whose line had been taken out](master-copy-leaves-an-operator.md)
 - [A push waited for another publisher's change of origin](push-waits-for-anothers-origin.md)
+- [A query that `try_files` or `error_page` supplied escaped the purge of its path](a-query-that-try-files-supplied-escaped-the-purge.md)
 - [A query that an `if` or a `rewrite` supplied escaped the purge of its path](a-query-that-a-script-supplied-escaped-the-purge.md)
+- [A quick DNS failure gave 502 despite serve-stale](a-quick-dns-failure-gave-502.md)
 - [A range used up a link that works once](a-range-used-up-a-one-time-link.md)
 - [A read that outlasted a restore left an old page as a hit](a-read-outlasted-a-restore.md)
 - [A reboot among slow peers had every copy fetched again](a-reboot-among-slow-peers-swept.md)
@@ -200,6 +207,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A retry by VCL repeated the backend that the shield had just asked](an-operators-retry-repeated-the-failing-backend.md)
 - [A revalidation gave one reader's cookie to another](a-cookie-crossed-a-304.md)
 - [A revocation cut off edges that reached the intakes only through others](packet-key-on-a-detour.md)
+- [A revocation in a backup missed a moved child](a-revocation-in-a-backup-missed-a-moved-child.md)
 - [A revocation in a backup missed stopped children](a-revocation-in-a-backup-missed-stopped-children.md)
 - [A revocation in a master copy was lost](master-copy-revokes-nothing.md)
 - [A revocation took another publisher's token](a-revocation-took-another-publishers-token.md)
@@ -218,6 +226,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A sheet of prefixes was purged as single URLs](a-sheet-of-prefixes-purged-urls.md)
 - [A sheet's row with its URL in the wrong column was skipped](a-url-in-the-wrong-column.md)
 - [A shield asked in another version of HTTP than its child](a-shield-asked-in-another-version.md)
+- [A shield breaks off a page with a tag in an unannounced trailer](a-shield-breaks-off-a-page-with-an-unannounced-trailer.md)
 - [A shield gave a waiting child the copy that the awaited purge had killed](a-waiting-child-got-a-purged-copy.md)
 - [A shield mixed what an nginx child kept apart by cache zone](a-shield-mixed-a-childs-zones.md)
 - [A shield mixed what its child kept apart](a-shield-mixed-what-its-child-kept-apart.md)
@@ -279,7 +288,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An edge that restarted without a path to an intake never joined](joining-without-an-intake.md)
 - [An edge that started in a split emptied its cache at the heal](start-in-a-split-lost-the-cache.md)
 - [An edge that started in a split was not waited for](an-edge-that-starts-in-a-split-is-not-waited-for.md)
+- [An edge that was given up started again on its old lease](given-up-edge-borrowed-its-lease.md)
 - [An edge that was off at a restore on clocks that had gone back stays out](edge-stays-out-after-clocks-went-back.md)
+- [An edge with no `data` hung a change of origin after a crash](edge-with-no-folder-had-no-lineage.md)
 - [An edge with no disk kept every purge](an-edge-with-no-disk-kept-every-purge.md)
 - [An edge would not start on a read-only disk](a-read-only-disk-stopped-the-edge.md)
 - [An edge's record of its routes trusted its disk and its name](an-edges-record-and-its-disk.md)
@@ -358,12 +369,14 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Drops that piled up while the agent was away removed other pages](pending-drops-piled-up-on-bystanders.md)
 - [Eras that came late or never](eras-that-never-came.md)
 - [Every read cost the origin a whole download](a-download-for-every-read.md)
+- [Failed starts made an edge forget its crashed process](failed-starts-pushed-out-a-lease.md)
 - [Far servers lost their margin](far-servers-lost-their-margin.md)
 - [Faults that short asks showed](faults-that-short-asks-showed.md)
 - [Folders that were all known to be old revived a revoked token](folders-known-to-be-old-revived-a-token.md)
 - [Forged frames outlived their liar](forged-frames-outlived-their-liar.md)
 - [Former intakes took their purges with them](former-intakes-took-their-purges-with-them.md)
 - [Former voters founded an era](former-voters-founded-an-era.md)
+- [Giving up the unlisted servers ended the wait for a listed one](word-on-unlisted-servers-released-a-listed-one.md)
 - [Header names that collide could abort an edge](colliding-header-names-aborted-an-edge.md)
 - [Headers that VCL appends to piled up over 304s](headers-piled-up-over-304s.md)
 - [Healthy origins were throttled](healthy-origins-were-throttled.md)
@@ -372,9 +385,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [In an upgrade from 0.2.0, a cache that had yet to restart held every receipt](an-upgrade-held-every-receipt.md)
 - [In nginx, a default query escaped the purge of its path](a-default-query-escaped-the-purge-of-its-path.md)
 - [In nginx, a fragment outlived the purge of its rewritten page](a-fragment-outlived-the-purge-of-its-rewritten-page.md)
+- [In nginx, a fragment that was stored alone does not stand in for a soft-purged page's reader](a-fragment-that-was-stored-alone-does-not-stand-in.md)
 - [In nginx, a redirect from the cache behind escaped purges](a-redirect-from-the-cache-behind-escaped-purges.md)
 - [In nginx, a subrequest to the cache behind dropped the reader](a-subrequest-to-the-cache-behind-dropped-the-reader.md)
 - [In nginx, an unrelated `set` made a purge drop queries](an-unrelated-set-made-a-purge-drop-queries.md)
+- [In nginx, signed URLs escaped the purge of their path](signed-urls-escaped-the-purge-of-their-path.md)
 - [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
 - [Intakes with slow disks said that they were ready](slow-disks-stay-ready.md)
 - [Jitter passed for a thin link](jitter-passed-for-a-thin-link.md)
@@ -392,6 +407,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [On a link of under a megabit, gossip took room that catch-up needed](gossip-took-the-room-of-catch-up.md)
 - [On a small edge with many threads, a scan evicted the hot pages](a-scan-evicted-hot-pages.md)
 - [One 503 from the origin cost an unconfirmed Varnish its copy](an-error-replaced-an-unconfirmed-object.md)
+- [One cache before another gave 502 if the publisher's host was not the first forwarded one](two-forwarded-hosts-got-502-in-a-stack.md)
 - [One cache's many sockets hid that another had lost its module](many-sockets-hid-an-unguarded-cache.md)
 - [One client's unfinished uploads had every miss refused](unfinished-uploads-lock-out-misses.md)
 - [One client's unread replies had every HTTP/2 request refused](unread-replies-lock-out-http2.md)
@@ -412,6 +428,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [One small `PURGE` took 630 MiB of an intake](a-path-on-many-hosts.md)
 - [One stalled upload held up every other on its HTTP/2 connection](one-upload-held-up-a-connection.md)
 - [One token for a huge publisher stopped everyone's purges](one-token-stopped-everyones-purges.md)
+- [Only a network's first loss held its receipts](second-loss-held-no-receipt.md)
 - [Operators' VCL restarted the module's own replies](vcl-restarted-the-modules-replies.md)
 - [Path patterns were read as plain text](patterns-read-as-text.md)
 - [Plain drift made a hard purge act as a soft one](drift-softened-a-hard-purge.md)
@@ -453,6 +470,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The history said `done` while an edge could ask a former origin](history-says-done-beside-a-former-origin.md)
 - [The history said `done` while the receipt was open](history-says-done-while-a-cache-is-unguarded.md)
 - [The history was left with one copy](history-left-with-one-copy.md)
+- [The hold after lost disks spoke of a restore](lost-disks-were-called-a-restore.md)
 - [The lab's `saved` asked for too few disks](saved-counted-too-few-voters.md)
 - [The live page counted a joining intake as a voter](the-page-counted-a-joiner-as-a-voter.md)
 - [The loss of an intake cost the history half of a burst](history-lost-half-of-a-burst.md)
@@ -486,6 +504,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Two of Fastly's forms got 200 and missed their page](two-more-requests-that-missed.md)
 - [Two restores never came up once an intake had been moved](restores-after-a-move.md)
 - [Two things that only a Varnish shield does miss some of its child's readers](lines-that-only-a-varnish-shield-has.md)
+- [Under serve-stale, a DNS timeout crashed nginx's worker or made it spin](a-dns-timeout-crashed-nginx.md)
 - [Unread private replies had every miss refused](unread-private-replies-lock-out-misses.md)
 - [Unsigned chunks overflowed the quarantine](unsigned-chunks-overflowed-the-quarantine.md)
 - [Untidy lists still lost keys](more-rows-of-lists-were-dropped.md)

@@ -30,3 +30,5 @@ No link was taken for thin afterwards. At 20 ms two servers still miss, where th
 **Cost.** The kernel notes the time of every datagram. A network card that gathers datagrams for much over 64 µs can hide a link of over about 20 Mbit/s from trains, so that only its overflow shows it. That was not tried on real cards.
 
 **Tests.** `a_burst_is_on_time_with_jitter_…` in the simulator, in whose three runs 21 to 40 of 40 servers missed before, and the tests in `train.rs`, which also have jitter that keeps the order.
+
+**On real processes.** The tester's burst on 40 servers ran in turn on 0.5.0 and at 3f9425f9. Its p95 was 278, 143 and 314 ms before, with 24, 2 and 28 servers late. It was 133, 141 and 135 ms after, with 0, 2 and 0 late. The host starved both second runs.

@@ -4,6 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
+use crate::common::eventually;
 use crate::rig::Rig;
 use crate::{REBOOTED, SUPERSEDED, rig_with_preloaded, supersede};
 

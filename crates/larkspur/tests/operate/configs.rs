@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::client;
+use crate::common::{client, eventually};
 use crate::machines::Machines;
 use crate::site::Site;
 
