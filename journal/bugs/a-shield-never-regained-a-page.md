@@ -6,8 +6,6 @@
 
 **Cause.** The shield passed each child's validator on, and could not store the 304.
 
-**Fix.** If a 304 renews no copy and shows that the page could be stored, the shield fetches it whole, and waiting children join that fetch.
+**Open. One attempt failed.** After a 304 that renewed no copy, the shield fetched the page whole. That is a second request, and is wasted if no other child wants that variant. `tests/caches/compare.py` then found that a shield cost the origin more than none (seeds 121252249 and 121252279), so it was taken out. Sending the first request without the child's validator would cost no second one, and is untried.
 
-**Cost.** One whole fetch. If the page then proves unfit to store, that is repeated every 30 s at most.
-
-**Test.** `a_shield_that_lacks_a_page_regains_it_at_a_childs_revalidation` in `crates/proxy/tests/proxy/tiers.rs`.
+**Test.** `known_issue_a_shield_that_lacks_a_page_…` in `crates/proxy/tests/proxy/tiers.rs`.

@@ -24,7 +24,7 @@ use crate::cache::{Fill, Filled, Object, PartialBody, Unshared};
 use crate::children::Own;
 use crate::flight::{Flight, FlightKey, FlightOutcome};
 use crate::metrics::Unstored;
-use crate::origin::{OriginFailure, OriginReply};
+use crate::origin::OriginFailure;
 use crate::read::ReaderRequest;
 use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
@@ -39,15 +39,13 @@ const MAX_KEYS: usize = 2 * larkspur_keys::MAX_TAGS;
 
 static CONDITIONS: [HeaderName; 2] = [IF_MODIFIED_SINCE, IF_NONE_MATCH];
 
-/// What a fetch asks for. A child's request is always sent as it came, except to fill the cache.
+/// What a fetch asks for. A child's request is always sent as it came.
 #[derive(Clone, Copy, PartialEq)]
 pub enum FetchKind {
     /// The whole page, for its readers and the cache.
     Whole,
     /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
     AsSent,
-    /// The whole page for the cache alone, after a 304 has shown that it could be stored.
-    Fill,
 }
 
 pub struct FetchJob {
@@ -90,7 +88,7 @@ impl FetchJob {
     async fn run(self, leader: oneshot::Sender<Response>) {
         let asker = self.asker();
         let mut answer = match (&self.read.child, self.kind) {
-            (_, FetchKind::Fill) | (None, FetchKind::Whole) => asker.whole().await,
+            (None, FetchKind::Whole) => asker.whole().await,
             (Some(_), _) => asker.for_child().await.map(Some),
             (None, _) => asker.as_sent().await.map(Some),
         };
@@ -288,8 +286,7 @@ impl FetchJob {
             !is_failure && (answer.reply.status != StatusCode::NOT_MODIFIED || read.child.is_none());
         // The mark has the next reader's conditions go to the origin, which alone may answer them.
         let has_conditions = !is_as_sent && CONDITIONS.iter().any(|name| read.headers.contains_key(name));
-        let is_partial = self.is_part_of_storable(&answer.reply);
-        let was_in_vain = wants_part || has_conditions || flight.is_joined() || self.kind == FetchKind::Fill;
+        let was_in_vain = wants_part || has_conditions || flight.is_joined();
         let is_marked = is_page && was_in_vain;
         if is_page {
             self.drop_superseded(answer.reply.status);
@@ -319,38 +316,11 @@ impl FetchJob {
         let body = renewed.map_or(ProxyBody::Stream(reply.body), |(_, body)| body);
         let outcome = if freshness::is_failure(origin_status) {
             FlightOutcome::Declined { origin_status, retry_after: reply.headers.get(RETRY_AFTER).cloned() }
-        } else if is_partial {
-            self.begin_fill();
-            FlightOutcome::Partial { origin_status }
         } else {
             FlightOutcome::Unshared { origin_status, had_credentials }
         };
         let response = reply::assemble(reply.status, reply.headers, body);
         (outcome, Some(self.for_leader(response, &unconditional_range(&read.headers))))
-    }
-
-    /// Whether this answers only a child's own validators, and the whole page could serve others.
-    fn is_part_of_storable(&self, reply: &OriginReply) -> bool {
-        (self.kind, reply.status) == (FetchKind::Whole, StatusCode::NOT_MODIFIED)
-            && self.read.child.is_some()
-            && self.is_confirmed
-            && self.storable(StatusCode::OK, &reply.headers).is_some_and(|it| !it.freshness.is_single_use())
-    }
-
-    /// Takes this flight's place in the list, unless another fetch has done so or has brought the page.
-    fn begin_fill(&self) {
-        let (proxy, read) = (Arc::clone(&self.proxy), Arc::clone(&self.read));
-        let key = self.listed.clone().unwrap_or_else(|| (Arc::clone(&read.key), Variant::default()));
-        let mut flights = self.proxy.flights.lock();
-        if flights.get(&key).is_some_and(|listed| !Arc::ptr_eq(listed, &self.flight))
-            || proxy.held(&read).is_some_and(|held| held.stamp.began() > self.flight.fetch().began())
-        {
-            return;
-        }
-        let flight = Flight::new(proxy.begin_fetch(&read, proxy.clock.now()));
-        flights.insert(key.clone(), Arc::clone(&flight));
-        let (listed, kind) = (Some(key), FetchKind::Fill);
-        drop(Self { proxy, read, flight, listed, kind, ..*self }.start());
     }
 
     /// The origin has answered, so the copy from before this fetch may be out of date even if none replaces it.

@@ -81,10 +81,6 @@ pub enum FlightOutcome {
         origin_status: StatusCode,
         had_credentials: bool,
     },
-    /// Only for that reader too, but the page could be stored. A fetch of it is listed, which the others can join.
-    Partial {
-        origin_status: StatusCode,
-    },
     /// The origin is failing or shedding load. Its reply may name the first reader, so others get only these fields.
     Declined {
         origin_status: StatusCode,

@@ -297,9 +297,7 @@ impl Miss {
             }
             _ if self.read.child.is_some() => own,
             FlightOutcome::Void => None,
-            FlightOutcome::Unshared { origin_status, .. }
-            | FlightOutcome::Partial { origin_status }
-            | FlightOutcome::Declined { origin_status, .. } => {
+            FlightOutcome::Unshared { origin_status, .. } | FlightOutcome::Declined { origin_status, .. } => {
                 Some(reply::label(own?, self.forward(Some(origin_status))))
             }
             FlightOutcome::Shared { ref object, origin_status, stored, .. } => {
@@ -344,7 +342,7 @@ impl Miss {
                 }
                 return Some(self.collapsed(sparing_origin(response), Some(origin_status)));
             }
-            FlightOutcome::Void | FlightOutcome::Partial { .. } => {}
+            FlightOutcome::Void => {}
             // Guests may still share a fetch of their own.
             FlightOutcome::Unshared { had_credentials: true, .. }
                 if !credentials::are_in(&self.read.headers) => {}
