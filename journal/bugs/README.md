@@ -433,6 +433,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Path patterns were read as plain text](patterns-read-as-text.md)
 - [Plain drift made a hard purge act as a soft one](drift-softened-a-hard-purge.md)
 - [Purges missed URLs that nginx made on the way](nginx-misses-urls-on-the-way.md)
+- [Purges that were altered on their way missed, or purged everything](purges-that-were-altered-on-their-way.md)
 - [Random configs failed by chance](random-configs-failed-by-chance.md)
 - [Readers got tag headers from Varnish and nginx](readers-got-tag-headers.md)
 - [Readers of a built-in edge hung on a frozen shield](a-frozen-shield.md)

@@ -251,6 +251,29 @@ class Headers(TierTest):
                 )
                 eventually("it is purged", lambda *place: read(*place).body == b"2", port, path, "p6.example")
 
+    def test_a_purge_sent_to_the_site_loses_no_header_or_query_on_its_way(self) -> None:
+        headers = {"Host": "p0.example", "Authorization": f"Bearer {self.cluster.tokens['p0']}"}
+        for cache, port in self.ports(CHILDREN).items():
+            with self.subTest(cache, lost="header"):
+                reply = send(port, "BAN", "/", headers | {"xkey": "hop", "Connection": "xkey"})
+                self.assertIn('"hop"', reply.headers["Larkspur-Understood"])
+            with self.subTest(cache, lost="query"):
+                path = f"/escaped/{cache}?x=1&y=2"
+                read(port, path)
+                PAGES[f"/escaped/{cache}"].version = 2
+                self.assertEqual(send(port, "PURGE", path.replace("&", "&#038;"), headers).status, 200)
+                eventually("it is purged", lambda *place: read(*place).body == b"2", port, path)
+
+    def test_a_purge_reaches_a_www_twin_that_no_publisher_lists(self) -> None:
+        for cache, port in self.ports(CHILDREN).items():
+            # The built-in edge serves only listed hosts.
+            if cache != "built-in":
+                with self.subTest(cache):
+                    self.assertEqual(read(port, path := f"/twin/{cache}", "www.p0.example").body, b"1")
+                    PAGES[path].version = 2
+                    self.cluster.purge(urls=[f"p0.example{path}"])
+                    self.assertEqual(read(port, path, "www.p0.example").body, b"2")
+
 
 class PersonalPages(TierTest):
     def test_every_reader_gets_their_own_page_if_their_edge_would_not_share_it(self) -> None:

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from cluster import Cluster, Origin, eventually
+from known_issue import known_issue
 
 HOST = "p0.example"
 cluster: Cluster
@@ -78,6 +79,9 @@ class PythonFastly(unittest.TestCase):
             ("p0.example/full/198,/0/a.jpg", "/full/198,/0/a.jpg"),
             ("p0.example/café/menu", "/caf%C3%A9/menu"),
             ("p0.example/a b/%E2%82%ac", "/a%20b/%E2%82%AC"),
+            ("p0.example/sale/50%/a%20b", "/sale/50%/a%20b"),
+            ("p0.example/a%20b?off=50%&q=%C3%A9", "/a%20b?off=50%&q=%C3%A9"),
+            ("p0.example/post?a=1&#038;b=2", "/post?a=1&b=2"),
         ]:
             with self.subTest(url), purging(path):
                 self.assertEqual(self.call("purge_single_url", cached_url=url).get("status"), "ok")
@@ -89,12 +93,20 @@ class PythonFastly(unittest.TestCase):
             ("thé", "/th%C3%A9/1"),
             ("x/y", "/x%2Fy/1"),
             ("all-*", "/all-*/1"),
+            (r"App\Models\Post", "/App%5CModels%5CPost/1"),
             ("news", "/;pages;news;/1"),
         ]:
             with self.subTest(tag), purging(path):
                 self.assertEqual(
                     self.call("purge_tag", service_id="p0", surrogate_key=tag).get("status"), "ok"
                 )
+
+    @known_issue("the tag is cut")
+    def test_a_tag_in_the_path_keeps_its_number_sign(self) -> None:
+        saved = self.call("purge_tag", service_id="p0", surrogate_key="c#1")
+        command = [os.environ["LARKSPUR"], "history", "--id", saved["id"]]
+        environment = os.environ | {"LARKSPUR_INTAKES": cluster.intake, "LARKSPUR_TOKEN": cluster.token}
+        self.assertIn(b"c#1", subprocess.check_output(command, env=environment), "the tag is cut")
 
     def test_soft(self) -> None:
         with purging("/gentle/1", soft=True):

@@ -47,7 +47,16 @@ impl Tag {
     pub fn for_each_in_header(name: &str, line: &[u8], mut found: impl FnMut(Self)) {
         let separators: &[u8] = match name.strip_prefix("x-").unwrap_or(name) {
             _ if !Self::is_header(name) => return,
-            "typo3-pid" => return Self::readings(&Self::of_typo3_page(line), found),
+            "typo3-pid" => {
+                return Self::words(line)
+                    .for_each(|page| Self::readings(&Self::of_typo3_page(page), &mut found));
+            }
+            "litespeed-tag" => {
+                // To LiteSpeed, this prefix only says whose purges reach the tag.
+                let public = Self::words(line).filter_map(|word| word.strip_prefix(b"public:"));
+                public.for_each(|tag| Self::readings(tag, &mut found));
+                b","
+            }
             "surrogate-key" | "xkey" => b" \t",
             "cache-groups" => b"\"",
             _ => b",",

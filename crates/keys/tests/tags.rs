@@ -185,3 +185,13 @@ fn letter_case_makes_no_difference_in_any_script_and_the_keys_of_0_5_0_stay() {
     }
     assert!(of_page("xkey", "café").is_disjoint(&of_purge("CAFE")));
 }
+
+#[test]
+fn each_of_a_frameworks_tags_is_read_as_its_own_cache_reads_it() {
+    for (name, line, wanted) in [("x-litespeed-tag", "a, public:ab", "ab"), ("typo3-pid", "7, 8", "pageId_8")]
+    {
+        let mut found = Vec::new();
+        Tag::for_each_in_header(name, line.as_bytes(), |tag| found.push(tag));
+        assert!(found.contains(&Tag::parse(wanted).unwrap()), "{line} lacks {wanted}");
+    }
+}

@@ -28,7 +28,8 @@ const ID_HEADER: &str = "larkspur-purge-id";
 /// Keeps the headers that an origin is not shown, since some of them pick pages.
 pub fn headers(request: &Parts, read: &ReaderRequest, sender: IpAddr, key: SenderKey) -> HeaderMap {
     let mut headers = request.headers.clone();
-    fields::remove_hop_by_hop(&mut headers, |_| false);
+    // Without a header that `Connection` lists, a `BAN` of one tag would be a `BAN` of everything.
+    fields::remove_hop_by_hop(&mut headers, |_| true);
     headers.remove(EXPECT);
     headers.insert(HOST, read.headers[HOST].clone());
     headers.append(&CDN_LOOP, HeaderValue::from_static("larkspur"));

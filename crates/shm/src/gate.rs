@@ -282,7 +282,9 @@ fn fits_by_digests(
         Some(queries) => request.queries(region) == Some(queries),
         None => !request.has_query(),
     };
-    is_same || stamp.owners(region).all(|owner| request.all_query_keys(&earlier, owner, &is_clean))
+    let may_own_twin = stamp.hosts.len() > 1;
+    is_same
+        || stamp.owners(region).all(|owner| request.all_query_keys(&earlier, owner, may_own_twin, &is_clean))
 }
 
 /// Whether a copy that was fetched for another request is clean of every purge that only this one's keys show.

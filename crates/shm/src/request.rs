@@ -140,18 +140,21 @@ impl CacheRequest<'_> {
 
     /// Whether `passes` holds for every key in which this request can differ from an earlier one with the same stem.
     /// The keys of hosts, prefixes and tags cannot differ, and they are most of the work. `owner` is one of the
-    /// publishers.
+    /// publishers, which `may_own_twin` in place of a host.
     pub(crate) fn all_query_keys(
         &self,
         earlier: &Digests,
         owner: PublisherKeys,
+        may_own_twin: bool,
         passes: impl Fn(Fingerprint) -> bool,
     ) -> bool {
         let urls = &self.urls[..self.urls.len() - usize::from(earlier.ends_bare && self.ends_bare())];
         let all_pass = |host: &[u8], target: &[u8]| {
             let Ok(host) = Host::parse(host) else { return true };
             let url = Url::from_request(host, target);
-            passes(owner.url(&url)) && (!url.has_query() || passes(owner.queries(&url)))
+            let both_pass =
+                |url: &Url| passes(owner.url(url)) && (!url.has_query() || passes(owner.queries(url)));
+            both_pass(&url) && (!may_own_twin || both_pass(&url.on_host(url.host().www_twin())))
         };
         urls.iter().all(|url| {
             all_pass(url.host, url.target) && self.front_hosts().all(|host| all_pass(host, url.target))
@@ -174,6 +177,14 @@ impl CacheRequest<'_> {
         if found.owners().next().is_none() {
             for host in self.front_hosts() {
                 self.distinct_urls().for_each(|&url| found.add_url(region, Spelling { host, ..url }));
+            }
+        }
+        // A site often answers with and without `www.`, though its publisher lists only one of the two.
+        if found.owners().next().is_none() {
+            for url in self.distinct_urls() {
+                for host in [url.host].into_iter().chain(self.front_hosts().take(1)).flat_map(Host::parse) {
+                    found.add_page(region, host.www_twin(), url.target);
+                }
             }
         }
         if let Some(&url) = self.urls.last().filter(|_| self.is_last_url_canonical) {

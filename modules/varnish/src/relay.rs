@@ -6,7 +6,7 @@ use std::ffi::{c_char, c_void};
 use larkspur_policy::{is_purge_method, sender, settles_purge};
 
 use crate::config::Vcl;
-use crate::http::VarnishHeaderName;
+use crate::http::{Http, VarnishHeaderName};
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, max_retries, some, text};
 
@@ -44,11 +44,18 @@ pub fn is_for_intake(ctx: Ctx, vcl: Vcl) -> bool {
         && (!vcl.settings().intakes.is_empty() || Ptr(ctx.http_req).has(SENDER))
 }
 
+/// Varnish marks the headers that `Connection` lists, and drops them from the fetch. A `BAN` of one tag would then be a
+/// `BAN` of everything. It drops HTTP's own hop-by-hop headers by their names.
+fn keep_listed_headers(request: Http) {
+    unsafe { request.hdf.write_bytes(0, request.nhd.into()) };
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn vmod_sender(ctx: Ctx, vcl: Vcl, address: VCL_IP) -> *const c_char {
     if !ctx.is_in(VCL_MET_RECV) {
         return std::ptr::null();
     }
+    keep_listed_headers(Ptr(ctx.http_req));
     let address = text(unsafe { VRT_IP_string(ctx.0, address) });
     ctx.string(sender(&vcl.settings().gate, Ptr(ctx.http_req).url().host, address).as_bytes())
 }

@@ -54,3 +54,11 @@ impl GivenKey {
 pub fn is_skipped(line: &str, kind: GivenKind) -> bool {
     line.is_empty() || line.starts_with(if kind == GivenKind::Tag { "# " } else { "#" })
 }
+
+/// Without the blanks around it. A no-break space may end a real path, so an intake reads that both ways.
+pub fn trimmed(text: &str, kind: GivenKind) -> &str {
+    match kind {
+        GivenKind::Url | GivenKind::Prefix => text.trim_start().trim_ascii_end(),
+        GivenKind::Tag | GivenKind::Host => text.trim(),
+    }
+}

@@ -11,7 +11,7 @@ use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_service::files;
 use serde_json::Value;
 
-use super::key::{GivenKey, GivenKind, is_skipped};
+use super::key::{GivenKey, GivenKind, is_skipped, trimmed};
 use super::sheet;
 
 /// Each may start another column, and so gives a URL one more reading.
@@ -54,7 +54,7 @@ fn parse_sheet(text: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<
 }
 
 pub fn add_line(line: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()> {
-    let line = line.trim_start_matches('\u{feff}').trim();
+    let line = trimmed(line.trim_start_matches('\u{feff}'), kind);
     if is_skipped(line, kind) {
         return Ok(());
     }
@@ -68,7 +68,8 @@ pub fn add_line(line: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result
 
 /// `/a,200` may be a page, or `/a` beside its status, so both go. The intake splits tags itself.
 fn add_readings(text: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result<()> {
-    let separators = text.match_indices([' ', '\u{a0}', ',', ';', '|']).filter(|_| kind != GivenKind::Tag);
+    let separators =
+        text.trim_end().match_indices([' ', '\u{a0}', ',', ';', '|']).filter(|_| kind != GivenKind::Tag);
     let cuts: Vec<_> = separators.map(|(at, _)| at).collect();
     let most_cuts = if kind == GivenKind::Url { MAX_SEPARATORS } else { 0 };
     ensure!(cuts.len() <= most_cuts, "it looks like several columns; {ESCAPES}");
@@ -192,6 +193,21 @@ mod tests {
         }
         assert_eq!(sheet_keys("Host\na.example\n", GivenKind::Host).unwrap(), ["a.example"]);
         assert_eq!(sheet_keys("rank,prefix\n#1,a.example\n", GivenKind::Prefix).unwrap(), ["a.example"]);
+    }
+
+    #[test]
+    fn a_url_is_sent_whole_whatever_blanks_and_delimiters_it_has() {
+        assert_eq!(parsed("a.example/x\u{a0}\n").unwrap()[0].text, "a.example/x\u{a0}");
+        for (text, wanted) in [
+            ("url,n\na.example/x\u{a0},1\n", "a.example/x\u{a0}"),
+            ("a.example/Paris, France\n", "a.example/Paris, France"),
+            ("a.example/x;v=1,\"Hats, new\"\na.example/y;v=2,Coats\n", "a.example/x;v=1"),
+            ("a.example/x;v=1\na.example/12\";v=2\n", "a.example/12\";v=2"),
+            ("a.example/x;\"A; b\nc\"\n", "a.example/x"),
+        ] {
+            let keys = sheet_keys(text, GivenKind::Url).unwrap();
+            assert!(keys.contains(&wanted.into()), "{text:?} gives {keys:?}");
+        }
     }
 
     #[test]

@@ -1,12 +1,13 @@
 //! Finds the keys in a table that a spreadsheet has saved.
 
+use std::collections::HashMap;
 use std::io::Read;
 
 use anyhow::{Result, bail};
 use clap::ValueEnum;
 use csv::{ReaderBuilder, StringRecord};
 
-use super::key::{GivenKind, is_skipped};
+use super::key::{GivenKind, is_skipped, trimmed};
 
 /// Commas come last: a sheet that uses another delimiter leaves them unquoted, in URLs and in numbers.
 const DELIMITERS: [u8; 3] = *b"\t;,";
@@ -82,15 +83,20 @@ pub fn key_column(text: &str, kind: GivenKind) -> Result<Vec<Cell>> {
         GivenKind::Tag => first.len() > 1,
         _ => !first[column].contains(['.', '/']),
     };
-    // With no heading, what looks like further columns may be the rest of a URL.
-    let may_be_one_column =
-        !has_heading && kind == GivenKind::Url && column == 0 && delimiter != b'\t' && !text.contains('"');
-    let cell = |row: &StringRecord| Cell {
-        line: line(row),
-        text: match may_be_one_column {
-            true => row.iter().collect::<Vec<_>>().join(&char::from(delimiter).to_string()),
-            false => row[column].to_owned(),
-        },
+    // With no heading, what looks like further columns may be the rest of a URL. A program that quotes would have quoted
+    // a comma, but a semicolon may be no delimiter to it.
+    let may_be_one_column = !has_heading
+        && kind == GivenKind::Url
+        && column == 0
+        && (delimiter == b';' || delimiter == b',' && !text.contains('"'));
+    let start = |row: &StringRecord| row.position().map_or(0, |position| position.byte() as usize);
+    // These rows have been read once without an error.
+    let untrimmed = HashMap::<_, _>::from_iter(
+        records(text.as_bytes(), delimiter).flatten().map(|row| (start(&row), row)),
+    );
+    let cell = |row: &StringRecord| {
+        let whole = may_be_one_column.then(|| unquoted_cells(&text[start(row)..])).flatten();
+        Cell { line: line(row), text: trimmed(whole.unwrap_or(&untrimmed[&start(row)][column]), kind).into() }
     };
     let (full, empty): (Vec<_>, Vec<_>) =
         rows[usize::from(has_heading)..].iter().partition(|row| !row[column].is_empty());
@@ -105,6 +111,13 @@ pub fn key_column(text: &str, kind: GivenKind) -> Result<Vec<Cell>> {
         }
     }
     Ok(full.into_iter().map(cell).collect())
+}
+
+/// The first line as it was written, up to any quoted cell. `None` if it begins with one.
+fn unquoted_cells(text: &str) -> Option<&str> {
+    let line = text.trim_start().split(['\n', '\r']).next().filter(|line| !line.starts_with('"'))?;
+    let end = [",\"", ";\""].into_iter().filter_map(|opening| line.find(opening)).min();
+    Some(&line[..end.unwrap_or(line.len())])
 }
 
 /// The reader places a row before the blank lines above it, and in the middle of a CRLF.

@@ -18,7 +18,7 @@ use crate::body::RequestBody;
 use crate::caller::Caller;
 use crate::failure::{ApiError, quote};
 use crate::head::RequestHead;
-use crate::meaning::LiteralKind;
+use crate::meaning::{self, LiteralKind};
 use crate::order::PurgeOrder;
 use crate::service::Service;
 
@@ -46,7 +46,10 @@ pub async fn purge_url(
     let (page, query) = url.split_at(memchr::memchr(b'?', url).unwrap_or(url.len()));
     let page = if page.contains(&b'/') { page.into() } else { Cow::from(percent_decode(page)) };
     purge_head(service, &publisher, head, body, |order| {
-        Ok(order.with(LiteralKind::Url, [[&page, query].concat()]))
+        let refusal = |cause| ApiError::BadKey { kind: "URL", key: quote(url), cause };
+        let url = meaning::from_target([&page, query].concat()).map_err(refusal)?;
+        let given = meaning::before_escaping_again(&url);
+        Ok(order.with(LiteralKind::Url, [url].into_iter().chain(given)))
     })
     .await
 }
@@ -72,8 +75,12 @@ pub async fn purge_service(
             let (path, _query) = split_once(tag, b'?');
             let bare = path.strip_suffix(b"/").unwrap_or(path);
             let tags = [tag].into_iter().chain((bare != tag && !bare.is_empty()).then_some(bare));
+            // Node turns each backslash of a class's name, such as `App\Post`, into a slash.
+            let class = bare
+                .contains(&b'/')
+                .then(|| bare.iter().map(|&byte| if byte == b'/' { b'\\' } else { byte }).collect());
             purge_head(service, &publisher, head, body, |order| {
-                Ok(order.with(LiteralKind::Tag, tags.map(<[u8]>::to_vec)))
+                Ok(order.with(LiteralKind::Tag, tags.map(<[u8]>::to_vec).chain(class)))
             })
             .await
         }

@@ -10,7 +10,7 @@ use larkspur_publishers::{Publisher, Publishers};
 use super::headers;
 use crate::failure::{ApiError, quote};
 use crate::head::RequestHead;
-use crate::meaning::{LiteralKind, Unclear, pattern};
+use crate::meaning::{LiteralKind, Unclear, from_target, pattern};
 use crate::order::PurgeOrder;
 use crate::settings::MAX_BODY_BYTES;
 
@@ -175,7 +175,9 @@ pub fn read(
             return Err(mixed());
         }
         order = order.with_literal(paths.iter().map(|(kind, path)| (*kind, on_host(path))));
-        order = order.with(LiteralKind::Url, plain_target.map(on_host));
+        let url = plain_target.map(on_host).map(from_target).transpose();
+        let refusal = |cause| ApiError::BadKey { kind: "URL", key: quote(target), cause };
+        order = order.with(LiteralKind::Url, url.map_err(refusal)?);
     }
     Ok(order)
 }
@@ -204,10 +206,11 @@ fn with_tags(head: &RequestHead, mut order: PurgeOrder<'static>) -> Result<Purge
     }
     for text in values(head, Selector::TagPattern) {
         // Symfony's client lists tags unescaped under the name that its Varnish client uses for a pattern.
-        order = if head.method == "PURGETAGS" {
+        order = if head.method == "PURGETAGS" || head.method == "PURGEKEYS" && !pattern::is_surely_one(text) {
             order.with(LiteralKind::Tag, [text.to_vec()])
         } else if let Some(tags) = pattern::tags(text).map_err(unclear(text))? {
-            order.with(LiteralKind::Tag, tags.into_iter().map(String::into_bytes))
+            let unescaped = pattern::unescaped_tags(text).map(<[u8]>::to_vec);
+            order.with(LiteralKind::Tag, tags.into_iter().map(String::into_bytes).chain(unescaped))
         } else {
             order.with_everything(true)
         };

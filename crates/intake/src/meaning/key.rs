@@ -81,6 +81,11 @@ pub enum Unclear {
     #[error("no origin's header can hold a tag of over {MAX_TAG_BYTES} bytes")]
     LongTag,
     #[error(
+        "it may have been cut at the # of an escape such as &#039;; send it with no HTML escapes, or if it really ends \
+         in &, write %26"
+    )]
+    CutShort,
+    #[error(
         "a pattern must spell out whole tags, as (^|,)(a|b)(,|$) does, or be .*; or list the tags in Surrogate-Key"
     )]
     NotTags,

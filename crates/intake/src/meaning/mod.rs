@@ -13,7 +13,7 @@ mod wildcards;
 use key::{Distinct, MAX_TAG_BYTES};
 pub use key::{LiteralKey, LiteralKind, MAX_READINGS, MAX_READINGS_BYTES, Unclear, without_comment};
 use larkspur_keys::{KeyError, Tag, refuse_controls};
-pub use urls::as_parsed;
+pub use urls::{as_parsed, before_escaping_again, from_target};
 pub use wildcards::{ends_in_wildcard, sign_in_tag};
 
 const SCANNED_BYTES_PER_STEP: usize = 32;

@@ -22,6 +22,21 @@ const ANY_LETTER: char = '\x03';
 const WORD_BOUNDARY: char = '\x04';
 const SEPARATOR: char = '\x05';
 
+/// These join the parts of a name.
+const JOINTS: [char; 5] = ['_', ':', '-', '.', '='];
+
+/// Whether the text has an anchor or a wildcard, and so is no list of tags.
+pub fn is_surely_one(text: &[u8]) -> bool {
+    memchr::memchr3(b'^', b'$', b'*', text).is_some()
+}
+
+/// The words such as `post(1)`, which a client may have joined into a pattern without escaping them.
+pub fn unescaped_tags(pattern: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let is_escaped = is_surely_one(pattern) || pattern.contains(&b'\\');
+    let words = pattern.split(|byte| b"|, ".contains(byte));
+    words.filter(move |word| !is_escaped && word.contains(&b'(') && word.contains(&b')'))
+}
+
 /// The tags that a pattern names, or `None` if it names every page.
 pub fn tags(pattern: &[u8]) -> Result<Option<Vec<String>>, Unclear> {
     names(pattern).ok_or(Unclear::NotTags)
@@ -135,13 +150,15 @@ fn names(pattern: &[u8]) -> Option<Option<Vec<String>>> {
         let is_separator = |letter: char| letter == ANCHOR || letter == ',' || letter.is_ascii_whitespace();
         // `^cat_` and `node:` are only the starts of names.
         if !spelling.ends_with(is_separator)
-            && (spelling.starts_with([ANCHOR, ',']) && !spelling.ends_with(ANYTHING)
-                || spelling.ends_with(['_', ':', '-']))
+            && (spelling.trim_start_matches(ANYTHING).starts_with(is_separator)
+                && !spelling.ends_with(ANYTHING)
+                || spelling.ends_with(JOINTS)
+                || spelling.ends_with('/'))
         {
             return None;
         }
         // And `_17(,|$)` is only the end of one.
-        if spelling.starts_with(['_', ':', '-']) && spelling.ends_with(ANCHOR) {
+        if spelling.starts_with(JOINTS) && spelling.trim_end_matches(ANYTHING).ends_with(is_separator) {
             return None;
         }
         for word in spelling.split(is_separator).filter(|word| !word.is_empty()) {

@@ -73,6 +73,31 @@ pub fn as_parsed(kind: LiteralKind, text: &[u8]) -> Option<Vec<u8>> {
     (short.len() < path.len()).then(|| [site, short, rest].concat())
 }
 
+/// A URL that came as a request's target. Clients and edges cut a target at `#`, even inside an escape such as
+/// `&#038;`. So after a final `&` anything may have followed.
+pub fn from_target(url: Vec<u8>) -> Result<Vec<u8>, Unclear> {
+    match memchr::memchr(b'?', &url) {
+        _ if !url.ends_with(b"&") || url.contains(&b'#') => Ok(url),
+        Some(query) => Ok([&url[..query], b"?*"].concat()),
+        None => Err(Unclear::CutShort),
+    }
+}
+
+/// What Python's HTTP library was given, if that differs. One bare `%` in a path or a query makes it escape all of that
+/// part's escapes again.
+pub fn before_escaping_again(url: &[u8]) -> Option<Vec<u8>> {
+    let undo = |part: &str| {
+        let is_escape = |rest: &str| rest.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;
+        let rests = || part.split("%25").skip(1);
+        let is_escaped_again =
+            rests().count() == part.matches('%').count() && rests().any(is_escape) && !rests().all(is_escape);
+        if is_escaped_again { part.replace("%25", "%") } else { part.into() }
+    };
+    let url = str::from_utf8(url).ok().filter(|url| url.contains("%25"))?;
+    let (page, query) = url.split_at(url.find('?').unwrap_or(url.len()));
+    Some(undo(page) + &undo(query)).filter(|given| given != url).map(String::into_bytes)
+}
+
 /// A prefix keeps its fragment, which gets it refused: without one it would cover more.
 fn without_fragment(kind: LiteralKind, address: &str) -> &str {
     address.split_once('#').filter(|_| kind == LiteralKind::Url).map_or(address, |(page, _)| page)
@@ -80,7 +105,7 @@ fn without_fragment(kind: LiteralKind, address: &str) -> &str {
 
 /// Without the quotes, separators and invisible marks that a list or a document leaves around it.
 fn trimmed(address: &str) -> &str {
-    address.trim_matches(|letter| is_invisible(letter) || ",;|\"'<>".contains(letter))
+    address.trim_matches(|letter| is_invisible(letter) || ",;|\"'`<>‘’‚“”„«»‹›".contains(letter))
 }
 
 /// Adds the least that covers the address both as text and as the pattern that it may be. Returns the widest kind.

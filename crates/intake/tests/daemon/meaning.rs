@@ -37,6 +37,8 @@ fn every_reading_of_a_key_is_purged() {
         ("urls", r"https:\/\/p0.example\/a?b=1\u0026c=2", &["url:p0.example/a?b=1&c=2"]),
         ("urls", "p0.example/cre\u{300}me", &["url:p0.example/cre\u{300}me", "url:p0.example/crème"]),
         ("urls", "<https://p0.example/a>", &["url:p0.example/a"]),
+        ("urls", "“https://p0.example/a”", &["url:p0.example/a"]),
+        ("urls", "p0.example/a’", &["url:p0.example/a", "url:p0.example/a’"]),
         ("urls", "p0.example/a # see *.jpg", &["url:p0.example/a"]),
         ("urls", "p0.example/a #why", &["url:p0.example/a", "url:p0.example/a%20"]),
         ("urls", "p0.example/a\",", &["url:p0.example/a", "url:p0.example/a\","]),

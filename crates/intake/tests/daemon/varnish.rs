@@ -190,6 +190,12 @@ fn a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused() {
         ("BAN /news/\nCache-Tags: a", "separate requests"),
         ("BAN /\nCache-Tags: _17(,|$)", "whole tags"),
         ("BAN /\nCache-Tags: ,product", "whole tags"),
+        ("BAN /\nCache-Tags: .*,product", "whole tags"),
+        ("BAN /\nCache-Tags: \\sproduct", "whole tags"),
+        ("BAN /\nCache-Tags: _17,", "whole tags"),
+        ("BAN /\nCache-Tags: \\.17(,|$)", "whole tags"),
+        ("BAN /\nApiPlatform-Ban-Regex: /api/books/", "whole tags"),
+        ("BAN /\nCache-Tags: page=", "whole tags"),
         ("PURGEKEYS /a", "nothing to purge"),
         ("PURGE /a\nClear-Cache: false", "leave it out"),
         ("BAN /\nVarnish-Ban-All: 0", "leave it out"),
@@ -199,6 +205,10 @@ fn a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused() {
     intake.assert_nothing_was_purged();
     let cases: &[(&str, &[&str])] = &[
         ("PURGE /hat\nSurrogate-Key: hats", &["url:p0.example/hat", "tag:hats"]),
+        ("PURGEKEYS /\nX-Cache-Tags: post(1)", &["tag:post(1)", "tag:post(1"]),
+        ("PURGEKEYS /\nX-Cache-Tags: app\\bar a+b", &["tag:app\\bar", "tag:a+b"]),
+        ("PURGEKEYS /\nX-Cache-Tags: (^|,)a(,|$)", &["tag:a"]),
+        ("BAN /\nCache-Tags: a|post(1)", &["tag:a", "tag:post1", "tag:post(1)", "tag:post(1"]),
         ("BAN /\nVarnish-Ban-TYPO3-Pid: 7|8", &["tag:pageid_7", "tag:pageid_8"]),
         ("BAN /\nX-Url: ^/a/\nX-Host: ^p0\\.example$", &["prefix:p0.example/a"]),
         ("BAN /\nX-Host: (www\\.)?p0\\.example", &["prefix:p0.example", "prefix:www.p0.example"]),
@@ -286,4 +296,14 @@ fn a_gateway_may_describe_the_caller_and_repeat_the_url() {
     let head = "PURGE /a\nX-Host: p0.example\nX-Original-URL: https://p0.example/a\nX-Forwarded-User: cms\n\
         X-Auth-Request-User: cms\nX-Forwarded-TlsVersion: 1.3";
     intake.assert_purges(&addressed(&intake, head), &["url:p0.example/a"]);
+}
+
+#[test]
+fn a_target_that_was_cut_inside_an_html_escape_purges_every_query_or_is_refused() {
+    let intake = Fixture::start();
+    intake.wire().send(addressed(&intake, "PURGE /it&")).reply().expect(400, "%26");
+    let wanted = ["url:p0.example/a", "queries:p0.example/a"];
+    intake.assert_purges(&addressed(&intake, "PURGE /a?x=1&"), &wanted);
+    let key = format!("Fastly-Key: {}", intake.tokens[0]);
+    intake.assert_purges(&request("POST /purge/p0.example/a?x=1&", &[&key], ""), &wanted);
 }

@@ -41,7 +41,7 @@ fn a_fastly_tag_in_the_path_is_purged_both_as_sent_and_unescaped() {
     for tag in [&b"a/b+c?d#e"[..], b"caf\xe9", b"x%20y"] {
         fastly(&intake, [b"POST /service/p0/purge/", tag].concat(), &[], "").expect(200, "ok");
     }
-    let wanted = ["a/b+c?d#e", "a/b+c", "café", "x%20y", "x", "y"];
+    let wanted = ["a/b+c?d#e", "a/b+c", r"a\b+c", "café", "x%20y", "x", "y"];
     assert_eq!(intake.saved(), hard(wanted.map(|tag| intake.tag(0, tag))));
 }
 
