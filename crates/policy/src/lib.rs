@@ -53,4 +53,5 @@ pub use request::{
 };
 pub use stale::Occasion;
 pub use status::{Forward, Reason, is_failure};
+pub use trailers::{BodyEnding, BodyTail};
 pub use visit::{Candidate, Pick, Served, Visit};

@@ -99,6 +99,12 @@ impl ValidatorLines {
     }
 }
 
+/// Whether a trailer of this name forbids keeping its reply. A shield sends its own in place of the origin's.
+pub fn is_late_header(name: &[u8]) -> bool {
+    HeaderLine { name: b"trailer", value: name }.keeps_reply_out()
+        || name.eq_ignore_ascii_case(b"larkspur-tags")
+}
+
 impl SharedFetch {
     pub(crate) fn new(region: Option<Arc<Region>>, request: &CacheRequest<'_>) -> Self {
         let epoch = region.as_ref().map(|region| region.lineage().epoch());
@@ -175,10 +181,9 @@ impl SharedFetch {
         line.read_tags(|tag| self.reply.tags.push(tag));
     }
 
-    /// Takes the name of a trailer. A shield sends its own in place of the origin's.
+    /// Takes the name of a trailer.
     pub fn add_trailer(&mut self, name: &[u8]) {
-        self.reply.is_for_one_reader |= HeaderLine { name: b"trailer", value: name }.keeps_reply_out()
-            || name.eq_ignore_ascii_case(b"larkspur-tags");
+        self.reply.is_for_one_reader |= is_late_header(name);
     }
 
     /// If not, no reader but the fetch's own may have the reply. Ask after giving it the headers.

@@ -65,7 +65,7 @@ pub use attendance::{Attendance, SocketGuard};
 pub use checkpoint::Checkpoints;
 pub use child::Wishes;
 pub use commit::CheckpointCommit;
-pub use fetch::{Renewal, SharedFetch, parse_date};
+pub use fetch::{Renewal, SharedFetch, is_late_header, parse_date};
 pub use gate::{GateFinding, SharedGate};
 pub use purger::Purger;
 pub use readiness::Readiness;

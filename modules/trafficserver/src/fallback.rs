@@ -18,7 +18,7 @@ use crate::transaction::Transaction;
 pub struct FoundCopy {
     stamp: Vec<u8>,
     status: u16,
-    /// It is a range of another version than the reader has.
+    /// It is a range of another version than the reader has, or a body that the reader may not join.
     pub is_unwanted: bool,
     pub terms: Option<StaleTerms>,
     /// That of the reply to its refill, as the config left it.

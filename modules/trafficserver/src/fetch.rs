@@ -27,7 +27,7 @@ pub struct OriginFetch {
     /// Where the reply would be stored.
     pub entry: Option<CacheEntry>,
     /// Which of the copy's validators the latest request may have.
-    usable: Usable,
+    pub usable: Usable,
     sent: Sent,
 }
 

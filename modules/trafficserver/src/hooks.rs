@@ -97,7 +97,7 @@ unsafe extern "C" fn come_first(_: Handle, event: c_int, handle: Handle) -> c_in
             exchange = Box::into_raw(Box::new(Exchange::new(&plugin().settings)));
             TSUserArgSet(handle, plugin().slot, exchange.cast());
         } else if hook == TS_HTTP_TXN_CLOSE_HOOK && !exchange.is_null() {
-            drop(Box::from_raw(std::mem::take(&mut exchange)));
+            Box::from_raw(std::mem::take(&mut exchange)).judge_body(&transaction);
             TSUserArgSet(handle, plugin().slot, null_mut());
         }
         resume(handle, exchange.as_mut().map_or(NextHook::Step, |it| it.come_first(&transaction, hook)))
@@ -106,8 +106,24 @@ unsafe extern "C" fn come_first(_: Handle, event: c_int, handle: Handle) -> c_in
 
 unsafe extern "C" fn come_last(_: Handle, event: c_int, handle: Handle) -> c_int {
     let hook = event - TS_EVENT_HTTP_READ_REQUEST_HDR;
-    // SAFETY: only a transaction with an exchange gets such a hook.
-    unsafe { resume(handle, (*exchange_of(handle)).come_last(&Transaction::new(handle), hook)) }
+    // SAFETY: only a transaction with an exchange gets such a hook, and it is not freed while it calls one.
+    unsafe {
+        let transaction = Transaction::new(handle);
+        resume(handle, (*exchange_of(handle)).come_last(&transaction, hook));
+        exchange_of(handle).as_mut().and_then(|it| it.tap()?.attach(&transaction, come_with_bytes));
+    }
+    0
+}
+
+unsafe extern "C" fn come_with_bytes(tap: Handle, event: c_int, transfer: Handle) -> c_int {
+    // SAFETY: the exchange owns the tap. The tunnel may end the transaction, so it comes last.
+    unsafe {
+        let handle = TSContDataGet(tap);
+        let (transaction, exchange) = (Transaction::new(handle), &mut *exchange_of(handle));
+        let tunnel = exchange.tap().expect("it is being called").take_event(&transaction, event);
+        exchange.judge_body(&transaction);
+        TSContCall(tunnel, event, transfer)
+    }
 }
 
 unsafe extern "C" fn come_once_sent(timer: Handle, event: c_int, _: Handle) -> c_int {
@@ -131,9 +147,7 @@ unsafe fn resume(transaction: Handle, next: NextHook) -> c_int {
         match next {
             NextHook::ComeLast(hook) => TSHttpTxnHookAdd(transaction, hook, plugin().last),
             NextHook::ComeOnceSent => {
-                // A transaction is a continuation too. With its mutex, the timer runs only between its events.
-                let timer = TSContCreate(come_once_sent, TSContMutexGet(transaction));
-                TSContDataSet(timer, transaction);
+                let timer = Transaction::new(transaction).continuation(come_once_sent);
                 TSHttpTxnHookAdd(transaction, TS_HTTP_TXN_CLOSE_HOOK, timer);
                 TSContScheduleOnThread(timer, 0, TSEventThreadSelf());
             }

@@ -13,6 +13,7 @@ mod fetch;
 mod head;
 mod hidden;
 mod hooks;
+mod joiners;
 mod names;
 mod parts;
 mod relay;
@@ -23,6 +24,7 @@ mod slices;
 mod stand_in;
 mod stored;
 mod sys;
+mod trailers;
 mod transaction;
 
 use std::ffi::{CStr, CString, c_char, c_int};

@@ -67,6 +67,9 @@ pub fn write(
     targets.iter().for_each(|target| hide(HeaderLine { name: b"", value: target }));
     tag_names.iter().for_each(|name| reply.remove(name));
     reply.remove("Larkspur-Label");
+    if reply.get("Trailer").is_some_and(|name| name.eq_ignore_ascii_case(TAGS.as_bytes())) {
+        reply.remove("Trailer");
+    }
     reply.set(TAGS, hidden);
     reply.set(STATUS, [&statuses, UNGUARDED].concat());
     reply.set(EDGE, "");

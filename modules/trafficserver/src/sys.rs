@@ -19,6 +19,7 @@ pub const TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK: c_int = 13;
 pub const TS_HTTP_POST_REMAP_HOOK: c_int = 15;
 pub const TS_LIFECYCLE_PORTS_READY_HOOK: c_int = 1;
 pub const TS_EVENT_ERROR: c_int = 3;
+pub const TS_EVENT_VCONN_READ_READY: c_int = 100;
 pub const TS_EVENT_VCONN_WRITE_READY: c_int = 101;
 pub const TS_EVENT_VCONN_WRITE_COMPLETE: c_int = 103;
 pub const TS_EVENT_HTTP_CONTINUE: c_int = 60000;
@@ -32,6 +33,7 @@ pub const TS_CACHE_LOOKUP_SKIPPED: c_int = 3;
 pub const TS_CACHE_DATA_TYPE_HTTP: c_int = 1;
 pub const TS_HTTP_CNTL_SERVER_NO_STORE: c_int = 4;
 pub const TS_HTTP_CNTL_SKIP_REMAPPING: c_int = 6;
+pub const TS_MILESTONE_SERVER_CLOSE: c_int = 11;
 pub const TS_USER_ARGS_TXN: c_int = 0;
 pub const TSREMAP_NO_REMAP: c_int = 0;
 pub const NO_CALLBACK: c_int = 0;
@@ -136,6 +138,9 @@ unsafe extern "C" {
     pub fn TSHttpTxnIsInternal(txn: Handle) -> c_int;
     pub fn TSHttpTxnClientAddrGet(txn: Handle) -> *const sockaddr;
     pub fn TSHttpTxnServerFdGet(txn: Handle, socket: &mut c_int) -> c_int;
+    pub fn TSHttpTxnClientFdGet(txn: Handle, socket: &mut c_int) -> c_int;
+    pub fn TSHttpTxnServerVConnGet(txn: Handle) -> Handle;
+    pub fn TSHttpTxnMilestoneGet(txn: Handle, milestone: c_int, time: &mut i64) -> c_int;
     pub fn TSHttpTxnResponseActionSet(txn: Handle, action: &ResponseAction);
     pub fn TSHttpTxnGetMaxAge(txn: Handle, reply: Handle) -> c_int;
     pub fn TSHttpTxnStatusSet(txn: Handle, status: c_int);
@@ -176,6 +181,9 @@ unsafe extern "C" {
     pub fn TSVConnShutdown(connection: Handle, read: c_int, write: c_int);
     pub fn TSVConnWrite(connection: Handle, writer: Handle, reader: Handle, bytes: i64) -> Handle;
     pub fn TSVConnWriteVIOGet(connection: Handle) -> Handle;
+    pub fn TSVConnRead(connection: Handle, reader: Handle, buffer: Handle, bytes: i64) -> Handle;
+    pub fn TSVConnReadVIOGet(connection: Handle) -> Handle;
+    pub fn TSVIOVConnGet(transfer: Handle) -> Handle;
     pub fn TSVIOBufferGet(transfer: Handle) -> Handle;
     pub fn TSVIOReaderGet(transfer: Handle) -> Handle;
     pub fn TSVIOContGet(transfer: Handle) -> Handle;
@@ -189,6 +197,10 @@ unsafe extern "C" {
     pub fn TSIOBufferDestroy(buffer: Handle);
     pub fn TSIOBufferCopy(buffer: Handle, reader: Handle, bytes: i64, offset: i64) -> i64;
     pub fn TSIOBufferReaderAlloc(buffer: Handle) -> Handle;
+    pub fn TSIOBufferReaderFree(reader: Handle);
+    pub fn TSIOBufferReaderStart(reader: Handle) -> Handle;
+    pub fn TSIOBufferBlockNext(block: Handle) -> Handle;
+    pub fn TSIOBufferBlockReadStart(block: Handle, reader: Handle, length: &mut i64) -> *const u8;
     pub fn TSIOBufferReaderAvail(reader: Handle) -> i64;
     pub fn TSIOBufferReaderConsume(reader: Handle, bytes: i64);
 

@@ -167,6 +167,33 @@ impl Transaction {
         (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })
     }
 
+    /// `None` for a request that a plugin has made.
+    pub fn reader_connection(&self) -> Option<BorrowedFd<'_>> {
+        let mut descriptor = -1;
+        (!self.is_internal()).then(|| unsafe { TSHttpTxnClientFdGet(self.0, &mut descriptor) });
+        (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })
+    }
+
+    /// The reading of a server's reply.
+    pub fn server_transfer(&self) -> Option<Handle> {
+        let connection = Some(unsafe { TSHttpTxnServerVConnGet(self.0) }).filter(|it| !it.is_null())?;
+        Some(unsafe { TSVConnReadVIOGet(connection) }).filter(|it| !it.is_null())
+    }
+
+    /// When a server's body last ended, whole or not. Zero if none has.
+    pub fn body_ended_at(&self) -> i64 {
+        let mut time = 0;
+        unsafe { TSHttpTxnMilestoneGet(self.0, TS_MILESTONE_SERVER_CLOSE, &mut time) };
+        time
+    }
+
+    /// Its data is the transaction. That is a continuation too, and with its mutex this one runs only between its events.
+    pub fn continuation(&self, handler: EventHandler) -> Handle {
+        let continuation = unsafe { TSContCreate(handler, TSContMutexGet(self.0)) };
+        unsafe { TSContDataSet(continuation, self.0) };
+        continuation
+    }
+
     pub fn sender(&self) -> Option<IpAddr> {
         unsafe {
             let address = TSHttpTxnClientAddrGet(self.0);

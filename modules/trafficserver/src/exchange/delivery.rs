@@ -63,7 +63,9 @@ impl Exchange {
             // Also if a plugin such as slice has made it, perhaps of copies.
             stored::hide_tags(&mut reply);
         }
-        (is_joined || self.relay().is_some()).then_some(NextHook::ComeLast(TS_HTTP_SEND_RESPONSE_HDR_HOOK))
+        self.withholds_output = is_joined || self.relay().is_some();
+        (self.withholds_output || self.body.is_some())
+            .then_some(NextHook::ComeLast(TS_HTTP_SEND_RESPONSE_HDR_HOOK))
     }
 
     /// Whether a transform's output may come to hold another page. Its head leaves before that is known, so it counts
@@ -90,9 +92,8 @@ impl Exchange {
             || !self.whole.begins_storing(stored::stamp(reply), entry, is_hit)
     }
 
-    /// Only a reply that must not be stored comes here.
     pub(super) fn settle_delivery(&self, transaction: &Transaction) -> Option<NextHook> {
-        transaction.store_untransformed();
+        self.withholds_output.then(|| transaction.store_untransformed());
         self.relay()?.deliver(transaction, &mut transaction.reply()?);
         None
     }

@@ -7,6 +7,7 @@ use crate::conditions;
 use crate::fallback::{self, FoundCopy, StaleTerms};
 use crate::head::MessageHead;
 use crate::hidden::{self, HiddenCopy};
+use crate::joiners;
 use crate::retry::Attempts;
 use crate::route::{self, ShieldRoute};
 use crate::slices;
@@ -44,6 +45,10 @@ impl Exchange {
         self.has_met_copy |= self.found.is_some();
         let is_allowed = transaction.copy().is_some_and(|copy| {
             let stamp = stored::stamp(&copy);
+            match joiners::join(transaction, stamp) {
+                Ok(joined) => self.joined = joined,
+                Err(_) => self.found.iter_mut().for_each(|found| found.is_unwanted = true),
+            }
             stored::targets(&copy).for_each(|target| self.names.note_target(target));
             is_template = copy.is_assembled();
             conditions::limit_validators(transaction, &copy);
@@ -77,6 +82,7 @@ impl Exchange {
                 TS_CACHE_LOOKUP_HIT_STALE
             });
         }
+        self.joined.take_if(|_| !is_hit);
         self.hidden = self.stand_in.map(HiddenCopy::of);
         if is_hit && self.is_for_same_page {
             transaction.copy().iter().for_each(|copy| slices::keep_uncompressed(transaction, copy));

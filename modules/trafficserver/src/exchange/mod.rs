@@ -5,15 +5,18 @@
 //!
 //! A refused copy leaves the lookup as stale, and not as a miss, since only then does the reply take its place.
 
+mod body;
 mod delivery;
 mod lookup;
 mod upstream;
 
 use std::ffi::c_int;
+use std::net::TcpStream;
 use std::sync::Arc;
 
 use larkspur_policy::{self as policy, Served, Visit};
 
+use self::body::ChunkedBody;
 use crate::fallback::FoundCopy;
 use crate::fetch::{DEMAND, OriginFetch};
 use crate::head::MessageHead;
@@ -54,6 +57,11 @@ pub struct Exchange {
     own_status: Option<u16>,
     is_for_intake: bool,
     fetch: Option<Box<OriginFetch>>,
+    body: Option<Box<ChunkedBody>>,
+    /// See [`crate::joiners`].
+    joined: Option<Arc<TcpStream>>,
+    /// Whether a transform's output must stay out of the cache.
+    withholds_output: bool,
     found: Option<FoundCopy>,
     /// Also at a lookup before a redirect.
     has_met_copy: bool,
@@ -96,6 +104,9 @@ impl Exchange {
             own_status: None,
             is_for_intake: false,
             fetch: None,
+            body: None,
+            joined: None,
+            withholds_output: false,
             found: None,
             has_met_copy: false,
             stand_in: None,

@@ -1,8 +1,8 @@
 //! Each attempt at a shield, the origin or an intake: its request, and its reply.
 
-use larkspur_policy::{self as policy, Served, Spelling, stacked};
+use larkspur_policy::{self as policy, Served, Spelling, Usable, stacked};
 
-use super::{Exchange, NextHook, settles_purge, store_only_template};
+use super::{ChunkedBody, Exchange, NextHook, settles_purge, store_only_template};
 use crate::conditions;
 use crate::fallback;
 use crate::fetch::{DEMAND, OriginFetch};
@@ -34,6 +34,8 @@ impl Exchange {
     }
 
     pub(super) fn forward(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        self.judge_body(transaction);
+        self.body = None;
         if self.was_looked_up {
             self.names.note_key(&transaction.cache_key().unwrap_or_default());
         }
@@ -88,6 +90,9 @@ impl Exchange {
         let (is_at_shield, fetch) = (self.is_at_shield(transaction), self.fetch.as_mut()?);
         let has_live_copy = self.served == Served::Hit || self.visit.is_in_doubt();
         fetch.passes_copy |= has_live_copy && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_HIT_STALE);
+        if self.found.as_ref().is_some_and(|found| found.is_unwanted) {
+            fetch.usable = Usable::None;
+        }
         // A rule may have added some.
         fetch.limit_validators(transaction);
         let mut request = transaction.upstream_request()?;
@@ -101,6 +106,8 @@ impl Exchange {
             let backend = self.route.as_ref().and_then(|route| route.backend(self.shields.as_ref()?));
             fetch.refill.name_backends(backend.as_ref().map(String::as_bytes));
             request.add(DEMAND, fetch.refill.demand());
+            // A shield then says in a trailer if the origin's had tags.
+            request.set("TE", "trailers");
         } else if self.shields.is_some() {
             fetch.pass_over_shield(&self.names);
         }
@@ -181,6 +188,7 @@ impl Exchange {
             // The request is stored with the copy.
             let mut request = transaction.upstream_request()?;
             [DEMAND, relay::MARK].iter().for_each(|name| request.remove(name));
+            self.body = ChunkedBody::of(transaction);
             match fetch.finish(&self.settings.gate, transaction) {
                 Some(served) => self.served = served,
                 None => {
@@ -192,6 +200,7 @@ impl Exchange {
                 }
             }
         }
+        self.begin_body(transaction);
         let mut reply = transaction.upstream_reply()?;
         if reply.status() == 200 {
             conditions::limit_validators(transaction, &reply);
