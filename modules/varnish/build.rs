@@ -1,11 +1,15 @@
 //! Varnish's inner structs differ by release, so their bindings are made from the installed headers.
 
 fn main() {
-    println!("cargo::rustc-check-cfg=cfg(names_successor, has_two_filter_lists)");
+    println!("cargo::rustc-check-cfg=cfg(names_successor, fails_at_trailers, has_two_filter_lists)");
     #[cfg(feature = "module")]
     {
         let varnish = pkg_config::Config::new().cargo_metadata(false).probe("varnishapi").unwrap();
-        if Vec::from_iter(varnish.version.split('.').flat_map(str::parse::<u32>)) >= vec![7, 5] {
+        let version = Vec::from_iter(varnish.version.split('.').flat_map(str::parse::<u32>));
+        if (vec![7]..vec![8, 1]).contains(&version) {
+            println!("cargo::rustc-cfg=fails_at_trailers");
+        }
+        if version >= vec![7, 5] {
             println!("cargo::rustc-cfg=names_successor");
         }
         let headers = [
@@ -25,7 +29,7 @@ fn main() {
             .allowlist_item(
                 "(BAN|EXP|H|HTTP|http|OC|OEV|THR|VCF|VCL|VDP|VFP|VMOD|VRT|VSHA256|VTIM|WS|vcl)_.*",
             )
-            .allowlist_item("Obj.*|Lck__.*|VSLb.*|VSA_Port|backend|cache_param|oc_flags")
+            .allowlist_item("Obj.*|Lck__.*|VSLb.*|VSA_Port|SC_RESP_CLOSE|backend|cache_param|oc_flags")
             .prepend_enum_name(false)
             .derive_default(true)
             .parse_callbacks(Box::new(bindgen::CargoCallbacks::new()))

@@ -50,6 +50,7 @@ sub vcl_miss {
 
 sub vcl_pipe {
     call larkspur_keep_from_origin;
+    larkspur.begin_pipe();
 }
 
 sub vcl_pass {

@@ -52,6 +52,7 @@ INCLUDES = {
 
 class Stacked(unittest.TestCase):
     cluster: ClassVar[Cluster]
+    inner_ports: ClassVar[list[int]]
     pairs: ClassVar[dict[tuple[str, str], Site]]
 
     @classmethod
@@ -59,9 +60,10 @@ class Stacked(unittest.TestCase):
         stack = cls.enterClassContext(contextlib.ExitStack())
         cls.cluster = Cluster(stack, "nginx")
         place = sites.beside(cls.cluster)
-        cls.pairs = {}
+        cls.pairs, cls.inner_ports = {}, []
         for name, inner in ("nginx", sites.nginx(place, NGINX)), ("varnish", sites.varnish(place, VCL)):
             front = sites.Place(place.folder, place.gate, stack.enter_context(inner).port)
+            cls.inner_ports.append(front.origin_port)
             cls.pairs["nginx", name] = stack.enter_context(sites.nginx(front, FRONT_NGINX + DETOURS))
             cls.pairs["varnish", name] = stack.enter_context(sites.varnish(front, FRONT_VCL))
 
@@ -96,6 +98,17 @@ class Stacked(unittest.TestCase):
                 self.assertEqual(reply.status, 502, (outer, inner, start))
                 self.assertIn(CAUSE, site.log() if outer == "nginx" else reply.body.decode())
             self.assertEqual(site.get(f"/passed/{outer}/{inner}/page", If_None_Match='"1"').status, 502)
+
+    def test_a_read_that_varnish_renames_and_pipes_is_refused_by_a_cache_but_not_by_an_origin(self) -> None:
+        renaming = 'set {0}.url = regsub({0}.url, "^/renamed", "/cached");'
+        early = f"sub vcl_recv {{ {renaming.format('req')} return (pipe); }}"
+        late = f"sub vcl_recv {{ return (pipe); }} sub vcl_pipe {{ {renaming.format('bereq')} }}"
+        for port in self.cluster.origin_port, *self.inner_ports:
+            place = sites.Place(self.cluster.folder, self.cluster.gate, port)
+            with sites.varnish(place, early) as one, sites.varnish(place, late) as other:
+                statuses = {site.get("/renamed/piped").status for site in (one, other)}
+                self.assertEqual(statuses, {501 if port in self.inner_ports else 200})
+                self.assertEqual(one.get("/cached/piped").status, 200)
 
     def test_a_page_that_is_renamed_but_not_cached_behind_is_served(self) -> None:
         self.assertEqual(self.kept("/moved"), set(self.pairs))

@@ -32,7 +32,9 @@ pub fn own_answer(
     has_demand: bool,
 ) -> Option<OwnAnswer> {
     if has_demand {
-        return Some(OwnAnswer { status: 501, body: "only the built-in edge can be a shield\n" });
+        let body =
+            "only the built-in edge can be a shield, and a read that Varnish pipes here must keep its URL\n";
+        return Some(OwnAnswer { status: 501, body });
     }
     is_health_check(method, request.urls.first()?.target).then_some(())?;
     // No origin would say these words, so a balancer that expects them also finds out a cache that lacks the module.

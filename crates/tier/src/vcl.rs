@@ -12,6 +12,7 @@ const DECLARATIONS: [&[u8]; 7] = [b"sub", b"vcl", b"import", b"include", b"backe
 const STATELESS: [&[u8]; 8] = [b"req", b"resp", b"obj", b"bereq", b"server", b"storage", b"std", b"larkspur"];
 /// No header shows what these read.
 const OF_CONNECTION: [&[u8]; 5] = [b"client.", b"remote.", b"local.", b"server.ip", b"proxy."];
+const OF_URL: [&[u8]; 3] = [b"bereq.url", b"bereq.http.host", b"bereq.http.x-forwarded-host"];
 
 /// What `vcl_backend_response`, and all that it may call, goes by.
 pub struct VclInputs {
@@ -21,6 +22,8 @@ pub struct VclInputs {
     pub goes_by_reader: bool,
     /// `vcl_miss` may leave a mark for `vcl_deliver` in another module, where nothing can undo it.
     pub remembers_misses: bool,
+    /// `vcl_pipe` may change the URL, after the module's last look at it.
+    pub renames_in_pipe: bool,
 }
 
 impl VclInputs {
@@ -28,8 +31,8 @@ impl VclInputs {
     pub fn of(sources: &[&[u8]]) -> Self {
         let files = Vec::from_iter(sources.iter().map(|source| tokens(source)));
         let subroutines = subroutines(&files);
-        let [response, fetch, miss, deliver] =
-            ["vcl_backend_response", "vcl_backend_fetch", "vcl_miss", "vcl_deliver"]
+        let [response, fetch, miss, deliver, pipe] =
+            ["vcl_backend_response", "vcl_backend_fetch", "vcl_miss", "vcl_deliver", "vcl_pipe"]
                 .map(|name| reached(&subroutines, name));
         let is_of_connection = |token: &[u8]| OF_CONNECTION.iter().any(|start| token.starts_with(start));
         let headers = read_in(&response).filter_map(|token| token.strip_prefix(b"bereq.http."));
@@ -37,6 +40,9 @@ impl VclInputs {
             headers: headers.map(|name| name.strip_prefix(b"\"").unwrap_or(name).to_vec()).collect(),
             goes_by_reader: share_a_module(&fetch, &response) || read_in(&response).any(is_of_connection),
             remembers_misses: share_a_module(&miss, &deliver),
+            renames_in_pipe: pipe
+                .windows(2)
+                .any(|it| matches!(it[0], b"set" | b"unset") && OF_URL.contains(&it[1])),
         }
     }
 

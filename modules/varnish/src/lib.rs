@@ -21,6 +21,7 @@ mod restart;
 mod shield;
 mod stacked;
 mod task;
+mod trailer;
 mod variants;
 mod watch;
 

@@ -9,9 +9,13 @@ use crate::stacked;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, some};
 
-/// It takes itself out of the chain when it is opened, and so sees no body.
-static mut STAMPER: vfp =
-    vfp { name: c"larkspur".as_ptr(), init: Some(stamp_last), ..unsafe { std::mem::zeroed() } };
+/// It takes itself out of the chain when it is opened, unless a trailer may come.
+static mut STAMPER: vfp = vfp {
+    name: c"larkspur".as_ptr(),
+    init: Some(stamp_last),
+    pull: Some(crate::trailer::pull),
+    ..unsafe { std::mem::zeroed() }
+};
 
 impl BackendTask {
     /// An object that can be no hit becomes a hit-for-miss marker, so that its readers neither share it nor queue.
@@ -69,7 +73,7 @@ extern "C" fn stamp_last(ctx: *const vrt_ctx, filters: *mut vfp_ctx, entry: *mut
     } else {
         task.write_stamp(ctx, None);
     }
-    VFP_NULL
+    if task.expect_trailer() { VFP_OK } else { VFP_NULL }
 }
 
 #[unsafe(no_mangle)]

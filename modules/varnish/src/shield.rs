@@ -11,6 +11,7 @@ use crate::fetch::{BackendTask, Leg, has_body};
 use crate::http::{DEMAND, HOST, VARY, split};
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, max_retries, some, text};
+use crate::trailer;
 
 /// A retry must neither repeat a `POST` that VCL caches nor need a body.
 fn can_retry(bo: Ptr<busyobj>) -> bool {
@@ -58,6 +59,7 @@ extern "C" fn vmod_try_shield(
     if !task.write_demand() {
         return task.refill.pass_over_shield();
     }
+    trailer::invite(request);
     (task.leg, task.origin, task.shield) = (Leg::AtShield, origin, shield);
     ctx.set_backend(shield);
 }
@@ -102,6 +104,7 @@ extern "C" fn vmod_shield_failed(ctx: Ctx) -> VCL_BOOL {
             // The operator's subroutines see the request that the origin would have got.
             ctx.set_backend(task.origin);
             Ptr(ctx.http_bereq).unset(DEMAND);
+            trailer::hide(Ptr(ctx.http_bereq), Ptr(ctx.http_beresp));
             if task.takes_reply(ctx) { Leg::ShieldAnswered } else { Leg::ShieldFailed }
         }
         Leg::ShieldAnswered if Ptr(task.bo.vfc).failed != 0 => Leg::ShieldFailed,

@@ -1,0 +1,90 @@
+//! Takes the trailer by which a shield says that the origin's had tags. Varnish alone fails a body at any trailer.
+
+use std::ffi::c_void;
+
+use larkspur_policy::unkept;
+
+use crate::fetch::{BackendTask, Leg};
+use crate::http::{Http, VarnishHeaderName};
+use crate::sys::*;
+use crate::task::Ptr;
+
+const TE: VarnishHeaderName = c"\x03TE:";
+const TRAILER: VarnishHeaderName = c"\x08Trailer:";
+const VERDICT: &[u8] = b"larkspur-tags: hidden\r\n\r\n";
+
+unsafe extern "C" {
+    /// Its header is not installed.
+    fn HSH_Kill(object: *mut objcore);
+}
+
+/// A later release might skip a trailer unseen. Without this line, a shield breaks such a body off.
+pub fn invite(request: Http) {
+    if cfg!(fails_at_trailers) {
+        request.add(TE, b"trailers");
+    }
+}
+
+/// VCL must see the request and the reply as they would be without a shield.
+pub fn hide(request: Http, reply: Http) {
+    request.unset(TE);
+    if reply.value(TRAILER).eq_ignore_ascii_case(b"larkspur-tags") {
+        reply.unset(TRAILER);
+    }
+}
+
+impl BackendTask {
+    fn page(&self) -> u64 {
+        u64::from_le_bytes(*self.bo.digest.first_chunk().expect("a digest is longer"))
+    }
+
+    /// Whether the body needs [`pull`]. A page that has lately had the trailer is kept from other readers at once.
+    pub fn expect_trailer(&mut self) -> bool {
+        let may_come = self.leg == Leg::ShieldAnswered && Ptr(self.bo.htc).content_length < 0;
+        if may_come && unkept::contains(self.page()) {
+            self.bo.set_uncacheable(1);
+        }
+        may_come
+    }
+}
+
+/// Whether Varnish has failed at the first byte of the trailer. If the rest is yet to come, the body stays broken.
+fn has_verdict(connection: Ptr<http_conn>) -> bool {
+    let mut rest = [0u8; VERDICT.len() - 1];
+    let buffered = (connection.pipeline_e.addr() - connection.pipeline_b.addr()).min(rest.len());
+    unsafe {
+        if buffered > 0 {
+            rest.as_mut_ptr().copy_from(connection.pipeline_b.cast(), buffered);
+        }
+        let unread = &mut rest[buffered..];
+        libc::recv(*connection.rfd, unread.as_mut_ptr().cast(), unread.len(), libc::MSG_DONTWAIT);
+    }
+    rest.eq_ignore_ascii_case(&VERDICT[1..])
+}
+
+/// The filter just above Varnish's own reader of chunks.
+pub extern "C" fn pull(
+    filters: *mut vfp_ctx,
+    entry: *mut vfp_entry,
+    bytes: *mut c_void,
+    length: *mut isize,
+) -> vfp_status {
+    let task = Ptr(Ptr(entry).priv1.cast::<BackendTask>());
+    let (status, object) = (unsafe { VFP_Suck(filters, bytes, length) }, Ptr(task.bo.fetch_objcore));
+    if status == VFP_END {
+        unkept::note(task.page(), true);
+    } else if status == VFP_ERROR && has_verdict(Ptr(task.bo.htc)) {
+        unkept::note(task.page(), false);
+        if task.bo.uncacheable() == 0 {
+            unsafe { HSH_Kill(object.0) };
+            // Those who have joined may have come after a purge of the tag, and only a failure reaches them all.
+            if object.hits > 0 {
+                return status;
+            }
+        }
+        (Ptr(filters).failed, *Ptr(length)) = (0, 0);
+        Ptr(task.bo.htc).doclose = (&raw const SC_RESP_CLOSE).cast();
+        return VFP_END;
+    }
+    status
+}
