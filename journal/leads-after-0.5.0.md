@@ -40,9 +40,7 @@ Lost data and false reports:
 
 ## Left by the fixes
 
-- A cache that loses its module, serves, and is frozen by its cgroup between two of the agent's looks (1 to 5 s) counts as down.
 - Beside a 0.5.0 module with over 16 sockets, an unguarded program that shares a named address goes unseen.
-- A cut-off cache on its agent's former gate may serve stale after `done`.
 - A lingering 0.4.0 edge may ask a former origin after `done`.
 - nginx does not check a reply that `proxy_next_upstream` discards. Without `proxy_cache`, it does not check a consumed reply against `larkspur_url`.
 - If a Traffic Server's very first `ts.fetch` follows the head of a compressed or shield-bypassed reply, that reply has had validators.

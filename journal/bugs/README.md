@@ -37,7 +37,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A busy edge fetched copies whole that it had on its disk](copies-on-the-disk-were-fetched-whole.md)
 - [A cache could not tell whether its backend was one](one-cache-behind-another.md)
 - [A cache did not follow its agent to a new tmpfs](a-gate-on-a-new-tmpfs.md)
+- [A cache on its agent's former gate served stale after `done`](a-cache-on-a-former-gate-served-stale.md)
 - [A cache that had stopped kept its origin lease](stopped-cache-kept-its-origin-lease.md)
+- [A cache that lost its module and was frozen by its cgroup passed for down](a-cache-that-its-cgroup-froze-passed-for-down.md)
 - [A cache that lost its module and was paused at once passed for down](a-cache-that-was-paused-at-once-passed-for-down.md)
 - [A cached `POST` got 412 after a soft purge](a-cached-post-got-412.md)
 - [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
@@ -169,6 +171,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A query that an `if` or a `rewrite` supplied escaped the purge of its path](a-query-that-a-script-supplied-escaped-the-purge.md)
 - [A quick DNS failure gave 502 despite serve-stale](a-quick-dns-failure-gave-502.md)
 - [A range used up a link that works once](a-range-used-up-a-one-time-link.md)
+- [A read that Varnish renamed and piped escaped its purge](a-renamed-read-escaped-through-a-pipe.md)
 - [A read that outlasted a restore left an old page as a hit](a-read-outlasted-a-restore.md)
 - [A reboot among slow peers had every copy fetched again](a-reboot-among-slow-peers-swept.md)
 - [A receipt stayed at `first` though the second purge had come](a-receipt-stayed-at-first.md)
@@ -487,6 +490,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Traffic Server did not escalate a failure after it had dropped a shield's reply](traffic-server-did-not-escalate-after-a-shields-reply.md)
 - [Traffic Server fell back on a page that was purged while its origin hung](traffic-server-fell-back-on-a-page-purged-in-mid-fetch.md)
 - [Traffic Server joined slices of two versions](traffic-server-joined-slices-of-two-versions.md)
+- [Traffic Server lost a tag in a trailer that was not announced](traffic-server-lost-a-tag-in-a-trailer.md)
 - [Traffic Server measured a range by the purged copy](traffic-server-measured-a-range-by-the-purged-copy.md)
 - [Traffic Server resumed a download from another version's stored ranges](traffic-server-resumed-from-another-versions-ranges.md)
 - [Traffic Server resumed a download of a purged file](traffic-server-resumed-a-purged-download.md)

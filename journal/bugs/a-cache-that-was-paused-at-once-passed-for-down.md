@@ -12,4 +12,4 @@
 
 **Test.** `test_one_that_loses_the_module_and_is_paused_between_two_looks_is_waited_for`.
 
-**Limit.** The agent does not see a cgroup's freezer, or a process in another PID namespace.
+**Limit.** The agent does not see a process in another PID namespace. [A cgroup's freezer](a-cache-that-its-cgroup-froze-passed-for-down.md) came later.

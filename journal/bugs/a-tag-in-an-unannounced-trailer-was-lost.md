@@ -14,5 +14,4 @@
 
 **Rejected.** Adding the tags to the stamp, which is written before the body and has little spare room. nginx's own parser of chunks shows no trailer before 1.27.
 
-**Still open in Traffic Server** with no shield, where a test is expected to fail. Its parser of chunks consumes trailers, and no hook or transform sees them. Asking in HTTP/1.0 would lose the tags too,
-and storing no chunked reply would empty most caches. Neither was built.
+[Traffic Server](traffic-server-lost-a-tag-in-a-trailer.md) and [the broken reply](a-shield-breaks-off-a-page-with-an-unannounced-trailer.md) were fixed later.

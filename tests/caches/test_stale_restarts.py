@@ -78,6 +78,17 @@ class Nginx(Site):
         time.sleep(max(0, deadline - time.monotonic()))
         self.assertEqual(self.get().status, 500)
 
+    def test_a_cache_on_its_agents_former_gate_serves_nothing_stale_after_done(self) -> None:
+        self.choose("--staleness-bound-s", "2")
+        self.stop("agent", signal.SIGKILL)
+        config = self.folder / "agent.toml"
+        config.write_text(config.read_text().replace("run/gate", "run/other"))
+        # With this record, the new agent would hold every receipt for an unguarded cache.
+        self.listeners.unlink()
+        self.start_agent()
+        self.await_agent()
+        self.assert_stale_until_done(self.purge_page(soft=False), "")
+
 
 class TrafficServer(Nginx):
     cache = "trafficserver"

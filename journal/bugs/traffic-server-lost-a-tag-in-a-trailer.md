@@ -1,0 +1,21 @@
+# Traffic Server lost a tag in a trailer that was not announced
+
+**Found by** the model that fixed the same bug in nginx.
+
+**Seen.** A purge of such a tag was done, and the old page stayed.
+
+**Cause.** Traffic Server's parser of chunks consumes trailers, and no hook or transform sees them.
+
+**Fix.** For a chunked reply that may be stored, the plugin has the origin's connection tell it of each read, and passes that on to Traffic Server. It reads the body's end backwards.
+If a trailer has tags or caching rules, or if it has missed the end, it drops the copy and closes the connections of readers who had joined the body. The page is then not stored until it comes without such a trailer.
+
+| Option | Why not |
+|---|---|
+| Scan from the start, as in nginx | A reader of the connection's buffer would have to outlive failed attempts, which call no hook |
+| Watch what the reader is sent | A transform or HTTP/2 removes the trailers first |
+
+**Cost.** Each such body is copied once more, and each hit takes one of 1,024 locks. Neither was measured. A reader who joins the first fetch of such a page gets a broken reply, as at the built-in edge.
+
+**Limit.** An ESI fragment's request that joins that first fetch has no connection to close.
+
+**Test.** `test_trafficserver_trailers.py`.
