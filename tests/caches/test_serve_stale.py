@@ -318,6 +318,21 @@ class Nginx(Choice):
             bodies = set(pool.map(lambda _: site.get(self.path, self.host, Name="gone").body, range(400)))
         self.assertEqual(bodies, {b"<p>1"})
 
+    def test_a_fragment_that_was_stored_alone_stands_in_for_its_page_but_is_not_renewed(self) -> None:
+        self.begin(LONG_S)
+        server = "ssi on; proxy_cache_key $uri; location / { proxy_pass http://origin; }"
+        site = self.enterContext(sites.nginx(sites.beside(self.cluster), server))
+        page, part = PAGES[self.path], PAGES[f"{self.path}/part"]
+        page.text = f'<p><!--# include virtual="{self.path}/part" -->'
+        page.headers = part.headers = {"Cache-Control": ON_ERROR}
+        site.warm(f"{self.path}/part", self.host)
+        site.warm(self.path, self.host)
+        page.status, part.status, part.text = 503, 503, "error"
+        self.ask_intake("?wait=connected", {"urls": [self.host + self.path], "soft": True})
+        self.assertEqual(first_miss(site, self.path, self.host).body, b"<p>1")
+        part.status, part.text = 200, "new"
+        self.assertEqual(site.get(self.path, self.host).body, b"<p>new")
+
     def test_it_stands_in_when_the_origins_name_does_not_resolve(self) -> None:
         site = self.resolving_site()
         self.assert_stale("soft-purged-stale-if-error", site.get(self.path, self.host, Name="gone"))

@@ -1,5 +1,7 @@
 //! The decisions that every module shares, against a real gate and no cache.
 
+use std::time::Duration;
+
 use larkspur_clock::boot_time;
 use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Url};
 use larkspur_policy::Candidate::{FailureMarker, PassMarker, Reply};
@@ -32,7 +34,7 @@ impl Rig {
         let layout = Layout { quota: Default::default(), network: 1, former_network: 1 };
         let (mut agent, _) = GateWriter::open(&path, layout, None).unwrap();
         assert!(agent.set_owner(&Host::parse("news.example").unwrap(), keys, 1));
-        agent.confirm(boot_time() + std::time::Duration::from_hours(1));
+        agent.confirm(boot_time() + Duration::from_hours(1));
         Self { agent, gate: SharedGate::new(path), keys, _folder: folder }
     }
 
@@ -136,4 +138,26 @@ fn the_agent_is_shown_only_the_page_that_it_watches_for_and_no_cookie() {
     assert_eq!(read(b"news.example"), None);
     assert_eq!(read(b"other.example"), None);
     assert_eq!(read(b"news.example"), Some(vec![("cache-tag".into(), b"red".into())]));
+}
+
+#[test]
+fn a_shared_copy_stands_in_after_a_soft_purge_of_its_readers_own_url_until_the_cap_or_a_hard_one() {
+    let other = CacheRequest { urls: &[Spelling { host: b"news.example", target: b"/b" }], ..PAGE };
+    let host = Host::parse("news.example").unwrap();
+    for cap_s in [1, 3600] {
+        let mut rig = Rig::new();
+        rig.agent.withdraw_confirmation();
+        rig.agent.set_terms(&host, larkspur_types::STALENESS_BOUND, (cap_s, false), boot_time());
+        rig.agent.confirm(boot_time());
+        rig.agent.confirm(boot_time() + Duration::from_hours(1));
+        // A setting covers doubts from the next millisecond on.
+        std::thread::sleep(Duration::from_millis(2));
+        let (stamp, key) = (rig.fetch(TAGGED), rig.keys.url(&Url::parse("news.example/b").unwrap()));
+        rig.agent.apply([Purge::new(key, true)], boot_time());
+        std::thread::sleep(Duration::from_secs(1));
+        assert_eq!(rig.gate.grace(&other, &stamp).is_some(), cap_s > 1);
+        assert_eq!(rig.gate.check(&other, &stamp).validators, Usable::None);
+        rig.agent.apply([Purge::new(key, false)], boot_time());
+        assert_eq!(rig.gate.grace(&other, &stamp), None);
+    }
 }

@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use larkspur_clock::boot_time;
 use larkspur_gate::validators::Usable;
-use larkspur_gate::{Grace, Verdict, rule};
+use larkspur_gate::{Doubt, Grace, Verdict, rule};
 use larkspur_keys::{Host, PublisherKeys, SenderKey};
 use larkspur_types::{Fingerprint, Purge, Time};
 
@@ -187,13 +187,25 @@ impl SharedGate {
         let fits_reader =
             stamp.is_current && has_same_hosts && fits_by_digests(region, stamp, request, is_clean)
                 || fits(region, stamp, &request.keys(region), is_clean);
-        let verdict = if fits_reader { purges.given(is_confirmed) } else { Verdict::Refetch };
+        let is_only_soft = |key| trusts_ledger && region.has_no_hard_purge(key, stamp.at_origin);
+        let verdict = if fits_reader {
+            purges.given(is_confirmed)
+        } else if purges != Verdict::Refetch
+            && serves_stale(region, stamp)
+            && fits(region, stamp, &request.keys(region), is_only_soft)
+        {
+            // It may stand in, but no 304 can answer for a key that it does not carry.
+            Verdict::Revalidate(Doubt::SoftPurged)
+        } else {
+            Verdict::Refetch
+        };
         GateFinding {
             verdict,
             is_confirmed,
-            validators: stamp
-                .trust
-                .usable(verdict, is_confirmed && region.tables.checked_before() <= stamp.validated),
+            validators: stamp.trust.usable(
+                verdict,
+                fits_reader && is_confirmed && region.tables.checked_before() <= stamp.validated,
+            ),
             lacks_publisher: stamp.lacks_publisher,
             is_inherited: !stamp.is_current,
             is_second_hand: stamp.is_second_hand,
@@ -213,11 +225,16 @@ impl SharedGate {
             let region = self.region(now);
             let (stamp, region) = (StoredStamp::parse(text, region.as_deref())?, region.as_deref()?);
             let caps = |tenure| region.hosts().find(tenure).map(|host| &host.grace);
-            stamp.hosts.iter().find_map(|&tenure| caps(tenure)).filter(|cap| !cap.is_off())?;
+            serves_stale(region, &stamp).then_some(())?;
             let asked = request.keys(region);
             let tenures = || stamp.hosts.iter().copied().chain(asked.tenures());
             let lease = (region.confirmed_until(), region.shortenings(tenures()).max()?);
-            let (since, grace) = region.tables.doubt(now, lease, stamp.validated, &stamp.keys)?;
+            let is_missed =
+                |&key: &Fingerprint| !stamp.carries(key) && !region.is_clean(key, stamp.at_origin);
+            let missed = Vec::from_iter(asked.keys.iter().copied().filter(is_missed));
+            let validated = if missed.is_empty() { stamp.validated } else { stamp.at_origin };
+            let (since, grace) =
+                region.tables.doubt(now, lease, validated, &[&stamp.keys[..], &missed].concat())?;
             tenures().filter_map(caps).all(|cap| cap.covers(since, now)).then_some(grace)
         };
         grace.filter(|_| self.check(request, text).verdict != Verdict::Refetch)
@@ -248,6 +265,14 @@ impl SharedGate {
             is_alike
         })
     }
+}
+
+fn serves_stale(region: &Region, stamp: &StoredStamp) -> bool {
+    stamp
+        .hosts
+        .iter()
+        .find_map(|&tenure| region.hosts().find(tenure))
+        .is_some_and(|host| !host.grace.is_off())
 }
 
 /// [`GateFinding::began`], for a reader whose keys the copy does not fit.

@@ -280,15 +280,23 @@ impl Region {
 
     /// A fetch that began at this time or later is clean of every purge of the key. Up to `since` it may be much too late.
     pub fn clean_from(&self, key: Fingerprint, since: Time) -> Time {
-        let purged = self.tables.indexed(key, Some(Tenancy::Read(since))).unwrap_or_else(|| {
+        self.purged(key, since).last().max(self.skipped_until())
+    }
+
+    /// Whether any purges of the key that a body of this age has missed are soft.
+    pub fn has_no_hard_purge(&self, key: Fingerprint, at_origin: Time) -> bool {
+        self.purged(key, at_origin).hard_before.max(self.skipped_until()) <= at_origin
+    }
+
+    fn purged(&self, key: Fingerprint, since: Time) -> Purged {
+        self.tables.indexed(key, Some(Tenancy::Read(since))).unwrap_or_else(|| {
             let rounded = self.tables.unindexed(key, since);
             // Readers with random queries must not fill the index, so only a key that has been purged enters it.
             if rounded.last() > since.max(self.tables.ledger().floor()) {
                 self.inbox().post(Errand::Index(key));
             }
             self.refine(key, rounded, since)
-        });
-        purged.last().max(self.skipped_until())
+        })
     }
 
     /// Whether a body of this age is clean of every purge of a key that its copy does not carry.
