@@ -390,8 +390,16 @@ class Varnish(contract.Contract):
         self.assertEqual(PAGES["/piled"].requests[-1]["If-None-Match"], '"1"')
         self.assertEqual(lines, lines[:1] * 3)
 
+    def test_a_header_gets_its_addition_once_from_vcl_that_knows_of_no_304(self) -> None:
+        for number, addition in enumerate(["+=", "= beresp.http.Link +"]):
+            self.use(f'sub vcl_backend_response {{ set beresp.http.Link {addition} "<a>"; }}')
+            self.warm(path := f"/appended/{number}")
+            self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+            self.assertEqual(self.get(path).headers["Link"], "<a>")
+
     def test_nothing_that_vcl_appends_grows_without_end_over_304s(self) -> None:
         self.use("""sub vcl_backend_response {
+            set beresp.http.Was-304 = beresp.was_304;
             if (beresp.http.Vary) { set beresp.http.Vary += ", Scheme"; } else { set beresp.http.Vary = "Scheme"; }
             set beresp.http.Link += ", </some/rather/long/path/to/a/style/sheet.css>; rel=preload; as=style";
         }""")

@@ -24,6 +24,8 @@ pub struct VclInputs {
     pub remembers_misses: bool,
     /// `vcl_pipe` may change the URL, after the module's last look at it.
     pub renames_in_pipe: bool,
+    /// `vcl_backend_response` appends to a header, and would do so again after a 304.
+    pub appends_again: bool,
 }
 
 impl VclInputs {
@@ -40,6 +42,8 @@ impl VclInputs {
             headers: headers.map(|name| name.strip_prefix(b"\"").unwrap_or(name).to_vec()).collect(),
             goes_by_reader: share_a_module(&fetch, &response) || read_in(&response).any(is_of_connection),
             remembers_misses: share_a_module(&miss, &deliver),
+            appends_again: !response.contains(&&b"beresp.was_304"[..])
+                && response.split(|token| *token == b"set").any(appends),
             renames_in_pipe: pipe
                 .windows(2)
                 .any(|it| matches!(it[0], b"set" | b"unset") && OF_URL.contains(&it[1])),
@@ -55,6 +59,14 @@ impl VclInputs {
 fn read_in<'a>(code: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
     let before = [&b""[..]].into_iter().chain(code.iter().copied());
     before.zip(code).filter(|(before, _)| !matches!(*before, b"set" | b"unset")).map(|it| *it.1)
+}
+
+/// Takes the code after a `set`. Repeats in `Vary` do no harm, and the module removes them.
+fn appends(code: &[&[u8]]) -> bool {
+    let Some([name, value @ ..]) = code.split(|token| *token == b";").next() else { return false };
+    let extends_itself =
+        value.first() == Some(&&b"+"[..]) || value.contains(name) && value.contains(&&b"+"[..]);
+    name.starts_with(b"beresp.http.") && *name != b"beresp.http.vary" && extends_itself
 }
 
 /// A module that both call may carry something from one to the other.

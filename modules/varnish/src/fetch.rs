@@ -165,7 +165,7 @@ impl BackendTask {
         let old = OldCopy { stamp, head, growth, shows_miss: settings.reading.remembers_misses };
         let usable = self.refill.replaces(&settings.gate, &self.asked.request(), old);
         // VCL has yet to make a `POST` of it. To that, a validator that matches brings a 412.
-        let usable = if has_body(self.bo) { Usable::None } else { usable };
+        let usable = if has_body(self.bo) || settings.reading.appends_again { Usable::None } else { usable };
         if usable != Usable::Any {
             withhold(self.bo, IF_MODIFIED_SINCE);
         }
