@@ -26,6 +26,12 @@ end"""
 LUA_EXPIRING = """ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
     if ts.client_request.header.Expired then ts.http.set_cache_lookup_status(TS_LUA_CACHE_LOOKUP_HIT_STALE) end
 end)"""
+# A reader with this header pauses after its first lookup, for as long as the origin holds that URL.
+LUA_LINGERING = """function do_remap() ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
+    local url = ts.client_request.header.Linger
+    ts.client_request.header.Linger = nil
+    if url then ts.fetch(url) end
+end) end"""
 LUA_PASSING = """ts.http.resp_cache_transformed(0) ts.http.resp_cache_untransformed(1)
 ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data, is_last end)"""
 
@@ -118,6 +124,31 @@ class Fallbacks(Case):
             wait([second], 0.4)
             release.set()
         return second.result().status
+
+    def test_a_reader_who_loses_the_write_lock_falls_back_unless_a_hard_purge_has_come(self) -> None:
+        self.cluster.publisher("set", "p6", "--serve-stale-s", "3600")
+        self.addCleanup(self.cluster.publisher, "set", "p6", "--serve-stale-s", "0")
+        for is_purged in False, True:
+            site = self.start(scripted(PLAIN, LUA_LINGERING))
+            self.assertEqual(self.lose_write_lock(site, is_purged) == 200, not is_purged)
+
+    def lose_write_lock(self, site: Site, is_purged: bool) -> int:
+        (path, page), (pause_path, pause) = self.await_fallback(site, "p6"), self.page(is_purged)
+        pause.hold, page.hold, asked = threading.Event(), threading.Event(), len(page.requests)
+        # Readers share a failure for a second.
+        time.sleep(1.1)
+        with ThreadPoolExecutor() as pool:
+            loser = pool.submit(site.get, path, "p6.example", Linger=f"http://unlisted.test{pause_path}")
+            eventually("it has found the copy", lambda: pause.requests)
+            pool.submit(site.get, path, "p6.example")
+            eventually("another has the lock", lambda: page.requests[asked:])
+            pause.hold.set()
+            # It gives up on the lock after a second. On a slower machine, this only shows less.
+            wait([loser], 3)
+            if is_purged:
+                self.cluster.purge("p6", urls=[f"p6.example{path}"])
+            page.hold.set()
+        return loser.result().status
 
     def test_a_reader_who_finds_another_revalidating_gets_no_purged_copy(self) -> None:
         for action in range(6):

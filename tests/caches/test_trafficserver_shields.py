@@ -21,6 +21,15 @@ from traffic_server_case import COMPRESSING, SHIELDED, Case, rewriting, scripted
 LUA_BRACKETING = """function do_remap() ts.hook(TS_LUA_HOOK_READ_RESPONSE_HDR, function()
     ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data:gsub("1", "<1>"), is_last end)
 end) end"""
+COMPRESSING_CHILD = Config(SHIELDED, {}, "compress.so compress.config", COMPRESSING)
+
+
+def withholding(config: Config) -> Config:
+    """Traffic Server would store a page with only a date, but a rule forbids that."""
+    rule = 'cond %{READ_RESPONSE_HDR_HOOK}\ncond %{HEADER:Last-Modified} /GMT/\nset-header Cache-Control "private"'
+    records = {**config.records, "http.cache.required_headers": 1}
+    plugins = f"{config.plugins}\nheader_rewrite.so withholding"
+    return Config(config.remap, records, plugins, {**config.files, "withholding": rule})
 
 
 class Shields(Case):
@@ -244,16 +253,16 @@ class Shields(Case):
             ("lua", scripted(SHIELDED, LUA_BRACKETING), "1", b"<1>"),
         ):
             with self.subTest(name):
-                site, _ = self.children(config)
+                both = [self.children(each)[0] for each in (config, withholding(config))]
                 # The shield keeps such a page, and Traffic Server does not.
                 path, page = self.page(name, Cache_Control=WITHHELD, Last_Modified=LONG_AGO)
                 page.text, page.headers["X-Esi"] = text, "1" if name == "esi" else WITHHELD
-                for _ in range(6):
+                for site in both * 6:
                     reply = site.get(path, Accept_Encoding="gzip")
                     self.assertEqual(reply.body if name == "lua" else gzip.decompress(reply.body), expected)
 
     def test_no_reply_gets_the_transform_of_another_kind(self) -> None:
-        site, _ = self.children(Config(SHIELDED, {}, "compress.so compress.config", COMPRESSING))
+        site, _ = self.children(withholding(COMPRESSING_CHILD))
 
         def is_refused() -> bool:
             path, page = self.page(time.monotonic(), Cache_Control=WITHHELD, Last_Modified=LONG_AGO)
@@ -266,9 +275,15 @@ class Shields(Case):
 
         eventually("one reader is refused", is_refused)
 
-    @known_issue("a reader is refused")
     def test_every_reader_gets_a_transformed_page_that_has_changed_its_kind(self) -> None:
-        site, _ = self.children(Config(SHIELDED, {}, "compress.so compress.config", COMPRESSING))
+        self.assert_change_of_kind_is_served(COMPRESSING_CHILD)
+
+    @known_issue("a reader is refused")
+    def test_every_reader_gets_such_a_page_if_a_rule_keeps_it_out_of_the_cache(self) -> None:
+        self.assert_change_of_kind_is_served(withholding(COMPRESSING_CHILD))
+
+    def assert_change_of_kind_is_served(self, config: Config) -> None:
+        site, _ = self.children(config)
         # A shield that is unconfirmed for a moment offers no copy.
         for number in range(20):
             path, page = self.page(number, Cache_Control=WITHHELD, Last_Modified=LONG_AGO)

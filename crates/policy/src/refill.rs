@@ -219,6 +219,11 @@ impl Refill {
         self.fetch.name_page(cache_key);
     }
 
+    /// If so, such a cache must leave the old copy in place, since that hides variants which it could not drop.
+    pub fn cannot_drop(&self) -> bool {
+        self.fetch.cannot_drop()
+    }
+
     /// In such a cache, the reply is a variant that the copy under the shared key can hide.
     pub fn be_variant(&mut self) {
         self.fetch.be_variant();

@@ -166,6 +166,11 @@ impl SharedFetch {
         self.is_variant = true;
     }
 
+    /// Whether a copy of a named page could not be dropped, since the agent has been away for too many such requests.
+    pub fn cannot_drop(&self) -> bool {
+        self.variant_key.is_some() && self.region.as_ref().is_some_and(|region| !region.inbox().has_room())
+    }
+
     /// Says that the copy which it replaces may have hidden such variants. Those that are older go too.
     pub fn drop_variants(&self) {
         let old = self.replaced.as_ref().filter(|old| old.epoch == self.epoch);

@@ -13,6 +13,7 @@ use rustc_hash::FxBuildHasher;
 const ENTRIES: usize = 1 << 16;
 /// Only purges may take the last of them, since one that finds no room stays pending for good.
 const KEPT_FOR_PURGES: usize = ENTRIES / 4;
+const KEPT_FOR_RACES: usize = 1024;
 const CELLS: usize = 1 << 14;
 const IS_PURGE: u64 = 1 << 63;
 
@@ -67,6 +68,11 @@ impl ErrandInbox {
                 .zip([first, second, seal(number, first, second)])
                 .for_each(|(word, new)| word.store(new, Release));
         }
+    }
+
+    /// Whether a purge that is posted soon will find room.
+    pub fn has_room(&self) -> bool {
+        self.head() < self.tail.load(Acquire) + (ENTRIES - KEPT_FOR_RACES) as u64
     }
 
     /// No earlier than the date of any purge of the key that the agent has yet to apply. Ask before the tables.

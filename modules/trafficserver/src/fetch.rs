@@ -16,7 +16,7 @@ pub const DEMAND: &str = "Larkspur-Demand";
 /// It lasts through retries and followed redirects.
 pub struct OriginFetch {
     pub refill: Refill,
-    /// The latest reply is a shield's refusal.
+    /// The latest reply is a shield's, and is dropped before other plugins see it.
     pub is_dropped: bool,
     /// A live copy is there. After a forced miss, or for `Authorization`, the reply is stored in front of that.
     pub passes_copy: bool,
@@ -117,7 +117,10 @@ impl OriginFetch {
     pub fn finish(&mut self, gate: &SharedGate, transaction: &Transaction) -> Option<Served> {
         let mut reply = transaction.upstream_reply()?;
         let old_vary = transaction.copy().map(|copy| vary::of(copy.lines()));
-        let (new_vary, fate) = (vary::of(reply.lines()), self.refill.fate(reply.status(), self.sent));
+        let (new_vary, mut fate) = (vary::of(reply.lines()), self.refill.fate(reply.status(), self.sent));
+        if fate == Fate::Replaced && (old_vary.is_some() || self.passes_copy) && self.refill.cannot_drop() {
+            fate = Fate::Spared;
+        }
         match (fate, &old_vary) {
             // Traffic Server could answer it with the copy.
             (Fate::Unasked, Some(_)) => return None,

@@ -12,6 +12,7 @@ use std::thread;
 use larkspur_policy::ATTEND_INTERVAL;
 
 use crate::exchange::{Exchange, NextHook};
+use crate::hidden::PAUSE_MS;
 use crate::route::RuleShields;
 use crate::settings::PluginSettings;
 use crate::sys::*;
@@ -141,6 +142,18 @@ unsafe extern "C" fn come_once_sent(timer: Handle, event: c_int, _: Handle) -> c
     0
 }
 
+unsafe extern "C" fn come_after_pause(timer: Handle, _: c_int, _: Handle) -> c_int {
+    // SAFETY: no transaction ends while it is held at a hook.
+    unsafe {
+        let handle = TSContDataGet(timer);
+        TSContDestroy(timer);
+        resume(
+            handle,
+            (*exchange_of(handle)).await_outcome(&Transaction::new(handle)).unwrap_or(NextHook::Step),
+        )
+    }
+}
+
 /// The next hooks run inside this call, and may end the transaction. So nothing of that may be borrowed any more.
 unsafe fn resume(transaction: Handle, next: NextHook) -> c_int {
     unsafe {
@@ -150,6 +163,11 @@ unsafe fn resume(transaction: Handle, next: NextHook) -> c_int {
                 let timer = Transaction::new(transaction).continuation(come_once_sent);
                 TSHttpTxnHookAdd(transaction, TS_HTTP_TXN_CLOSE_HOOK, timer);
                 TSContScheduleOnThread(timer, 0, TSEventThreadSelf());
+            }
+            NextHook::Pause => {
+                let timer = Transaction::new(transaction).continuation(come_after_pause);
+                TSContScheduleOnThread(timer, PAUSE_MS, TSEventThreadSelf());
+                return 0;
             }
             NextHook::Step | NextHook::Error => {}
         }

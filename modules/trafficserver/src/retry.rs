@@ -40,6 +40,7 @@ pub struct Attempts {
     /// That of a reply which was dropped, or may yet be, after other plugins have seen it.
     shields_reply: Option<ReplyKind>,
     is_dropped_late: bool,
+    came_unstorable: bool,
     bypass: Option<Bypass>,
     has_bypass: bool,
     may_misfit: bool,
@@ -54,6 +55,7 @@ impl Attempts {
             request: None,
             shields_reply: None,
             is_dropped_late: false,
+            came_unstorable: false,
             bypass: None,
             has_bypass: false,
             may_misfit: false,
@@ -69,6 +71,12 @@ impl Attempts {
         }
     }
 
+    /// Whether a reply that other plugins have yet to see will stay out of the cache, to go by the rule's past.
+    /// A mistake costs one request to the origin, whose reply corrects it.
+    pub fn expects_no_storing(&self, transaction: &Transaction) -> bool {
+        !self.rule.has_widened.load(Relaxed) && !transaction.would_store()
+    }
+
     /// Call it before other plugins see a reply that is sure to be dropped.
     pub fn drop_at_once(&mut self, transaction: &Transaction, reply: &mut MessageHead<'_>) {
         // So that none takes it for a failure, or prepares the reader's head for a template.
@@ -79,6 +87,7 @@ impl Attempts {
 
     /// Call it before other plugins see any other reply.
     pub fn hear(&mut self, transaction: &Transaction, reply: &MessageHead<'_>) {
+        self.came_unstorable = !transaction.would_store();
         let renewed = transaction.copy().filter(|_| reply.status() == 304);
         let kind = Some(ReplyKind::of(renewed.as_ref().unwrap_or(reply)));
         if !self.is_dropped_late {
@@ -95,6 +104,9 @@ impl Attempts {
         if let Some(bypass) = self.bypass.take() {
             bypass.close(transaction);
             self.has_bypass = true;
+        }
+        if self.came_unstorable && transaction.would_store() {
+            self.rule.has_widened.store(true, Relaxed);
         }
         // No redirect survives a transform. So a rule that redirects adds none to a refusal, and needs no bypass for one.
         if transaction.is_redirected() {

@@ -58,6 +58,8 @@ pub struct RuleShields {
     same_as: Option<Upstream>,
     /// Whether another plugin has ever redirected one of the rule's fetches.
     pub has_redirected: AtomicBool,
+    /// Whether one has ever had a reply stored that would not have been as it came.
+    pub has_widened: AtomicBool,
 }
 
 impl RuleShields {
@@ -70,7 +72,12 @@ impl RuleShields {
             return Err("give each shield's URL as a @pparam".into());
         }
         let shields = urls.iter().map(|url| Ok((Upstream::parse(url)?, Mutex::new(Instant::now()))));
-        shields.collect::<Result<_, _>>().map(|all| Self { all, same_as, has_redirected: false.into() })
+        shields.collect::<Result<_, _>>().map(|all| Self {
+            all,
+            same_as,
+            has_redirected: false.into(),
+            has_widened: false.into(),
+        })
     }
 
     /// By rendezvous hashing, so that children agree, and a shield's absence moves only its own pages.

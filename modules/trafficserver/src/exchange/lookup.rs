@@ -1,6 +1,6 @@
 //! The cache has been searched: the copy is judged, and the fetch is planned.
 
-use larkspur_policy::{Served, unkept};
+use larkspur_policy::{Occasion, Served, unkept};
 
 use super::{Exchange, NextHook, store_only_template};
 use crate::conditions;
@@ -66,7 +66,7 @@ impl Exchange {
         }
         let is_fresh = status == TS_CACHE_LOOKUP_HIT_FRESH;
         let mut is_hit = is_allowed && is_fresh;
-        self.stand_in = None;
+        let has_lost_lock = self.stand_in.take().is_some() && self.fetch.is_none();
         if let Some(found) = self.found.as_mut().filter(|_| !is_hit) {
             found.terms = transaction.copy().and_then(|copy| StaleTerms::of(&copy, is_fresh));
         }
@@ -84,6 +84,9 @@ impl Exchange {
         }
         self.joined.take_if(|_| !is_hit);
         self.hidden = self.stand_in.map(HiddenCopy::of);
+        if has_lost_lock && self.has_stand_in(transaction) {
+            self.wait = self.hidden.take().map(HiddenCopy::into_wait);
+        }
         if is_hit && self.is_for_same_page {
             transaction.copy().iter().for_each(|copy| slices::keep_uncompressed(transaction, copy));
         }
@@ -91,7 +94,26 @@ impl Exchange {
         (!is_hit || is_template).then_some(NextHook::ComeLast(TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK))
     }
 
-    pub(super) fn plan_fetch(&mut self, transaction: &Transaction) -> Option<NextHook> {
+    pub(super) fn settle_lookup(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        self.plan_fetch(transaction);
+        self.await_outcome(transaction)
+    }
+
+    /// It must not touch the copy, which Traffic Server frees if the reader hangs up during a pause.
+    pub fn await_outcome(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        if self.wait.as_mut()?.goes_on() {
+            return Some(NextHook::Pause);
+        }
+        self.wait = None;
+        self.stand_in.filter(|&page| unkept::has_just_failed(page))?;
+        self.visit =
+            self.found.as_ref()?.stand_in(&self.settings.gate, &self.names, self.visit, Occasion::Failed)?;
+        (self.stand_in, self.served) = (None, Served::Hit);
+        transaction.set_lookup_status(TS_CACHE_LOOKUP_HIT_FRESH);
+        None
+    }
+
+    fn plan_fetch(&mut self, transaction: &Transaction) -> Option<()> {
         store_only_template(transaction, transaction.copy());
         let is_withheld = self.visit.is_refused() && self.served != Served::Hit || self.has_unwanted_copy();
         if is_withheld && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_MISS) {

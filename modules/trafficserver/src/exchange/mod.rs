@@ -20,7 +20,7 @@ use self::body::ChunkedBody;
 use crate::fallback::FoundCopy;
 use crate::fetch::{DEMAND, OriginFetch};
 use crate::head::MessageHead;
-use crate::hidden::HiddenCopy;
+use crate::hidden::{HiddenCopy, OutcomeWait};
 use crate::names::{READER, RequestNames};
 use crate::parts::Whole;
 use crate::relay::Relay;
@@ -37,6 +37,8 @@ pub enum NextHook {
     ComeLast(c_int),
     /// The same, and call the exchange once the upstream request is on its way.
     ComeOnceSent,
+    /// Hold the transaction at this hook, and call [`Exchange::await_outcome`] shortly.
+    Pause,
     Error,
 }
 
@@ -68,6 +70,7 @@ pub struct Exchange {
     /// The hash of its cache key, if it is to stand in for a failure, until a reply shows that it is not needed.
     stand_in: Option<u64>,
     hidden: Option<HiddenCopy>,
+    wait: Option<OutcomeWait>,
     /// The status of the latest upstream reply, as it came.
     heard_status: u16,
     /// Those of a fetch that begins at a shield.
@@ -111,6 +114,7 @@ impl Exchange {
             has_met_copy: false,
             stand_in: None,
             hidden: None,
+            wait: None,
             heard_status: 0,
             attempts: None,
             route: None,
@@ -136,7 +140,7 @@ impl Exchange {
         let next = match hook {
             TS_HTTP_POST_REMAP_HOOK if self.relay.is_some() => skip_cache(transaction),
             TS_HTTP_POST_REMAP_HOOK => keep_templates_apart(transaction),
-            TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.plan_fetch(transaction),
+            TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.settle_lookup(transaction),
             TS_HTTP_SEND_REQUEST_HDR_HOOK => self.ask(transaction),
             TS_HTTP_READ_RESPONSE_HDR_HOOK => self.settle_reply(transaction),
             TS_HTTP_SEND_RESPONSE_HDR_HOOK => self.settle_delivery(transaction),

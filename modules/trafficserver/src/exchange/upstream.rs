@@ -143,8 +143,11 @@ impl Exchange {
         // Another plugin may yet make a template of it.
         self.hand_on(transaction.request()?, false);
         if let Some(fetch) = &mut self.fetch {
-            fetch.is_dropped =
-                is_at_shield && !fetch.refill.hear_shield(reply.lines(), transaction.server_connection());
+            // A reply that is dropped later has left transforms, which may not fit the origin's.
+            fetch.is_dropped = is_at_shield
+                && (!fetch.refill.hear_shield(reply.lines(), transaction.server_connection())
+                    || fetch.refill.may_be_anothers(None)
+                        && self.attempts.as_ref().is_some_and(|it| it.expects_no_storing(transaction)));
             if fetch.is_dropped {
                 self.attempts.iter_mut().for_each(|attempts| attempts.drop_at_once(transaction, &mut reply));
                 return Some(NextHook::ComeLast(TS_HTTP_READ_RESPONSE_HDR_HOOK));
@@ -206,7 +209,9 @@ impl Exchange {
             conditions::limit_validators(transaction, &reply);
         }
         conditions::limit_range(transaction, &reply, self.has_met_copy);
-        self.stand_in.take_if(|_| !policy::is_failure(reply.status()));
+        if self.stand_in.take_if(|_| !policy::is_failure(reply.status())).is_some() {
+            self.hidden.iter().for_each(|copy| copy.note_answer());
+        }
         // Traffic Server falls back only after these.
         if self.stand_in.is_some() && ![500, 502, 503, 504].contains(&reply.status()) {
             reply.set_status(503);
