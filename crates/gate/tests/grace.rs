@@ -65,6 +65,16 @@ fn a_soft_purge_counts_from_its_date_and_a_second_one_gives_no_more_time() {
 }
 
 #[test]
+#[should_panic(expected = "the earlier copy has lost some of its grace")]
+fn known_issue_a_fetch_between_two_soft_purges_shortens_an_earlier_copys_grace() {
+    let (gate, copy) = site();
+    soft_purge_while_confirmed(&gate, 20);
+    let _later = gate.begin_fetch(at(21), [URL, PUBLISHER]).finish([], None);
+    soft_purge_while_confirmed(&gate, 22);
+    assert_eq!(last_second(&gate, &copy, 23), Some(109), "the earlier copy has lost some of its grace");
+}
+
+#[test]
 fn a_copy_that_came_between_soft_purges_counts_from_the_next_and_an_earlier_one_from_its_fetch() {
     let (gate, copy) = site();
     soft_purge_while_confirmed(&gate, 20);
