@@ -15,6 +15,7 @@
 **Cost.** A shield that freezes holds those fetches which it had acknowledged for the longer timeout, as it holds a body in progress.
 
 **Left as it is.** With `proxy_next_upstream http_503` and two servers, a failing origin gets three requests and not two. The child does not know which of its servers the shield asked.
-If that try counted, the child might spend its last on the same server, and give a 503 where the other had the page. The manual says so.
+If that try counted, the child might spend its last on the same server, and give a 503 where the other had the page.
+That was later built and run: `test_each_server_is_asked_once` passed, but `test_the_second_server_is_always_asked` got the first server's error. It was undone, and the first test is expected to fail.
 
 **Test.** `test_a_page_that_is_slower_than_the_shields_timeout_is_fetched_once`. `compare.py` has no slow pages, since each would take seconds.

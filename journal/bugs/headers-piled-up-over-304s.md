@@ -13,6 +13,9 @@ each name of `Vary` once only if the 304 had left one out.
 | Skip VCL at a 304 | The 304's own lines would undo VCL's changes |
 | Fetch whole after a count of 304s | Costs every page, and bounds no size |
 
-**Cost.** A header can still hold its addition several times, as in Varnish alone.
+**Afterwards.** A header could still hold its addition several times. The module now reads the VCL, and sends no validators if it appends to a header and never looks at `beresp.was_304`.
+The test is `test_a_header_gets_its_addition_once_…`.
+
+**Cost.** Such a VCL fetches every page whole. An addition by `regsub` or another module is not recognised, and has only the bound of 512 bytes.
 
 **Test.** `test_nothing_that_vcl_appends_grows_without_end_over_304s`.

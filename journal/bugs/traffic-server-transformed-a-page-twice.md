@@ -13,3 +13,6 @@
 **Test.** The tests in `test_trafficserver_shields.py` whose names have `transform` or `escalated`.
 
 **Rejected.** The first version aborted Traffic Server under `escalate`, whose redirect cannot pass any transform. A rule that has redirected now gets no bypass. If its very first redirect follows a refusal, that reader gets 502.
+
+**Afterwards.** A shield's copy that Traffic Server would not store as it came is now dropped before other plugins see it, unless the rule's plugins have ever made such a reply storable. That costs such a rule one request to the origin.
+`test_every_reader_gets_a_transformed_page_that_has_changed_its_kind` passes. The 502 remains where a plugin itself withholds the reply, since by then the transforms are added. `test_every_reader_gets_such_a_page_…` is expected to fail.
