@@ -1,25 +1,34 @@
-# Checking each copy in place of emptying the cache saves nothing
+# A server that lost its place emptied its cache
 
-**Open.** Model testers of the manual's assumptions and of the runbooks found two faults that empty caches.
+**Found by** model testers of the manual's assumptions and of the runbooks.
 
-- An agent restarts while a majority with one old disk goes on without a frame that the agent has.
-- Two intakes of three are replaced together.
+**How it showed.** Every copy was fetched again in full when:
 
-Forks, restores and an absence beyond the logs do the same. The proposed cure for all was a sweep in place of the emptying.
+- an agent restarted while a majority with one old disk went on without a frame that the agent had;
+- two intakes of three were replaced together;
+- a server had followed a fork, such as snapshots of removed intakes.
 
-**The attempt.** A build swept at every last resort. It was run on real processes, once for each case, with 20 copies that no purge named.
+**Cause.** Emptying the cache was the only way to skip a frame. Empty disks also marked all their earlier epochs as discarded, which no server's position covers.
 
-| Copies fetched again in full | Emptying | Sweeping instead | Control, which only sweeps |
-|---|---|---|---|
-| One old disk | 20 | 20 | 20 |
-| Two replaced disks | 20 | 20 | 20 |
+**A first attempt failed.** It swept at every last resort. On real processes 20 of 20 copies were still fetched in full, as they were in the control, since [sweeps sent no validator](etag-defeats-a-missed-hard-purge.md) at that time.
 
-**Why it failed.** The proposal dates from when a sweep cost a 304. But the missing purge may be a hard one, so [a sweep now sends no validator](etag-defeats-a-missed-hard-purge.md), and its copies are never served stale. A kept body has no use.
-The change would only have renamed the loss, and was taken out.
+**Fix.**
 
-**Why one fetch is needed.** In one history, the lost disks held nothing that the server lacks. In the other, they alone had saved one more hard purge, of a page whose `ETag` stayed the same. All that survives is equal in both.
+- A sweep sends a strong `ETag` again. An unconfirmed server still sends none.
+- A server whose bookmark is ahead, or of a fork, sweeps its own cache. It takes the intakes' frame in the streams concerned, and reads the others from its bookmark, so their hard purges stay hard.
+- After a fork, the table of publishers counts as new only if it differs.
+- Empty and old disks discard nothing. They open with a sweep, and report that they lack frames until a majority has saved it. Otherwise a peer could recover between the decision and the sweep.
 
-**What did help** was to keep a server that has missed nothing from losing its place: [its landmark](a-landmark-that-no-intake-had.md), [the logs' reach](a-new-disk-discarded-what-it-had-copied.md) and [a slow peer](a-reboot-among-slow-peers-swept.md).
+**Cost.** A sweep keeps an old page if it stands in for a hard purge, and the origin has kept a strong `ETag` for a changed page.
+In one history, the lost disks held nothing that the server lacks. In the other, they alone had saved that purge. All that survives is equal in both, so the only alternative is to fetch every copy whole after every such fault.
+If a holder of the purge returns, it [sends it again](../../docs/developers/recovery.md#sweeps) as a hard one.
+
+**What still empties a cache.** A restore, an absence beyond the logs, and frames that most logs have lost to damage. In each the server is known to have missed purges, which may be hard.
+After a fork in which the table changed too, Varnish, nginx and Traffic Server also lose their copies.
+
+**Tests.** `the_loss_of_most_disks_costs_a_sweep_and_empties_no_cache`, `an_edge_that_has_lost_its_place_in_one_stream_reads_what_it_missed_of_the_others`, `a_sweep_costs_a_revalidation_and_no_body`, and two former expected failures whose names end in `_keeps_its_copies`. The model of disks fails without `OutdatedMajoritySweeps`.
+
+**What also helped** was to keep a server that has missed nothing from losing its place: [its landmark](a-landmark-that-no-intake-had.md), [the logs' reach](a-new-disk-discarded-what-it-had-copied.md) and [a slow peer](a-reboot-among-slow-peers-swept.md).
 Seed 154 of `origins-in-chaos.toml` once lost a cache too. It passes on 0.5.0 as well as now, so its cause stays unknown.
 
 **Tests.** Two expected failures, `…_starts_ahead_of_a_majority_with_an_old_disk_empties_its_cache` and `…_two_lost_disks_of_three_empty_a_cache_that_has_every_purge`.
@@ -37,7 +46,3 @@ None of these was built.
 | Draw a branch's name again if its short form is known | In a fork the other name is the very thing that was forgotten. A wider name changes the form of IDs |
 | Hold `done`, or issue old IDs, beside an intake of 0.4.0 or earlier | Those speak another wire version. The upgrade's steps stop them first |
 | Give a restored network a later identity when a stranded server shows one | Every log and ID is bound to the identity. Writing it into backups looks simpler, and is untried |
-
-## The choice that is left
-
-A sweep could send a strong `ETag` again, while an unconfirmed server still fetches whole pages. A power cut would then cost 304s, and sweeping in place of emptying would keep the bodies. The price is an old page where a hard purge is lost for good and the origin has kept a strong `ETag` for a changed page. It is untried.

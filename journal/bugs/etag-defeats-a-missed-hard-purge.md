@@ -11,3 +11,5 @@
 **Cost.** The origin or shield gets as many requests as before, but each reply has a body. While a server is unconfirmed, it downloads about as much as its readers do, less what they share. A sweep costs each server one download of each copy that is read again. The bytes were not measured. A publisher cannot yet choose the former behaviour.
 
 **Test.** `no_etag_saves_a_copy_that_may_have_missed_a_hard_purge` in `crates/proxy/tests/proxy/unconfirmed.rs`, and `test_a_publishers_own_bound_holds_whatever_befalls_the_agent` for the other caches.
+
+**Later.** The rule for sweeps cost every copy at a power cut with one intake missing, and was [taken back](checking-copies-in-place-of-emptying.md).

@@ -63,7 +63,7 @@ class OriginErrors(Unconfirmed):
 
 
 class SweptVarnish(unittest.TestCase):
-    def test_a_swept_copy_is_saved_neither_by_a_failing_origin_nor_by_its_etag(self) -> None:
+    def test_an_origin_that_fails_the_check_after_a_sweep_costs_no_body(self) -> None:
         cluster = Cluster(self.enterContext(contextlib.ExitStack()), "varnish")
 
         def read(path: str) -> Reply:
@@ -78,8 +78,9 @@ class SweptVarnish(unittest.TestCase):
         eventually("a sweep comes", lambda: "soft-purged" in read("/swept-probe").cache_status)
         page.status = 503
         self.assertEqual(read("/swept").status, 503)
-        page.version, page.status, page.headers["ETag"] = 2, 200, '"1"'
-        self.assertEqual(read("/swept").body, b"2")
+        page.status = 200
+        self.assertEqual(read("/swept").status, 200)
+        self.assertTrue(all(each["If-None-Match"] for each in page.requests), "the body was fetched again")
 
 
 class UnconfirmedReboots(Unconfirmed):

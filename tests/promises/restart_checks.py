@@ -70,7 +70,7 @@ def copies_kept(history: History) -> Finding:
         if read.purpose == "sleeper" and "unconfirmed" not in read.cache_status:
             held = next(history.reads_before(read), None)
             if held and must_have_kept(history, held, read):
-                finding.judge(read.hit or (is_swept and "soft-purged" in read.cache_status), read, held)
+                finding.judge(read.hit or (is_swept and read.body_fetch == held.body_fetch), read, held)
     return allowing(0.001, finding)
 
 

@@ -62,6 +62,8 @@ pub enum Event {
     },
     /// The edge has emptied its cache at its first word from the network, which came long after it started.
     StartedLate,
+    /// The edge has swept its cache, since it held frames of a history that the intakes do not have.
+    PlaceLost,
     EpochOpened {
         epoch: u32,
     },
@@ -170,7 +172,7 @@ pub enum Skip {
     FreshStart,
     /// The last resort: the logs no longer reach back.
     PastRetention,
-    /// The last resort: what this process or its bookmark holds is of a history that the intakes have forgotten.
+    /// The last resort: its bookmark is of another network.
     UnknownBookmark,
     /// The last resort: the intakes have begun again on empty disks.
     NewNetwork,

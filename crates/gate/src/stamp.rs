@@ -69,7 +69,7 @@ impl Stamp {
     pub fn usable(&self, trust: Trust, now: Time) -> Usable {
         let is_confirmed = self.is_confirmed_by(self.gate.confirmed_for(now));
         let verdict = self.purges().given(is_confirmed);
-        trust.usable(verdict, is_confirmed && self.gate.tables().checked_before() <= self.fetched.validated)
+        trust.usable(verdict, is_confirmed)
     }
 
     /// False once any purge, soft ones too, has overtaken the reply.

@@ -71,12 +71,11 @@ fn is_made_from(etag: &[u8], modified: Duration) -> bool {
 }
 
 impl Trust {
-    /// `has_every_purge` is false if the cache is unconfirmed, or a sweep has come since the copy's fetch. The purge that
-    /// it lacks may be a hard one, which must work even if the page has kept its `ETag`.
-    pub fn usable(self, verdict: Verdict, has_every_purge: bool) -> Usable {
+    /// A cache that is not confirmed may lack a hard purge, which must work even if the page has kept its `ETag`.
+    pub fn usable(self, verdict: Verdict, is_confirmed: bool) -> Usable {
         match (verdict, self) {
             (Verdict::Serve, Self::Weak | Self::Strong) => Usable::Any,
-            (Verdict::Revalidate(_), Self::Strong) if has_every_purge => Usable::EtagOnly,
+            (Verdict::Revalidate(_), Self::Strong) if is_confirmed => Usable::EtagOnly,
             _ => Usable::None,
         }
     }

@@ -11,8 +11,8 @@ use crate::quorum::{Phase, Quorum};
 
 /// An acknowledged frame was on a majority of disks. If it is on none now, every log in that majority lacks frames
 /// that it once held. No intake recovers while a majority says so, because a new epoch or a confirmation would
-/// pass over the frame. If the logs cannot mend each other, they mark the frames as discarded, so that an edge
-/// without them empties its cache.
+/// pass over the frame. If the logs cannot mend each other, they give up. A damaged log marks what it held as
+/// discarded, so that an edge without it empties its cache. An empty or old disk cannot know what it held, so it sweeps.
 pub(super) struct RecoveryGuard {
     own: usize,
     once_held: Positions,
@@ -34,13 +34,8 @@ impl RecoveryGuard {
         }
     }
 
-    /// The most that this index can have voted for. An empty or old disk may have held any of its earlier epochs.
-    fn once_held(&self, quorum: &Quorum) -> Positions {
-        let mut once_held = self.once_held.clone();
-        if quorum.is_outdated() && quorum.epoch() > 1 {
-            once_held[self.own] = Position::new(quorum.epoch(), 0).previous();
-        }
-        once_held
+    fn is_damaged(&self, quorum: &Quorum) -> bool {
+        !quorum.synced().covers(&self.once_held)
     }
 
     pub fn held_nothing(&self) -> bool {
@@ -51,17 +46,23 @@ impl RecoveryGuard {
         self.gave_up.is_some()
     }
 
+    /// A sweep makes up for frames only once a majority has saved it. Until then no peer may count this log as whole.
     pub fn lacks_frames(&self, quorum: &Quorum) -> bool {
-        quorum.phase() != Phase::Recovered && !quorum.synced().covers(&self.once_held(quorum))
+        // An empty or old disk may have held any frame of its earlier epochs.
+        let has_forgotten = quorum.is_outdated()
+            && quorum.epoch() > 1
+            && quorum.synced()[self.own].next() < Position::new(quorum.epoch(), 0);
+        quorum.owes_sweep || quorum.phase() != Phase::Recovered && (has_forgotten || self.is_damaged(quorum))
     }
 
     pub fn allows_opening(&self, now: Time, quorum: &Quorum) -> bool {
-        !self.majority_lacks_frames(quorum) && self.agrees_on_loss(now, quorum)
+        !self.would_pass_over_frames(quorum) && self.agrees_on_loss(now, quorum)
     }
 
-    fn majority_lacks_frames(&self, quorum: &Quorum) -> bool {
-        let is_damaged = !quorum.synced().covers(&self.once_held);
+    fn would_pass_over_frames(&self, quorum: &Quorum) -> bool {
+        let is_damaged = self.is_damaged(quorum);
         quorum.majority_lacks_frames(self.lacks_frames(quorum), is_damaged)
+            && (is_damaged || !quorum.owes_sweep)
     }
 
     /// Each log gives up what it once held, and some held more. An edge that started from the lesser loss would
@@ -76,7 +77,7 @@ impl RecoveryGuard {
     /// How far to give each stream up, once everyone has answered and the logs have stopped mending each other.
     pub fn beyond_mending(&mut self, now: Time, quorum: &Quorum) -> Option<Positions> {
         let is_stuck =
-            self.lacks_frames(quorum) && self.majority_lacks_frames(quorum) && quorum.has_enough_answers();
+            self.lacks_frames(quorum) && self.would_pass_over_frames(quorum) && quorum.has_enough_answers();
         let prefixes = quorum.in_touch(now).map(|report| &report.synced).chain([quorum.synced()]);
         let mended =
             prefixes.flat_map(|synced| synced.iter()).fold(0, |sum, prefix| prefix.0.wrapping_add(sum));
@@ -90,7 +91,7 @@ impl RecoveryGuard {
         let lost = |(&once, &held): (&Position, &Position)| if once > held { once } else { Position(0) };
         self.gave_up = (now >= self.mending_until).then_some(now).or(self.gave_up);
         (now >= self.mending_until)
-            .then(|| self.once_held(quorum).iter().zip(quorum.synced().iter()).map(lost).collect())
+            .then(|| self.once_held.iter().zip(quorum.synced().iter()).map(lost).collect())
     }
 }
 

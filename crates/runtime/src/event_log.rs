@@ -26,7 +26,7 @@ fn topic(event: &Event) -> &'static str {
         Event::StartedLate => "start",
         Event::EpochOpened { .. } => "epoch",
         Event::NetworkEntered { .. } => "network",
-        Event::Swept => "sweep",
+        Event::Swept | Event::PlaceLost => "sweep",
         Event::IntakeStateChanged { .. } => "state",
         Event::FramesGivenUp { .. } => "frames",
         Event::ClocksDisagree { .. } => "clock",
@@ -166,6 +166,9 @@ fn write((event, skipped): (Event, u64)) {
         }
         Event::StartedLate => {
             warn!(topic, skipped, "invalidated the copies that were fetched before it knew where to start");
+        }
+        Event::PlaceLost => {
+            warn!(topic, skipped, "revalidates each copy once, since the intakes lack its last purges")
         }
         Event::EpochOpened { epoch } => info!(topic, epoch, skipped, "recovered, and opened an epoch"),
         Event::NetworkEntered { network, has_drawn: true } => {

@@ -202,10 +202,7 @@ impl SharedGate {
         GateFinding {
             verdict,
             is_confirmed,
-            validators: stamp.trust.usable(
-                verdict,
-                fits_reader && is_confirmed && region.tables.checked_before() <= stamp.validated,
-            ),
+            validators: stamp.trust.usable(verdict, fits_reader && is_confirmed),
             lacks_publisher: stamp.lacks_publisher,
             is_inherited: !stamp.is_current,
             is_second_hand: stamp.is_second_hand,

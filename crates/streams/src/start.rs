@@ -1,4 +1,4 @@
-//! Where a new edge begins in each stream. It skips only frames that were sealed before it last emptied its cache.
+//! Where a new edge begins in each stream. It skips only frames that were sealed before it last emptied or swept its cache.
 //!
 //! Hearing of a position proves that its frame exists, whatever any clock does. So an edge empties its cache at its
 //! first word from the network, and can then keep every later copy by reading on from the positions in that word.
@@ -6,6 +6,7 @@
 //!
 //! An edge whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
 //! hear that the network has come as far as its landmark. The landmark's links then tell whether it has the same past.
+//! In a stream where it has not, the edge goes on from where an intake says that the stream stands, and sweeps its cache.
 
 use larkspur_base::NetworkId;
 use larkspur_base::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
@@ -13,8 +14,8 @@ use larkspur_frame::trailer::Tip;
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions};
 
-use crate::Streams;
 use crate::witness::Witness;
+use crate::{Stream, Streams};
 
 /// How far a cache has applied every purge.
 #[derive(Clone, Debug)]
@@ -37,6 +38,21 @@ impl Bookmark {
     pub fn applied(&self, stream: usize) -> Position {
         let (landmark, position) = (self.landmark[stream], self.positions[stream]);
         if position.0.wrapping_sub(landmark.0) < 1 << DISTANCE_BITS { position } else { landmark }
+    }
+
+    /// Takes the `vouched` frame in place of its own in each stream that has `forked`, or where it is ahead.
+    fn moved_to(&self, vouched: &Positions, streams: &Streams, forked: &[u8]) -> Self {
+        let place = |(index, stream): (u8, &Stream)| {
+            let at = usize::from(index);
+            if forked.contains(&index) || self.landmark[at] > vouched[at] {
+                (vouched[at], stream.last_named.map(|tip| Witness::of(tip.link)))
+            } else {
+                (self.landmark[at], self.witnesses.get(at).copied().flatten())
+            }
+        };
+        let (landmark, witnesses): (PerIntake<_>, _) = streams.iter().map(place).unzip();
+        let landmark = Positions::from_iter(landmark);
+        Self { network: self.network, positions: landmark.clone(), landmark, witnesses }
     }
 
     /// Between two emptyings of the cache, any mix of words from its bookmarks is true, or will be refuted.
@@ -142,10 +158,11 @@ impl Landmark {
 }
 
 /// How far an edge has come in finding its place in the streams. It begins as `Resuming` if it has a bookmark, and
-/// else as `Unheard`. Invariant: it enters `Heard`, or skips a frame, only together with emptying its cache.
+/// else as `Unheard`. Invariant: it enters `Heard` only together with emptying its cache.
 pub enum Start {
     /// The cache has applied all up to `bookmark`. Other nodes have shown that the streams reach `heard`.
-    Resuming { bookmark: Box<Bookmark>, heard: Positions, first_goal: Option<Time> },
+    /// The bookmark means nothing to the intakes in the streams that have `forked`.
+    Resuming { bookmark: Box<Bookmark>, heard: Positions, forked: Vec<u8>, first_goal: Option<Time> },
     /// Nothing has shown where the streams stand.
     Unheard { since: Time },
     /// The cache was `emptied` after a peer named these frames. It holds so little that a grant may move a start on that is far behind.
@@ -157,14 +174,21 @@ pub enum Start {
 /// What becomes of a bookmark.
 pub enum Resumption {
     From(Box<Bookmark>),
-    /// The cache must be emptied. The edge goes on as a new one.
+    /// It has been moved to the intakes' own frames in some streams, so a sweep must stand in for all before those.
+    AfterSweep(Box<Bookmark>),
+    /// It is of another network, so the cache must be emptied. The edge goes on as a new one.
     Refused,
 }
 
 impl Start {
     pub fn new(now: Time, intakes: usize, bookmark: Option<Bookmark>) -> Self {
         match bookmark.map(Box::new) {
-            Some(bookmark) => Self::Resuming { bookmark, heard: Positions::zero(intakes), first_goal: None },
+            Some(bookmark) => Self::Resuming {
+                bookmark,
+                heard: Positions::zero(intakes),
+                forked: Vec::new(),
+                first_goal: None,
+            },
             None => Self::Unheard { since: now },
         }
     }
@@ -177,15 +201,24 @@ impl Start {
         if let Self::Resuming { bookmark, .. } = self { Some(bookmark) } else { None }
     }
 
-    /// Takes positions that a peer holds in `network`. `is_goal` says that it is a confirmed intake.
+    /// Has a resuming edge give up its place in these streams.
+    pub fn set_forked(&mut self, streams: Vec<u8>) {
+        if let Self::Resuming { forked, .. } = self {
+            *forked = streams;
+        }
+    }
+
+    /// Takes positions that a peer holds in `network`. `is_goal` says that it is a confirmed intake, whose vouch the
+    /// `streams` have just heard.
     pub fn review_bookmark(
         &mut self,
         now: Time,
         network: NetworkId,
         held: &Positions,
         is_goal: bool,
+        streams: &Streams,
     ) -> Option<Resumption> {
-        let Self::Resuming { bookmark, heard, first_goal } = self else { return None };
+        let Self::Resuming { bookmark, heard, forked, first_goal } = self else { return None };
         if bookmark.network != network {
             return is_goal.then(|| {
                 *self = Self::Unheard { since: now };
@@ -193,16 +226,17 @@ impl Start {
             });
         }
         heard.raise_to(held);
-        if heard.covers(&bookmark.landmark) {
-            let resumption = Resumption::From(bookmark.clone());
-            *self = Self::Settled;
-            Some(resumption)
-        } else if is_goal && now - *first_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR {
-            *self = Self::Unheard { since: now };
-            Some(Resumption::Refused)
+        let resumption = if forked.is_empty() && heard.covers(&bookmark.landmark) {
+            Resumption::From(bookmark.clone())
+        } else if is_goal
+            && (!forked.is_empty() || now - *first_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR)
+        {
+            Resumption::AfterSweep(Box::new(bookmark.moved_to(held, streams, forked)))
         } else {
-            None
-        }
+            return None;
+        };
+        *self = Self::Settled;
+        Some(resumption)
     }
 
     /// Whether `wanted` lies at most so many `frames` beyond where each stream stood when the cache was emptied.

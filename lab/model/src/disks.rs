@@ -32,8 +32,8 @@ pub enum Rule {
     LossIsShown,
     /// No token is taken until the table has reported the loss.
     TokensAwaitReport,
-    /// Logs that are mostly outdated give up the frames that they may have held.
-    FramesAreGivenUp,
+    /// Logs that are mostly outdated open with a sweep, for the frames that they may have held.
+    OutdatedMajoritySweeps,
     /// A record of votes stays after it has shown a disk to be old.
     RecordIsKept,
     /// An intake has one record, whichever folder it runs on.
@@ -232,7 +232,7 @@ impl Bounds {
             once_held: self.once_held(world, index, from),
         };
         if outdated + usize::from(has_word && self.has(Rule::GivenUpDisksCount)) >= MAJORITY {
-            disk.has_purge |= world.is_purged && self.has(Rule::FramesAreGivenUp);
+            disk.has_purge |= world.is_purged && self.has(Rule::OutdatedMajoritySweeps);
             if self.has(Rule::LossIsPresumed) {
                 disk.once_held = last_before_leap(disk.once_held.max(disk.table.version).max(1));
             }

@@ -23,7 +23,7 @@ fn each_rule_is_needed() {
         (Rule::LossIsStored, vec![Wipe, Crash], TOKEN_STAYS_REVOKED),
         (Rule::LossIsShown, vec![Wipe], TOKEN_STAYS_REVOKED),
         (Rule::TokensAwaitReport, vec![Damage], TOKEN_STAYS_REVOKED),
-        (Rule::FramesAreGivenUp, vec![Wipe], PURGE_IS_KEPT),
+        (Rule::OutdatedMajoritySweeps, vec![Wipe], PURGE_IS_KEPT),
         (Rule::RecordIsKept, vec![PutBack], TOKEN_STAYS_REVOKED),
         (Rule::RecordFollowsIntake, vec![MoveBack], PURGE_IS_KEPT),
         (Rule::FirstStartIsMarked, vec![Refound], TOKEN_STAYS_REVOKED),

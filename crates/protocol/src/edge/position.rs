@@ -3,7 +3,7 @@
 use larkspur_base::{Event, Skip};
 use larkspur_frame::{Frame, Payload};
 use larkspur_push::LONG_GAP_FRAMES;
-use larkspur_streams::{Bookmark, Dates, HeldPrefixes, Holding, Resumption, Start, Stream};
+use larkspur_streams::{Bookmark, Dates, HeldPrefixes, Holding, Landmark, Resumption, Start, Stream};
 use larkspur_types::position::{Position, Positions};
 use larkspur_types::{Purge, Time};
 use larkspur_wire::{Digest, OverlayRole, Profile, StreamDigest};
@@ -19,14 +19,22 @@ impl Edge {
         is_goal: bool,
         host: &mut impl EdgeHost,
     ) {
-        match self.start.review_bookmark(now, self.node.network(), held, is_goal) {
-            Some(Resumption::From(bookmark)) => {
-                self.node.streams.resume(&bookmark.landmark, &bookmark.witnesses);
-                self.started = Some(now);
-            }
-            Some(Resumption::Refused) => self.take_last_resort(now, Skip::UnknownBookmark, host),
-            None => {}
-        }
+        let bookmark =
+            match self.start.review_bookmark(now, self.node.network(), held, is_goal, &self.node.streams) {
+                Some(Resumption::From(bookmark)) => bookmark,
+                Some(Resumption::AfterSweep(bookmark)) => {
+                    sweep(now, host);
+                    self.landmark = Landmark::of(Some(&bookmark));
+                    self.inherited = bookmark.positions.clone();
+                    self.node.catch_up.reserved = bookmark.positions.clone();
+                    self.node.cx.events.emit(now, Event::PlaceLost);
+                    bookmark
+                }
+                Some(Resumption::Refused) => return self.take_last_resort(now, Skip::UnknownBookmark, host),
+                None => return,
+            };
+        self.node.streams.resume(&bookmark.landmark, &bookmark.witnesses);
+        self.started = Some(now);
     }
 
     /// Applies the frames that have come, but for those that the cache has from an earlier process.
@@ -46,13 +54,11 @@ impl Edge {
     /// Has the cache check every copy once with its origin, if the edge may have missed purges that it cannot fetch.
     pub(super) fn sweep_if_owed(&mut self, now: Time, host: &mut impl EdgeHost) {
         if self.node.streams.take_sweep() {
-            let payload = Payload(&Purge::CHECK_ALL.to_bytes());
-            let sweep = Frame { stream: 0, position: Position(0), skipped: 0, stamp_us: 0, payload };
-            host.apply(sweep, Dates { drop_by: now, heard_by: now });
+            sweep(now, host);
         }
     }
 
-    /// Empties the cache if the edge holds frames of a history that the intakes do not have. It goes on as a new
+    /// Finds its place again if the edge holds frames of a history that the intakes do not have. It goes on as a new
     /// process, since intakes have noted its old positions as progress.
     pub(super) fn leave_fork(&mut self, now: Time, host: &mut impl EdgeHost) {
         if self.node.streams.has_forked() && !self.node.table.is_installing() {
@@ -61,8 +67,12 @@ impl Edge {
             self.past.table = self.table_claim();
             host.withdraw_confirmation();
             self.void_origin_lease(now, host);
-            self.take_last_resort(now, Skip::UnknownBookmark, host);
+            let forked = self.node.streams.forked();
+            if let bookmark @ Some(_) = self.bookmark() {
+                self.start = Start::new(now, self.node.streams.count(), bookmark);
+            }
             self.begin_again(now, config, true);
+            self.start.set_forked(forked);
             self.node.set_network(network);
             host.enter_network(network, true);
         }
@@ -188,4 +198,11 @@ impl Edge {
             Bookmark { network: self.network(), positions, landmark, witnesses }
         })
     }
+}
+
+/// Stands in for every purge that has been sealed by now.
+fn sweep(now: Time, host: &mut impl EdgeHost) {
+    let payload = Payload(&Purge::CHECK_ALL.to_bytes());
+    let sweep = Frame { stream: 0, position: Position(0), skipped: 0, stamp_us: 0, payload };
+    host.apply(sweep, Dates { drop_by: now, heard_by: now });
 }

@@ -108,17 +108,33 @@ fn an_intake_takes_no_more_frames_than_its_disk_can_wait_for() {
     net.run_until(secs(10), |net| net.status(2).counters.purges_received == 6_000_000);
 }
 
-/// The survivors see just what they would if the two had saved one more purge alone.
+/// The survivors see the same whether or not the lost disks alone had saved a purge. The rig fails an edge that is
+/// confirmed with neither that purge nor a sweep.
 #[test]
-#[should_panic(expected = "the cache is emptied")]
-fn known_issue_two_lost_disks_of_three_empty_a_cache_that_has_every_purge() {
-    let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    for intake in 0..2 {
-        net[intake].host.disk = Disk::empty(3);
-        net.restart(intake);
+fn the_loss_of_most_disks_costs_a_sweep_and_empties_no_cache() {
+    for seed in 0..40 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let intakes = if seed % 2 == 0 { 3 } else { 5 };
+        let mut net = Net::new(intakes);
+        let ([north], [south]) = (net.add_city("north"), net.add_city("south"));
+        let lost = 0..intakes / 2 + 1;
+        net.isolate(&Vec::from_iter((lost.end..intakes).chain([south])));
+        net.acknowledged_purge(0);
+        lost.clone().for_each(|intake| net.crash(intake));
+        net.run(ms(100));
+        net.heal();
+        net.drop_if(move |packet| packet.from == north && packet.carries_frames());
+        for intake in lost.clone() {
+            net[intake].host.disk = Disk::empty(intakes);
+            net.restart(intake);
+            net.run(ms(rng.u64(0..2000)));
+        }
+        net.run(ms(rng.u64(0..4000)));
+        net.restart(rng.usize(0..intakes));
+        net.run(secs(20));
+        for edge in [north, south] {
+            assert!(net.is_serving(edge) && net[edge].host.sweeps() > 0, "seed {seed}");
+            assert_eq!(net[edge].host.last_resorts(), [], "seed {seed}");
+        }
     }
-    net.run(secs(15));
-    assert!(net.is_serving(edge));
-    assert_eq!(net[edge].host.last_resorts(), [], "the cache is emptied");
 }

@@ -51,13 +51,10 @@ async fn it_fetches_or_refuses_and_serves_its_copies_again_when_confirmed() {
 
 #[tokio::test]
 async fn no_etag_saves_a_copy_that_may_have_missed_a_hard_purge() {
-    for doubt in ["unconfirmed", "unconfirmed and soft purged", "swept"] {
+    for doubt in ["unconfirmed", "unconfirmed and soft purged"] {
         let rig = Rig::unconfirmed(EdgeSettings::default()).await;
         rig.miss("/", FRESH, "old").await;
-        if doubt == "swept" {
-            rig.gate.apply([larkspur_types::Purge::CHECK_ALL], larkspur_runtime::boot_time());
-            rig.confirm();
-        } else if doubt != "unconfirmed" {
+        if doubt != "unconfirmed" {
             rig.purge(tag("t"), true);
         }
         let (reader, asked) = (rig.get("/"), rig.asked().await);
@@ -67,6 +64,18 @@ async fn no_etag_saves_a_copy_that_may_have_missed_a_hard_purge() {
         rig.confirm();
         assert_eq!(rig.hit("/").await.body, "new");
     }
+}
+
+#[tokio::test]
+async fn a_sweep_costs_a_revalidation_and_no_body() {
+    let rig = Rig::new().await;
+    rig.miss("/", FRESH, "page").await;
+    rig.gate.apply([larkspur_types::Purge::CHECK_ALL], larkspur_runtime::boot_time());
+    let (reader, asked) = (rig.get("/"), rig.asked().await);
+    assert!(asked.head.contains("\nif-none-match"));
+    asked.reply(304, FRESH, "").await;
+    assert_eq!(reader.await.unwrap().body, "page");
+    assert_eq!(rig.hit("/").await.body, "page");
 }
 
 #[tokio::test]
