@@ -401,6 +401,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Lost changes raised no alarm once the restored table had passed the edges' version](lost-changes-behind-a-higher-version.md)
 - [Lost logs and tables passed for new ones](lost-files-passed-for-new.md)
 - [Members waited for seeders that never came](members-waited-for-seeders-that-never-came.md)
+- [Messages that misled a stranger](messages-that-misled-a-stranger.md)
 - [New keys left the former name's origin lease](new-keys-left-an-origin-lease.md)
 - [New uploads broke off running ones](new-uploads-broke-off-running-ones.md)
 - [No edge joined a restore on new addresses from a backup older than a `node revoke`](moved-restore-with-an-earlier-key.md)
@@ -469,6 +470,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The edge made a 304 of a new private page](edge-makes-304-of-a-private-page.md)
 - [The first publishers file founded a second network, with its revoked tokens](the-first-file-founded-a-second-network.md)
 - [The health check passed in front of an unguarded cache](the-health-check-passed-in-front-of-an-unguarded-cache.md)
+- [The history lost records to clocks, stops and power cuts](the-history-lost-records-to-clocks-and-stops.md)
 - [The history named the wrong city once an index was reused](history-names-the-wrong-city.md)
 - [The history said `complete` while it lacked purges](history-says-complete-and-lacks-purges.md)
 - [The history said `done` while an edge could ask a former origin](history-says-done-beside-a-former-origin.md)

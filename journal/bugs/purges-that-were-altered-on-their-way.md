@@ -5,7 +5,7 @@
 | Seen | Cause | Fix |
 |---|---|---|
 | `BAN /` with `xkey: a` and `Connection: xkey` purged everything, at the built-in edge and Varnish | Both dropped the listed header | A relay keeps such headers |
-| `PURGE /a?x=1&#038;y=2` missed at all four kinds of edge, and through npm's `fastly` | Each cuts the target at `#` | The intake purges every query after a final `&`, and refuses a path that ends in one |
+| `PURGE /a?x=1&#038;y=2` missed at the built-in edge and Traffic Server, and through npm's `fastly` | Each cuts the target at `#` | The intake purges every query after a final `&`, and refuses a path that ends in one |
 | npm's `fastly` missed the tag `App\Post` | Node turns backslashes into slashes | A tag in the path is purged both ways |
 | PyPI's `fastly` missed `/50%/a%20b` | One bare `%` has every `%` escaped | The URL is also purged as it was given |
 | `/api/books/`, `.*,product` and `_17,` passed as whole tags | Few kinds of part were known | They get 400 |

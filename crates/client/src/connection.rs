@@ -13,6 +13,7 @@ use crate::sender::ApiClient;
 
 const INTAKES_VARIABLE: &str = "LARKSPUR_INTAKES";
 const TOKEN_VARIABLE: &str = "LARKSPUR_TOKEN";
+const TOKEN_FILE_VARIABLE: &str = "LARKSPUR_TOKEN_FILE";
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -20,7 +21,7 @@ pub struct Access {
     #[arg(long = "intake", value_name = "URL", global = true, env = INTAKES_VARIABLE, hide_env_values = true, value_delimiter = ',', value_parser = intake_url)]
     pub intakes: Vec<Url>,
     /// A file that holds the token. Without it, that is read from LARKSPUR_TOKEN
-    #[arg(long, global = true, value_name = "FILE", env = "LARKSPUR_TOKEN_FILE")]
+    #[arg(long, global = true, value_name = "FILE", env = TOKEN_FILE_VARIABLE)]
     token_file: Option<PathBuf>,
     /// Also trust the certificate authorities in this PEM file
     #[arg(long, global = true, value_name = "FILE")]
@@ -82,6 +83,11 @@ impl Access {
             token.bytes().all(|byte| byte.is_ascii_graphic()),
             "the token must be one word, with nothing else beside it"
         );
+        let is_from_variable = self.token_file == std::env::var_os(TOKEN_FILE_VARIABLE).map(PathBuf::from);
+        let is_other = |other: String| !other.trim().is_empty() && !other.contains(token);
+        if is_from_variable && std::env::var(TOKEN_VARIABLE).is_ok_and(is_other) {
+            eprintln!("warning: {TOKEN_VARIABLE} is ignored, since {TOKEN_FILE_VARIABLE} is set too");
+        }
         Ok(token.to_owned())
     }
 }

@@ -164,13 +164,16 @@ impl Intakes {
         let patience = REQUEST_PATIENCE + Duration::from_secs(u64::from(wait_s) + (body.len() >> 20) as u64);
         let (key, mut first_failure, mut is_in_doubt) = (random_u64(), None, false);
         loop {
-            let mut causes = String::new();
+            let (mut causes, mut untrusted) = (String::new(), 0);
             for (index, probe) in self.probe_all() {
                 let (url, bearer, http) = &self.endpoints[index];
                 let token = match (probe, bearer) {
                     (Err(error), Bearer::Local(_)) if error.is_connect() && !error.is_timeout() => continue,
                     (Err(error), _) => {
-                        causes += &format!("\n  {url}: {}", root_cause(error));
+                        let cause = root_cause(error);
+                        // The TLS library's error is hidden inside I/O errors, which give no source.
+                        untrusted += usize::from(cause.starts_with("invalid peer certificate"));
+                        causes += &format!("\n  {url}: {cause}");
                         continue;
                     }
                     (_, Bearer::Given(token)) => token.clone(),
@@ -204,6 +207,11 @@ impl Intakes {
             }
             if causes.is_empty() && !is_in_doubt {
                 return Ok(None);
+            }
+            if untrusted == self.endpoints.len() && !is_in_doubt {
+                bail!(
+                    "the intake's certificate is not trusted: check its name and dates, or give its authority with --ca{causes}"
+                );
             }
             if first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_TIME {
                 bail!(Unanswered(if is_in_doubt {

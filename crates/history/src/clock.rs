@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::wall_ms;
 
 /// Readings arrive late, so a wall clock that is nearer than this to the others' stands.
-const TOLERANCE_MS: u64 = 3_600_000;
+pub(crate) const TOLERANCE_MS: u64 = 3_600_000;
 /// How long a reading counts, and how long a start waits for the first.
 const PATIENCE: Duration = Duration::from_secs(600);
 

@@ -14,7 +14,10 @@ const END: u8 = 0xff;
 const TENURE: u8 = b'n';
 const REASON: u8 = b'r';
 const AGAIN: u8 = b'a';
-const LABELS: [u8; 3] = [TENURE, REASON, AGAIN];
+/// Release 0.5.0 reads no label past this one, so it must lie next to the keys.
+const UNACKNOWLEDGED: u8 = b'd';
+/// Each is put before the last.
+const LABELS: [u8; 4] = [UNACKNOWLEDGED, TENURE, REASON, AGAIN];
 
 /// The values are part of the format on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -112,6 +115,19 @@ impl KeyList {
         self.with_label(AGAIN, seconds)
     }
 
+    /// For a request that was refused after it had entered the log, and so may take effect.
+    pub fn unacknowledged(&self) -> Self {
+        let mut bare = Self::with_capacity(self.bytes());
+        bare.extend(self);
+        Self { count: self.count, omitted: self.omitted, ..bare }
+            .with_label(UNACKNOWLEDGED, Some(""))
+            .with_labels_of(self, &LABELS)
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        self.label(UNACKNOWLEDGED).is_none()
+    }
+
     /// Each holder of a publisher's ID has a greater one than the last, and the first has 0.
     pub fn tenure(&self) -> u64 {
         self.label(TENURE).and_then(|digits| digits.parse().ok()).unwrap_or(0)
@@ -187,7 +203,7 @@ impl KeyList {
     pub(crate) fn only(&self, is_kept: impl Fn((KeyKind, &[u8])) -> bool) -> Option<Self> {
         let mut kept = Self::default();
         self.iter().filter(|&key| is_kept(key)).for_each(|(kind, text)| kept.push(kind, [text]));
-        (kept.count > 0).then(|| kept.with_labels_of(self, &[TENURE, AGAIN]))
+        (kept.count > 0).then(|| kept.with_labels_of(self, &[UNACKNOWLEDGED, TENURE, AGAIN]))
     }
 
     pub(crate) fn without_reason(&self) -> Self {
@@ -201,8 +217,9 @@ impl KeyList {
             used += text.len() + 2;
             used <= bytes
         });
-        // An order puts it last.
-        let is_for_everything = self.packed.ends_with(&[END, KeyKind::Everything as u8, END])
+        // An order puts it last, but a stream's lines are joined into one list.
+        let is_for_everything = memchr::memmem::find(&self.packed, &[END, KeyKind::Everything as u8, END])
+            .is_some()
             || self.packed.starts_with(&[KeyKind::Everything as u8]);
         let everything = is_for_everything.then_some((KeyKind::Everything, &[][..]));
         fitting.filter(|(kind, _)| *kind != KeyKind::Everything).chain(everything)

@@ -97,6 +97,13 @@ impl RunLedger {
         self.of(stream).next_back().is_some_and(|(_, entry)| entry.is_removal)
     }
 
+    /// Whether the stream has had no run since its last removal, or ever. `epoch` is the latest that it has claimed.
+    pub fn is_unused(&self, stream: u8, epoch: u32) -> bool {
+        let last = self.of(stream).next_back().map(|(_, entry)| entry);
+        let next = last.and_then(|entry| entry.epochs).map_or(1, |epochs| epochs.next);
+        last.is_none_or(|entry| entry.is_removal) && epoch < next
+    }
+
     /// Where the stream's intake was at that time. An index can pass to another city.
     pub fn city(&self, stream: u8, at_ms: u64) -> Option<&str> {
         let before = self.of(stream).rfind(|(run, _)| run.started_ms() <= at_ms);

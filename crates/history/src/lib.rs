@@ -8,6 +8,7 @@ mod audit;
 mod clock;
 mod doubt;
 mod eviction;
+mod expiry;
 mod holdings;
 mod keys;
 mod ledger;

@@ -102,6 +102,11 @@ impl Recorder {
         self.shared.ledger.lock().is_removed(stream)
     }
 
+    /// Whether an added intake has yet to start. It claims an epoch before it takes a purge, and `epoch` is its latest.
+    pub fn awaits_first_run(&self, stream: u8, epoch: u32) -> bool {
+        self.shared.ledger.lock().is_unused(stream, epoch)
+    }
+
     /// The city of the stream's last run, unless a removal has followed that.
     pub fn unremoved_city(&self, stream: u8) -> Option<String> {
         let ledger = self.shared.ledger.lock();
@@ -247,6 +252,18 @@ impl Recorder {
             .wait_for(|copied| lanes.iter().all(|it| copied.contains(it)))
             .await;
         _ = self.is_handed_over.subscribe().wait_for(|&it| it).await;
+    }
+
+    /// Call it after [`Self::end`]. Waits until another intake has all of this one's own stream.
+    pub async fn own_stream_copied(&self) {
+        let lanes = [CopyLane::Quiet, CopyLane::Bulk].map(|lane| (self.shared.options.stream, lane));
+        // The sender lives as long as this does.
+        _ = self
+            .shared
+            .copied
+            .subscribe()
+            .wait_for(|copied| lanes.iter().all(|it| copied.contains(it)))
+            .await;
     }
 
     /// Keeps another intake's reply to [`Self::wanted`].

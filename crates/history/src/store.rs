@@ -30,8 +30,10 @@ const SCHEMA: &str = "
         source INTEGER PRIMARY KEY, number INTEGER NOT NULL, last_ms INTEGER NOT NULL, has_ended INTEGER NOT NULL);
     CREATE TABLE gaps (owner TEXT PRIMARY KEY, first_ms INTEGER NOT NULL, last_ms INTEGER NOT NULL);";
 
-/// Releases up to 0.3.0 neither have nor mind these.
+/// Releases that lack these do not mind them.
 const ADDITIONS: &str = "
+    CREATE TABLE IF NOT EXISTS expiry (
+        only INTEGER PRIMARY KEY, passed_ms INTEGER NOT NULL, leap_ms INTEGER NOT NULL, held_ms INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS runs (
         source INTEGER PRIMARY KEY, city TEXT NOT NULL, is_removal INTEGER NOT NULL,
         first_epoch INTEGER, next_epoch INTEGER, opens_era INTEGER, outlived_ms INTEGER NOT NULL);
@@ -62,9 +64,9 @@ impl HistoryStore {
         let connection = Connection::open(folder.join(FILE_NAME))?;
         let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
         ensure!(format <= FORMAT, "it has format {format}, which is from a later release");
-        // Commits are not synced. What a power cut loses comes back from the intake that has the copy.
+        // Each commit is synced, since both keepers may lose power together. No purge waits for that.
         connection.execute_batch(
-            "PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+            "PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
              PRAGMA journal_size_limit = 4194304;",
         )?;
         if format == 0 {
@@ -212,4 +214,17 @@ impl HistoryStore {
 fn in_place_of_last_row(SourceCursor { source, number, last_ms, has_ended }: SourceCursor) -> Row {
     let owner = if has_ended { owner::END } else { owner::GONE }.into();
     Row { source, number, owner, times_ms: Range::at(last_ms), positions: Range::default(), data: Vec::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_commit_is_synced() {
+        const FULL: u8 = 2;
+        let folder = tempfile::tempdir().unwrap();
+        let store = HistoryStore::open(folder.path()).unwrap();
+        assert_eq!(store.0.pragma_query_value(None, "synchronous", |row| row.get(0)), Ok(FULL));
+    }
 }

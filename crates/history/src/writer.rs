@@ -16,6 +16,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::clock::{AgreedClock, Moment};
 use crate::eviction::Eviction;
+use crate::expiry::ExpiryClock;
 use crate::ledger::{Claim, RunLedger};
 use crate::marks::Mark;
 use crate::packer::Packer;
@@ -122,6 +123,8 @@ struct HistoryWriter {
     store: Option<HistoryStore>,
     saved_ledger: RunLedger,
     eviction: Eviction,
+    /// With the last time that it was advanced.
+    expiry: (ExpiryClock, Instant),
     cap: u64,
     next_upkeep: Instant,
     is_evicting: bool,
@@ -154,6 +157,7 @@ pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Threa
         store: None,
         saved_ledger: RunLedger::default(),
         eviction: Eviction::default(),
+        expiry: (ExpiryClock::at(u64::MAX), Instant::now()),
         cap: shared.options.max_disk_bytes,
         next_upkeep: Instant::now(),
         is_evicting: false,
@@ -205,7 +209,7 @@ impl HistoryWriter {
     fn commit(&mut self, rows: Vec<Row>, lost_ms: Option<Range>, copied: Vec<Rows>) -> bool {
         let gaps = lost_ms.map(|times_ms| Gap { owner: owner::TAIL.into(), times_ms });
         let own = Rows { rows, gaps: gaps.into_iter().collect() };
-        let outcome = self.write([&own].into_iter().chain(&copied));
+        let outcome = self.write(&own, &copied);
         if let Err(error) = &outcome {
             let mut queue = self.shared.queue.lock();
             let lost = own.rows.iter().filter(|row| owner::has_records(&row.owner));
@@ -219,7 +223,7 @@ impl HistoryWriter {
         outcome.is_ok()
     }
 
-    fn write<'a>(&mut self, batches: impl Iterator<Item = &'a Rows>) -> Result<()> {
+    fn write(&mut self, own: &Rows, copied: &[Rows]) -> Result<()> {
         let HistoryOptions { folder, stream, retention, max_disk_bytes, .. } = &self.shared.options;
         let store = match &mut self.store {
             Some(store) => store,
@@ -231,14 +235,23 @@ impl HistoryWriter {
                 self.shared.ledger.lock().learn(&self.saved_ledger);
                 let copies = store.cursors()?.into_iter().filter(|cursor| cursor.source.stream() != *stream);
                 self.shared.clock.lock().copied_ms = copies.map(|cursor| cursor.last_ms).max();
+                (self.expiry.0, self.next_upkeep) = (ExpiryClock::load(&store)?, Instant::now());
                 none.insert(store)
             }
         };
         let is_upkeep_due = Instant::now() >= self.next_upkeep;
+        let (shown_ms, retention_ms) =
+            (self.shared.clock.lock().passed_ms(Moment::now()), retention.as_millis() as u64);
+        let (expiry, advanced) = &mut self.expiry;
+        let ran_ms = advanced.elapsed().as_millis() as u64;
+        *advanced += Duration::from_millis(ran_ms);
+        expiry.advance(shown_ms, ran_ms, retention_ms);
+        let records = own.rows.iter().filter(|row| owner::has_records(&row.owner));
+        records.for_each(|row| expiry.note_record(row.times_ms.first));
+        expiry.save_if_due(store)?;
+        self.shared.expired_ms.store(expiry.passed_ms.saturating_sub(retention_ms), Relaxed);
         if is_upkeep_due {
             self.next_upkeep = Instant::now() + UPKEEP_INTERVAL;
-            let now_ms = self.shared.clock.lock().passed_ms(Moment::now());
-            self.shared.expired_ms.store(now_ms.saturating_sub(retention.as_millis() as u64), Relaxed);
             let (disk, (_, file)) = (rustix::fs::statvfs(folder)?, store.size()?);
             let share = (disk.f_bavail * disk.f_frsize + file) / DISK_SHARE;
             self.cap = share.min(*max_disk_bytes).max(LEAST_CAP_BYTES);
@@ -254,7 +267,11 @@ impl HistoryWriter {
             store.save_ledger(&ledger)?;
             self.saved_ledger = ledger;
         }
-        let mut batches = batches.filter(|batch| !batch.is_empty() || !batch.gaps.is_empty()).peekable();
+        let mut batches = [own]
+            .into_iter()
+            .chain(copied)
+            .filter(|batch| !batch.is_empty() || !batch.gaps.is_empty())
+            .peekable();
         if is_upkeep_due || self.is_evicting || batches.peek().is_some() {
             self.is_evicting = self.eviction.step(store, self.cap)?;
         }

@@ -17,6 +17,9 @@ use crate::machine::IntakeMachine;
 /// intake that started on an old roster can hear that it has been added again.
 const NOTICE: Duration = Duration::from_secs(1);
 
+/// How long a stop waits for the history's last records to be copied. Its disk may be about to be replaced.
+const COPY_PATIENCE: Duration = Duration::from_secs(1);
+
 pub const ALONE: &str = "this is the network's only intake, so a purge would be saved on one disk in one city. \
     For a trial, or until `larkspur intakes add` has added another, put `one_disk_trial = true` under [intake]";
 
@@ -62,15 +65,26 @@ impl RosterRules {
         now: Time,
         change: RosterChange,
     ) -> Option<anyhow::Result<Vec<PeerStatus>>> {
+        let checked = self.check(machine, now, &change)?;
+        Some(checked.and_then(|intakes| Ok(machine.change_roster(now, change).map(|()| intakes)?)))
+    }
+
+    /// As [`Self::ask_for`], but it starts nothing.
+    pub fn check(
+        &self,
+        machine: &IntakeMachine,
+        now: Time,
+        change: &RosterChange,
+    ) -> Option<anyhow::Result<Vec<PeerStatus>>> {
         let status = machine.core().status(now);
         (status.state == IntakeState::Accepting).then(|| {
-            check(&change, status.present().all(|intake| intake.address.is_ipv4()))?;
+            check(change, status.present().all(|intake| intake.address.is_ipv4()))?;
             anyhow::ensure!(
-                self.is_trial || !leaves_one(&change, machine.core().roster()),
+                self.is_trial || !leaves_one(change, machine.core().roster()),
                 "that would leave one intake, and a purge must be saved in two cities. Add another first, or for a \
                  trial restart both with `one_disk_trial = true` under [intake]"
             );
-            machine.change_roster(now, change)?;
+            machine.core().check_roster_change(now, change)?;
             Ok(status.intakes)
         })
     }
@@ -143,12 +157,22 @@ pub async fn stop_when_removed(protocol: Protocol<IntakeMachine>, shutdown: Canc
     shutdown.cancel();
 }
 
-/// If the intake is leaving, waits until others have its history. They copy from it for as long as it runs.
+/// Waits until others have its history, but only for a moment unless it is leaving. They copy from it for as long as it runs.
 pub async fn hand_over_history(protocol: &Protocol<IntakeMachine>, recorder: &Recorder) {
     let streams_if_leaving = |machine: &mut IntakeMachine, _| {
         (machine.core().standing() == Standing::Leaving).then(|| machine.core().roster().members.len())
     };
-    if protocol.call(streams_if_leaving).await.flatten().is_none() || recorder.end().await.is_err() {
+    // The recorder logs its own failures.
+    if recorder.end().await.is_err() {
+        return;
+    }
+    if protocol.call(streams_if_leaving).await.flatten().is_none() {
+        let heard = protocol
+            .call(|machine, now| machine.core().status(now).present().filter(|it| it.is_heard()).count());
+        if heard.await > Some(1) {
+            // Searches warn of any records that are then lost with the disk.
+            _ = timeout(COPY_PATIENCE, recorder.own_stream_copied()).await;
+        }
         return;
     }
     tracing::info!("waiting until the other intakes have copied the history of purges");

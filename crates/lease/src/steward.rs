@@ -33,11 +33,21 @@ impl Steward {
         roster: &Roster,
         quorum: &Quorum,
     ) -> Result<(), RosterRefusal> {
-        let next = roster.after(&change)?;
+        Self::check(now, &change, roster, quorum)?;
+        self.wish = Some((change, now + PROPOSAL_TIMEOUT));
+        Ok(())
+    }
+
+    pub fn check(
+        now: Time,
+        change: &RosterChange,
+        roster: &Roster,
+        quorum: &Quorum,
+    ) -> Result<(), RosterRefusal> {
+        let next = roster.after(change)?;
         if next.voters() != roster.voters() && !next.voters().are_most(quorum.working(now)) {
             return Err(RosterRefusal::TooFewUp);
         }
-        self.wish = Some((change, now + PROPOSAL_TIMEOUT));
         Ok(())
     }
 

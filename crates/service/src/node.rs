@@ -205,8 +205,15 @@ impl BoundNode {
     }
 }
 
-/// Readers see it, so it tells the city and hides the address.
+/// Readers see it, so it tells the city and hides the address. A name that does not begin with the city may be a machine's
+/// own, and would not tell `explain` where to ask.
 fn default_name<S>(config: &NodeConfig<S>, secrets: &NodeKeys) -> String {
+    let start = format!("{}-", city_in_name(&config.city)).to_ascii_lowercase();
+    if let Some(name) =
+        secrets.enrolled_as.as_ref().filter(|name| name.to_ascii_lowercase().starts_with(&start))
+    {
+        return name.clone();
+    }
     let key = hmac::Key::new(hmac::HMAC_SHA256, &secrets.fingerprint_key.0);
     let hash = hmac::sign(&key, format!("larkspur node name {}", config.address).as_bytes());
     format!("{}-{}", city_in_name(&config.city), hex::encode(&hash.as_ref()[..3]))

@@ -171,3 +171,22 @@ async fn a_file_of_0_3_0_opens_whole_and_leaves_no_doubt() {
     let Understood { urls, tags, .. } = found[0].record.request.keys.understood(false, 1000);
     assert_eq!([urls, tags], [["https://news.example/story"], ["sale"]]);
 }
+
+/// Moving the file's dates back is the same as starting on a clock that is ahead.
+#[tokio::test]
+async fn a_lone_intake_that_starts_a_month_ahead_keeps_its_records() {
+    let folder = tempfile::tempdir().unwrap();
+    let week = || HistoryOptions { retention: Duration::from_secs(7 * 86_400), ..options(folder.path(), 0) };
+    run(week(), 1).await.end().await.unwrap();
+    let file = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
+    let month_ms = 30 * 86_400_000_u64;
+    file.execute("UPDATE rows SET first_ms = first_ms - ?1, last_ms = last_ms - ?1", [month_ms]).unwrap();
+    file.execute("UPDATE cursors SET last_ms = last_ms - ?", [month_ms]).unwrap();
+    // Release 0.5.0 has no such table. The second start goes by the one that the first has written.
+    file.execute("DROP TABLE IF EXISTS expiry", []).unwrap();
+    for epoch in [2, 3] {
+        let recorder = run(week(), epoch).await;
+        assert_eq!(positions(&[&recorder], query(None)).await, Vec::from_iter(1..=u64::from(epoch)));
+        recorder.end().await.unwrap();
+    }
+}

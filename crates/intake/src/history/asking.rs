@@ -49,9 +49,14 @@ impl History {
         self.keeping.note_removals(&self.peers.roster().await?).await;
         let (intakes, question) = (self.peers.statuses().await?, PeerQuestion::Search(query.clone()));
         let is_removed = |index: u8| intakes[usize::from(index)].standing == Standing::Removed;
+        let is_unstarted = |index: u8| {
+            let PeerStatus { standing, epoch, .. } = intakes[usize::from(index)];
+            standing == Standing::Joining && self.recorder.awaits_first_run(index, epoch)
+        };
         // Once the ledger has its removal, the search has found what a removed intake's history lacks.
         let is_audited = Vec::from_iter(
-            (0..intakes.len() as u8).filter(|&it| is_removed(it) && self.recorder.knows_of_removal(it)),
+            (0..intakes.len() as u8)
+                .filter(|&it| is_removed(it) && self.recorder.knows_of_removal(it) || is_unstarted(it)),
         );
         let ask = async |(index, intake): (u8, &PeerStatus)| {
             if is_removed(index) {

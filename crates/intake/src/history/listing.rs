@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use larkspur_history::{BRIEF_KEY_BYTES, FoundRecord, Incompleteness, MergedResults, Query, SearchSubject};
 use larkspur_keys::{Tag, Url};
-use larkspur_protocol::Roster;
+use larkspur_protocol::{Positions, Roster};
 
 use super::asking::History;
 use super::messages::{ListedPurge, MAX_PAGE, PurgeListing, Search};
@@ -17,6 +17,14 @@ use crate::meaning::{self, LiteralKind};
 const DEFAULT_PAGE: usize = 100;
 /// A larger number is of milliseconds.
 const MAX_UNIX_SECONDS: f64 = 1e11;
+/// No publisher has this ID, so nobody gets a receipt for what is issued to it. That would say `done` of a lost purge.
+const NOBODY: &str = "/";
+
+/// How far each publisher's hard and soft purges were done at one moment.
+pub(super) struct DoneSoFar {
+    done: HashMap<(String, bool), Positions>,
+    roster: Roster,
+}
 
 impl History {
     /// `asker` is a publisher, or `None` for an operator.
@@ -139,26 +147,43 @@ impl History {
         let undated = outcome.found.iter().filter(|found| found.done_ms.is_none());
         let requests = undated.map(|found| &found.record.request);
         let kinds = HashSet::<_>::from_iter(requests.map(|it| (it.publisher.clone(), it.soft)));
+        Ok(self.page_as_of(outcome, &self.progress(kinds).await?))
+    }
+
+    pub(super) async fn progress(&self, kinds: HashSet<(String, bool)>) -> Result<DoneSoFar, ApiError> {
         let look = self.peers.protocol.call(|machine, now| {
             let with_done = |kind: (String, bool)| (kind.clone(), machine.done_for(now, &kind.0, kind.1));
-            (HashMap::<_, _>::from_iter(kinds.into_iter().map(with_done)), machine.core().roster().clone())
+            DoneSoFar {
+                done: kinds.into_iter().map(with_done).collect(),
+                roster: machine.core().roster().clone(),
+            }
         });
-        let (done, roster) = look.await.ok_or(ApiError::BUSY)?;
+        look.await.ok_or(ApiError::BUSY)
+    }
+
+    pub(super) fn page_as_of(
+        &self,
+        outcome: MergedResults,
+        DoneSoFar { done, roster }: &DoneSoFar,
+    ) -> PurgeListing {
         let entry = |FoundRecord { record, matches, done_ms }| {
             let (id, network, request) = (record.spot.id(), record.spot.network, record.request);
+            // The stream can be done past a refused request's place without its purges.
+            let acknowledged = request.keys.is_acknowledged();
             // Once anything is done, no lease is left of a former network.
             let is_former = network != self.recorder.network();
             let is_done = done.get(&(request.publisher.clone(), request.soft)).is_some_and(|done| {
                 if is_former { done.iter().any(|it| it.0 > 0) } else { id.is_within(done) }
             });
             ListedPurge {
-                id: self.ids.issue(network, &request.publisher, id),
+                id: self.ids.issue(network, if acknowledged { &request.publisher } else { NOBODY }, id),
                 at: timestamp(record.spot.at_ms),
-                done: done_ms.is_some() || is_done,
-                done_at: done_ms.map(timestamp),
+                acknowledged,
+                done: acknowledged && (done_ms.is_some() || is_done),
+                done_at: done_ms.filter(|_| acknowledged).map(timestamp),
                 token_id: request.token.map(hex::encode),
                 from: request.from,
-                intake: self.city(&roster, id.stream, record.spot.at_ms),
+                intake: self.city(roster, id.stream, record.spot.at_ms),
                 api: request.api,
                 reason: request.keys.reason().map(Into::into),
                 understood: request.keys.understood(request.soft, usize::MAX),
@@ -167,13 +192,13 @@ impl History {
             }
         };
         let next = outcome.next.map(|spot| postcard::to_stdvec(&spot).expect("a Vec takes any write"));
-        Ok(PurgeListing {
+        PurgeListing {
             purges: outcome.found.into_iter().map(entry).collect(),
             next: next.map(hex::encode),
             kept_since: timestamp(outcome.kept_since_ms),
             complete: outcome.doubts.is_empty(),
-            warnings: outcome.doubts.into_iter().map(|doubt| self.word(&roster, doubt)).collect(),
-        })
+            warnings: outcome.doubts.into_iter().map(|doubt| self.word(roster, doubt)).collect(),
+        }
     }
 
     fn city(&self, roster: &Roster, stream: u8, at_ms: u64) -> String {

@@ -36,11 +36,28 @@ pub struct PurgeListing {
     pub warnings: Vec<String>,
 }
 
+impl PurgeListing {
+    /// Adds the page that follows.
+    pub fn extend(&mut self, page: Self) {
+        self.purges.extend(page.purges);
+        self.next = page.next;
+        page.warnings.into_iter().for_each(|warning| self.warn(warning));
+    }
+
+    pub fn warn(&mut self, warning: String) {
+        self.complete = false;
+        self.warnings.extend((!self.warnings.contains(&warning)).then_some(warning));
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct ListedPurge {
     pub id: String,
     pub publisher: String,
     pub at: Timestamp,
+    /// If not, its sender got 503. It may have taken effect all the same, but is never `done`, and has no receipt.
+    #[serde(default = "as_earlier_releases_list")]
+    pub acknowledged: bool,
     pub done: bool,
     pub done_at: Option<Timestamp>,
     /// As `larkspur token list` shows it.
@@ -52,6 +69,10 @@ pub struct ListedPurge {
     pub understood: Understood,
     /// The keys that bear on what was searched for.
     pub matches: Vec<Match>,
+}
+
+fn as_earlier_releases_list() -> bool {
+    true
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -108,6 +129,6 @@ pub enum CopyVerdict {
     NotPurged,
     /// Varnish or nginx is down, or does not consult the gate.
     Unguarded,
-    /// Varnish or nginx may hold a copy.
+    /// Varnish or nginx may hold a copy, or not all purges that may cover a copy were searched.
     Unknown,
 }

@@ -34,7 +34,16 @@ fn an_edge_that_joined_with_a_private_authority_passes_purges_on() {
     fs::write(root.join("token"), machines.run(1, "operator add --role join")).unwrap();
     let access =
         format!("--intake https://{london}:7402 --ca intake-london/certificate.pem --token-file token");
-    site.ok(&format!("node join {access} --city oslo --dir edge-oslo"));
+    let distrustful =
+        format!("node join --intake https://{london}:7402 --token-file token --city oslo --dir x");
+    fs::write(
+        root.join("other.pem"),
+        rcgen::generate_simple_self_signed([london.clone()]).unwrap().cert.pem(),
+    )
+    .unwrap();
+    let said = site.refused(&format!("{distrustful} --ca other.pem"));
+    assert!(said.contains("certificate is not trusted") && !said.contains("majority"), "{said}");
+    let joined = site.ok(&format!("node join {access} --city oslo --dir edge-oslo"));
     // The config is for a machine of its own.
     let path = root.join("edge-oslo/edge.toml");
     let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
@@ -49,8 +58,23 @@ fn an_edge_that_joined_with_a_private_authority_passes_purges_on() {
     let _edge = site.start("edge-oslo/edge");
     site.await_status(4, |status| status["ready"] == true);
 
+    let reply = client().get(format!("http://{listen}/")).header("host", "a.example").send().unwrap();
+    assert!(joined.contains(reply.headers()["larkspur-edge"].to_str().unwrap()), "{joined}: {reply:?}");
     eventually("a purge is passed on", || {
         let purge = client().request("PURGE".parse().unwrap(), format!("http://{listen}/"));
         purge.header("host", "a.example").bearer_auth(&machines.tokens[0]).send().unwrap().status() == 200
     });
+}
+
+#[test]
+fn a_command_with_no_intake_or_file_asks_for_an_intake_and_one_with_two_tokens_says_which_it_took() {
+    let site = Site::empty();
+    for line in ["token list shop", "token add shop"] {
+        let said = site.refused(line);
+        assert!(said.contains("give --intake") && !said.contains("cannot read"), "{said}");
+    }
+    fs::write(site.path().join("token"), "one").unwrap();
+    let mut purge = site.command("purge --all --intake http://127.0.0.1:9 --timeout 1");
+    let said = purge.envs([("LARKSPUR_TOKEN_FILE", "token"), ("LARKSPUR_TOKEN", "other")]).output().unwrap();
+    assert!(String::from_utf8_lossy(&said.stderr).contains("LARKSPUR_TOKEN is ignored"), "{said:?}");
 }

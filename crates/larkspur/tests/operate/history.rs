@@ -3,6 +3,7 @@
 use std::fs;
 
 use larkspur_harness::Signal;
+use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
 
 use crate::common::{client, eventually};
@@ -85,6 +86,76 @@ fn removing_a_dead_intake_leaves_a_warning_about_its_time_only() {
     let (status, text) = site.history("--since 1h");
     assert!(status == Some(1) && text.contains("chicago was removed"), "{text}");
     eventually("a later time is complete", || site.history("--since 1s").0 == Some(0));
+}
+
+#[test]
+fn a_clean_replacement_of_an_intake_leaves_no_warning_at_any_step() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    let id = site.take(2, &token, json!({"tags": ["farewell"]}));
+    let assert_complete = |step: &str| {
+        let (status, text) = site.history("--since 1h");
+        assert!(status == Some(0) && text.contains(&id), "once it is {step}: {text}");
+    };
+    site.ok("intakes remove chicago");
+    eventually("Chicago has stopped", || daemons[2].0.try_wait().unwrap().is_some());
+    eventually("it is no longer listed", || !site.ok("intakes list").contains("chicago"));
+    assert_complete("removed");
+    let add = format!("intakes add oslo={}:7400", site.ip(4));
+    site.write_oslos_config(&site.ok(&format!("{add} --no-wait")));
+    assert_complete("to have an heir");
+    daemons.push(site.start("intake-oslo"));
+    site.ok(&add);
+    site.await_refill(4);
+    assert_complete("replaced");
+
+    site.wipe(2);
+    let add = format!("intakes add chicago={}:7400", site.ip(2));
+    site.ok(&format!("{add} --no-wait"));
+    assert_complete("added again");
+    daemons.push(site.start(NODES[2]));
+    site.ok(&add);
+    site.await_refill(2);
+    assert_complete("started");
+}
+
+/// Chicago takes a purge, gets the signal, and comes back on a new disk. Returns what a search for that purge gives.
+fn search_after_a_new_disk(signal: Signal, is_keeper_paused: bool) -> (Option<i32>, String) {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    site.take(2, &token, json!({"tags": ["early"]}));
+    site.await_copy_in_london("early");
+    if is_keeper_paused {
+        kill_process(Pid::from_child(&daemons[0].0), Signal::STOP).unwrap();
+        // London's open question gets this one.
+        site.take(2, &token, json!({"tags": ["early"]}));
+        site.look_up(2, &token, &site.take(2, &token, json!({"tags": ["early"]})));
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    }
+    site.take(2, &token, json!({"tags": ["farewell"]}));
+    kill_process(Pid::from_child(&daemons[2].0), signal).unwrap();
+    daemons[2].0.wait().unwrap();
+    kill_process(Pid::from_child(&daemons[0].0), Signal::CONT).unwrap();
+    site.wipe(2);
+    daemons.push(site.start(NODES[2]));
+    (0..3).for_each(|machine| site.await_refill(machine));
+    site.history("--tag farewell")
+}
+
+#[test]
+fn an_intake_that_is_stopped_for_a_new_disk_leaves_no_gap() {
+    let (status, text) = search_after_a_new_disk(Signal::TERM, false);
+    assert!(status == Some(0) && text.matches("tag farewell").count() == 1, "{text}");
+}
+
+#[test]
+#[should_panic(expected = "the record is lost")]
+fn known_issue_a_record_that_has_no_copy_yet_is_lost_with_its_disk() {
+    let (status, text) = search_after_a_new_disk(Signal::KILL, true);
+    assert!(status == Some(1) && text.contains("chicago failed"), "the loss is not owned up to: {text}");
+    assert!(text.contains("tag farewell"), "the record is lost: {text}");
 }
 
 #[test]

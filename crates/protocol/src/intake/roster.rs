@@ -45,6 +45,11 @@ impl Intake {
         self.table.steward.wish(now, change, self.node.cx.roster(), self.replication.quorum())
     }
 
+    /// Gives the refusal that [`Self::change_roster`] would give, and changes nothing.
+    pub fn check_roster_change(&self, now: Time, change: &RosterChange) -> Result<(), RosterRefusal> {
+        larkspur_lease::Steward::check(now, change, self.node.cx.roster(), self.replication.quorum())
+    }
+
     /// Takes up a roster that its table has chosen, and signs the one that it has once that is more than a config.
     pub(super) fn vouch_for_roster(&mut self, now: Time, network: &mut impl Network) {
         if self.replication.is_outside() {

@@ -56,25 +56,45 @@ pub async fn change(
         it.city.to_lowercase() == city.to_lowercase()
             && matches!(it.standing, Standing::Joining | Standing::Voting) == adds
     };
-    // The note comes first, since an intake that has been removed can save none.
+    // The note comes before the change, since an intake that has been removed can save none. A refusal gets no note.
     let is_needed = !ask(visit, roster::list).await?.iter().any(is_done);
+    if is_needed {
+        let (rules, change) = (rules.clone(), change.clone());
+        ask_patiently(visit, deadline, move |machine, now| rules.check(machine, now, &change)).await?;
+    }
     if is_needed || visit.idempotency_key().is_some() {
         note_once(visit, city, detail, is_needed).await?;
     }
-    let clock = &visit.service.clock;
-    let mut refuse_at = deadline.min(clock.now() + DOWN_PATIENCE);
+    // Once the change has been asked for, it may still be made, so the deadline brings no refusal.
+    let mut refuse_by = deadline;
     loop {
         let (rules, change) = (rules.clone(), change.clone());
-        match ask(visit, move |machine, now| rules.ask_for(machine, now, change).map(Ok)).await? {
-            Ok(intakes) if intakes.iter().any(is_done) => {
-                return Ok(json_reply(StatusCode::OK, &json!({"intakes": intakes})));
-            }
-            Ok(_) => refuse_at = clock.now() + DOWN_PATIENCE,
+        let intakes =
+            ask_patiently(visit, refuse_by, move |machine, now| rules.ask_for(machine, now, change)).await?;
+        if intakes.iter().any(is_done) {
+            return Ok(json_reply(StatusCode::OK, &json!({"intakes": intakes})));
+        }
+        refuse_by = Time::NEVER;
+        pause(visit, deadline).await?;
+    }
+}
+
+/// As [`ask`], but gives too few intakes some time to come back, until `refuse_by` at the latest.
+async fn ask_patiently<T: Send + 'static>(
+    visit: &OperatorRequest<'_>,
+    refuse_by: Time,
+    question: impl FnOnce(&mut IntakeMachine, Time) -> Option<anyhow::Result<T>> + Clone + Send + 'static,
+) -> Result<T, ApiError> {
+    let clock = &visit.service.clock;
+    let refuse_at = refuse_by.min(clock.now() + DOWN_PATIENCE);
+    loop {
+        let question = question.clone();
+        match ask(visit, move |machine, now| question(machine, now).map(Ok)).await? {
             Err(error)
                 if error.downcast_ref() == Some(&RosterRefusal::TooFewUp) && clock.now() < refuse_at => {}
-            Err(error) => return Err(conflict(error)),
+            answer => return answer.map_err(conflict),
         }
-        pause(visit, deadline).await?;
+        pause(visit, visit.came + visit.patience()?).await?;
     }
 }
 

@@ -41,17 +41,12 @@ pub fn run(ExplainArgs { url, city, edge, asker }: ExplainArgs) -> Result<ExitCo
         ]);
     }
     let heading = match answer.history.purges.len() {
+        0 if !answer.history.complete => "No purge that was found covers it or comes close.".into(),
         0 => format!("No purge since {} covers it or comes close.", answer.history.kept_since),
         _ => "Purges that cover it or come close, newest first:".into(),
     };
     lines.extend([String::new(), heading]);
-    lines.extend(
-        answer
-            .history
-            .purges
-            .iter()
-            .flat_map(|entry| super::history::lines(entry, 0).into_iter().take(1 + entry.matches.len())),
-    );
+    lines.extend(answer.history.purges.iter().flat_map(|entry| super::history::lines(entry, 0)));
     asker.print(&answer, lines)?;
     let warnings: Vec<_> = answer.warnings.iter().chain(&answer.history.warnings).collect();
     warnings.iter().for_each(|warning| eprintln!("warning: {}", printable(warning)));

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use larkspur_client::text::{key_lines, printable};
-use larkspur_intake::history::messages::{ListedPurge, MAX_PAGE, PurgeListing, Search};
+use larkspur_intake::history::messages::{ListedPurge, MAX_PAGE, Match, PurgeListing, Search, Understood};
 
 use super::asker::{HELP, Inquirer};
 
@@ -54,11 +54,10 @@ pub fn run(
     let mut listing = ask(search.cursor.clone(), limit)?;
     for _ in 1..MAX_PAGES {
         let Some(cursor) = listing.next.take_if(|_| listing.purges.len() < limit) else { break };
-        let mut page = ask(Some(cursor), limit - listing.purges.len())?;
-        page.warnings.retain(|warning| !listing.warnings.contains(warning));
-        listing.purges.extend(page.purges);
-        listing.warnings.extend(page.warnings);
-        (listing.next, listing.complete) = (page.next, listing.complete && page.complete);
+        listing.extend(ask(Some(cursor), limit - listing.purges.len())?);
+    }
+    if listing.next.is_some() && listing.purges.len() < limit {
+        listing.warn("the search stopped before the start of the history".into());
     }
     asker.print(&listing, listing.purges.iter().flat_map(|entry| lines(entry, keys_shown)).collect())?;
     if let Some(cursor) = &listing.next {
@@ -73,11 +72,12 @@ pub fn run(
     Ok(if listing.complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// The keys that were searched for come first, since a long request may not list them.
+/// The keys that were searched for come first, since a long request may not list them. `keys_shown` counts the others.
 pub fn lines(entry: &ListedPurge, keys_shown: usize) -> Vec<String> {
     let ListedPurge { id, publisher, at, from, intake, api, .. } = entry;
     let done = match entry.done_at {
         Some(done_at) => format!("done after {} ms", done_at.duration_since(*at).as_millis()),
+        None if !entry.acknowledged => "refused with 503, but it may have taken effect".into(),
         None => if entry.done { "done" } else { "not done" }.into(),
     };
     let token = entry.token_id.as_ref().map_or("no token".into(), |token| format!("token {token}"));
@@ -85,7 +85,22 @@ pub fn lines(entry: &ListedPurge, keys_shown: usize) -> Vec<String> {
     let matches =
         entry.matches.iter().map(|one| format!("{} {}: {}", one.kind, one.key, one.relation.reason()));
     let reason = entry.reason.iter().map(|reason| format!("reason: {reason}"));
-    let details =
-        reason.chain(matches).map(|line| printable(&line)).chain(key_lines(&entry.understood, keys_shown));
+    let others = (keys_shown > 0).then(|| key_lines(&unmatched(entry), keys_shown));
+    let details = reason.chain(matches).map(|line| printable(&line)).chain(others.into_iter().flatten());
     [printable(&head)].into_iter().chain(details.map(|line| format!("    {line}"))).collect()
+}
+
+fn unmatched(entry: &ListedPurge) -> Understood {
+    let mut rest = entry.understood.clone();
+    for Match { kind, key, .. } in &entry.matches {
+        let keys = match kind.as_str() {
+            "url" => &mut rest.urls,
+            "tag" => &mut rest.tags,
+            "prefix" => &mut rest.prefixes,
+            "host" => &mut rest.hosts,
+            _ => continue,
+        };
+        keys.retain(|other| other != key);
+    }
+    rest
 }

@@ -289,7 +289,8 @@ impl EditOptions {
     }
 
     fn needs_intake(&self) -> bool {
-        self.wait || self.operator.names_intakes() && !self.file_only
+        let lacks_file = matches!(self.operator.file().try_exists(), Ok(false));
+        self.wait || (self.operator.names_intakes() || lacks_file) && !self.file_only
     }
 
     fn required<T>(&self, answer: Option<T>) -> Result<Option<T>> {

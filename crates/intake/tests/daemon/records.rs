@@ -1,12 +1,11 @@
-//! Open bugs of one intake. Each test asserts the right behaviour, so a fix only removes its mark.
+//! The history and the audit record say what was done, and nothing else.
 
 use serde_json::json;
 
 use crate::fixture::{Fixture, eventually};
 
 #[test]
-#[should_panic(expected = "the purge of everything is hidden")]
-fn known_issue_the_history_hides_a_purge_of_everything_between_two_other_lines() {
+fn the_history_shows_a_purge_of_everything_between_two_other_lines() {
     let intake = Fixture::start();
     let call = |start: &str, body: &str| intake.call(start, &[&intake.bearer(0)], body).expect(200, "");
     let lines = [json!({"tags": ["a"]}), json!({"all": true}), json!({"tags": ["b"]})];
@@ -22,8 +21,7 @@ fn known_issue_the_history_hides_a_purge_of_everything_between_two_other_lines()
 }
 
 #[test]
-#[should_panic(expected = "the refusal is in the audit record")]
-fn known_issue_a_refused_change_of_intakes_is_in_the_audit_record() {
+fn a_refused_change_of_intakes_is_not_in_the_audit_record() {
     let intake = Fixture::start();
     let bearer = format!("Authorization: Bearer {}", intake.local_token());
     let call = |start: &str| intake.call(start, &[&bearer], "");
