@@ -9,6 +9,6 @@
 **Fix.** Both now ask the shield for its trailer. Traffic Server's plugin [reads it](traffic-server-lost-a-tag-in-a-trailer.md). Varnish fails a body at a trailer's first byte, so the module reads the rest, and if
 that is the shield's it kills the object and ends the body as whole. For the next two minutes the page is a hit-for-miss.
 
-**Cost.** If another reader has joined Varnish's first such fetch, it still breaks off for both, since that reader may have come after a purge of the tag. A Varnish after 8.0 might skip trailers unseen, so it asks for none.
+**Cost.** A child that joins another's fetch at the shield still gets a broken body. If another reader has joined Varnish's first such fetch, it still breaks off for both, since that reader may have come after a purge of the tag. A Varnish after 8.0 might skip trailers unseen, so it asks for none.
 
-**Tests.** `test_a_page_with_tags_in_a_trailer_that_was_not_announced_is_not_kept` and `test_also_through_a_shield_and_the_page_is_whole`.
+**Tests.** `test_trailers_varnish.py` and `test_also_through_a_shield_and_the_page_is_whole`.

@@ -5,14 +5,14 @@ import unittest
 
 import sites
 from known_issue import known_issue
-from rig import PAGES, Cluster, Origin, OriginServer, port_of
+from rig import PAGES, SMALL_WORLD, Cluster, Origin, OriginServer, port_of
 from shielded import OtherSite, serving
 from sites import Site
 
 
 class Retries(unittest.TestCase):
     def child_with(self, second: OriginServer) -> Site:
-        cluster = Cluster(self.enterContext(contextlib.ExitStack()), "mixed")
+        cluster = Cluster(self.enterContext(contextlib.ExitStack()), "nginx", f"{SMALL_WORLD} --shield oc")
         cluster.gate = cluster.gate_of(next(edge for edge in cluster.edges if edge.get("cache")))
         shield = next(port_of(edge) for edge in cluster.edges if not edge.get("cache"))
         ports = cluster.origin_port, self.enterContext(serving(second)).server_port
