@@ -108,6 +108,14 @@ groups:
         annotations:
           summary: "Over a quarter of the servers in {{ $labels.city }} cannot serve from cache"
           runbook: docs/operators/alerts.md#servers
+      # Such servers have left the figures above.
+      - alert: LarkspurServersMissing
+        expr: min by (city) (larkspur_city_missing_servers) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Servers in {{ $labels.city }} have been silent for over ten minutes"
+          runbook: docs/operators/alerts.md#servers
       # These two wait for longer than their window, so the backlog that a region applies after a split raises neither.
       - alert: LarkspurPurgesSlow
         expr: |

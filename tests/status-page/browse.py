@@ -10,22 +10,14 @@ from typing import Any
 from cluster import ALL_SERVERS, FOR_GOOD, Cluster, running
 from locators import finding, row, total
 from monitoring import check_monitoring
-from playwright.sync_api import Locator, Page, ViewportSize, expect, sync_playwright
+from pictures import DESKTOP, PHONE, picture
+from playwright.sync_api import Locator, Page, expect, sync_playwright
+from reads import check_reads
 from report import check_report
 from troubles import check_troubles, holds_for, purge
 
 MARKUP = "<img src=x onerror=alert(1)>"
 QUIET_BROWSER = ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
-DESKTOP, PHONE = ViewportSize(width=1360, height=900), ViewportSize(width=380, height=740)
-
-
-def picture(page: Page, name: str) -> None:
-    for folder in sys.argv[2:]:
-        page.screenshot(path=Path(folder) / f"{name}.png")
-        if page.viewport_size == DESKTOP:
-            page.set_viewport_size(PHONE)
-            page.screenshot(path=Path(folder) / f"{name}-phone.png")
-            page.set_viewport_size(DESKTOP)
 
 
 def box(locator: Locator) -> Any:
@@ -268,9 +260,10 @@ def main() -> None:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=QUIET_BROWSER)
         check_report(browser.new_page(), sys.argv[1], Path(folder))
         check_troubles(browser.new_page(viewport=DESKTOP), sys.argv[1], Path(folder))
+        check_reads(browser.new_page(viewport=DESKTOP), sys.argv[1], Path(folder))
         browse(browser.new_page(viewport=DESKTOP), sys.argv[1], Path(folder))
         check_monitoring(sys.argv[1], Path(folder))
-    print("status-page: 4 passed, 0 failed")
+    print("status-page: 5 passed, 0 failed")
 
 
 if __name__ == "__main__":

@@ -3,8 +3,9 @@
 import csv
 import json
 import subprocess
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -37,6 +38,12 @@ class Cluster:
         fault = json.dumps({"fault": kind, "for_ms": seconds * 1000, **fields})
         subprocess.run([self.larkspur, "fault", "--dir", self.folder, "--strike", strike, fault], check=True)
 
+    def await_port(self, name: str) -> None:
+        deadline = time.monotonic() + 60
+        while not self.status(name):
+            assert time.monotonic() < deadline, f"{name} is not back"
+            time.sleep(0.2)
+
     def run(self, *command: str) -> None:
         subprocess.run([self.larkspur, *command, "--dir", self.folder], check=True)
 
@@ -49,15 +56,26 @@ class Cluster:
         return subprocess.run(command, capture_output=True, text=True, check=False).stdout
 
 
-@contextmanager
-def running(larkspur: str, folder: Path) -> Iterator[Cluster]:
-    cities = list(csv.DictReader(BUILT_IN_WORLD.read_text().splitlines()))
+def built_in_cities() -> list[dict[str, str]]:
+    return list(csv.DictReader(BUILT_IN_WORLD.read_text().splitlines()))
+
+
+def running(larkspur: str, folder: Path) -> AbstractContextManager[Cluster]:
+    return in_cities(larkspur, folder, {city["city"]: 1 for city in built_in_cities()} | SERVERS)
+
+
+def in_cities(
+    larkspur: str, folder: Path, servers: dict[str, int], *options: str
+) -> AbstractContextManager[Cluster]:
+    cities = [city for city in built_in_cities() if city["city"] in servers]
+    folder.mkdir(exist_ok=True)
     with (folder / "cities.csv").open("w") as file:
         writer = csv.DictWriter(file, cities[0])
         writer.writeheader()
-        writer.writerows({**city, "servers": SERVERS.get(city["city"], 1)} for city in cities)
-    with started(larkspur, folder / "cluster", f"--world={folder}", f"--servers={ALL_SERVERS}") as cluster:
-        yield cluster
+        writer.writerows({**city, "servers": servers[city["city"]]} for city in cities)
+    return started(
+        larkspur, folder / "cluster", f"--world={folder}", f"--servers={sum(servers.values())}", *options
+    )
 
 
 @contextmanager

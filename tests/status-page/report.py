@@ -1,5 +1,7 @@
-"""Checks that a run's HTML report can be read on a phone, and that its totals agree."""
+"""Checks that a run's HTML report can be read on a phone, and that its totals agree with the run."""
 
+import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -29,3 +31,20 @@ def check_report(page: Page, larkspur: str, folder: Path) -> None:
     rows = promises.locator("tr", has=page.locator("span", has_text="safety")).locator("td:nth-child(3)")
     total = sum(int(text.replace(",", "")) for text in rows.all_text_contents())
     expect(promises.locator("b").last).to_have_text(f"{total:,}")
+    check_a_tuned_run(page, larkspur, folder)
+
+
+def check_a_tuned_run(page: Page, larkspur: str, folder: Path) -> None:
+    path = folder / "tuned.html"
+    small = ["--servers", "20", "--rate", "200"]
+    run = [larkspur, "sim", "peak-failure", *small, "--tune", "push=false", "--json", "--html", str(path)]
+    report = json.loads(subprocess.run(run, stdout=subprocess.PIPE, check=False).stdout)
+    page.goto(path.as_uri())
+    expect(page.locator("p.faint").first).to_contain_text("with --tune push=false")
+    chart = [
+        100 * step["bystander_hit_ratio"]
+        for step in report["timeline"]
+        if step["bystander_hit_ratio"] is not None
+    ]
+    claimed = float(re.findall(r"([\d.]+)% of all reads", page.locator("dl").inner_text())[0])
+    assert min(chart) < claimed < max(chart), (claimed, chart)

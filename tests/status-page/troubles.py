@@ -125,7 +125,7 @@ def check_cut_after_heavy_loss(page: Page, cluster: Cluster, city: str) -> None:
     # The loss itself is remembered for 30 s.
     expect(row(page, city)).to_contain_text("cut off after heavy loss")
     expect(finding(page, "bad", f"Cut off or down: {city}.*goes to the origin")).to_be_visible()
-    assert "Purges arrive late" not in page.locator("#findings").inner_text()
+    assert "purges arrive late" not in page.locator("#findings").inner_text().lower()
 
 
 def check_dead_cache_in_a_cut_off_city(page: Page, cluster: Cluster, city: str) -> None:

@@ -89,7 +89,7 @@ impl Machine for EdgeMachine {
 
     fn poll(&mut self, now: Time, outbox: &mut SocketOutbox) -> Time {
         self.watch_for_freeze(now, outbox);
-        self.vitals.check(now, &mut self.core, &*self.effects.gate);
+        self.vitals.check(now, &mut self.core, &*self.effects.gate, &self.effects.stopwatch);
         for note in self.bulk.take_notes() {
             self.core.handle_note(now, note, &mut AgentIo(&self.effects, outbox));
         }

@@ -1,13 +1,13 @@
 //! Looks for what keeps readers from being served although the protocol does its part.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use larkspur_protocol::{Edge, Symptom};
 use larkspur_publishers::Publishers;
-use larkspur_service::LivePublishers;
+use larkspur_service::{LivePublishers, Stopwatch};
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use parking_lot::Mutex;
 
@@ -18,6 +18,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MISS_SHOWN_FOR: Duration = Duration::from_secs(15);
 /// A shortfall is shown for long, since the old copies that reveal it are seldom read.
 const SHORTFALL_SHOWN_FOR: Duration = Duration::from_secs(300);
+const LATENESS_JUDGED_OVER: Duration = Duration::from_secs(15);
 
 /// The publishers' own bounds. The installer's thread keeps them current.
 #[derive(Default)]
@@ -50,6 +51,8 @@ pub struct Vitals {
     shows_miss_until: Time,
     shortfalls: u64,
     shows_shortfall_until: Time,
+    /// The stopwatch's counts at each recent check.
+    timed: VecDeque<(Time, (u64, u64))>,
 }
 
 impl Vitals {
@@ -67,7 +70,7 @@ impl Vitals {
         }
     }
 
-    pub fn check(&mut self, now: Time, edge: &mut Edge, gate: &dyn Sink) {
+    pub fn check(&mut self, now: Time, edge: &mut Edge, gate: &dyn Sink, stopwatch: &Stopwatch) {
         if now < self.next_check {
             return;
         }
@@ -89,5 +92,15 @@ impl Vitals {
         }
         let short = (now < self.shows_shortfall_until).then_some(Symptom::GateShort);
         edge.set_symptoms(gate.cache_symptom().into_iter().chain(missed).chain(short));
+        edge.set_purges_late(self.are_purges_late(now, stopwatch));
+    }
+
+    /// The promise is of the 95th percentile.
+    fn are_purges_late(&mut self, now: Time, stopwatch: &Stopwatch) -> bool {
+        let (late, all) = stopwatch.late_and_all();
+        self.timed.retain(|&(at, _)| now - at < LATENESS_JUDGED_OVER);
+        self.timed.push_back((now, (late, all)));
+        let (late_before, all_before) = self.timed[0].1;
+        20 * (late - late_before) > all - all_before
     }
 }

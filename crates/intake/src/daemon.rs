@@ -23,6 +23,7 @@ use tokio::task::JoinHandle;
 use crate::admission::Admission;
 use crate::desk::OperatorDesk;
 use crate::disk::DiskFailure;
+use crate::health::fleet_file::FleetFile;
 use crate::health::record::HealthRecord;
 use crate::health::watch::watch;
 use crate::history::History;
@@ -49,6 +50,7 @@ const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
 const ORIGIN_LEASES_FILE: &str = "origin-leases";
 const HOLDS_FILE: &str = "holds.json";
+const FLEET_FILE: &str = "fleet";
 const SUCCESSION_FILE: &str = "succession.json";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +89,7 @@ pub struct Daemon {
     delivering: Vec<JoinHandle<()>>,
     protocol: Protocol<IntakeMachine>,
     recorder: Recorder,
+    fleet_file: Arc<FleetFile>,
 }
 
 impl Daemon {
@@ -213,6 +216,11 @@ impl Daemon {
         let holds = settings.data.join(HISTORY_FOLDER).join(HOLDS_FILE);
         crate::holds::recall(&holds, &mut intake)?;
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(crate::holds::keep(holds, peers.clone())));
+        let fleet_file =
+            FleetFile::new(settings.data.join(HISTORY_FOLDER).join(FLEET_FILE), protocol.clone());
+        let (servers, age) = fleet_file.recall();
+        intake.remember_servers(node.clock.now(), servers, age);
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(Arc::clone(&fleet_file).keep()));
         if let Some(record) = last_votes {
             intake.recall_votes(record);
         }
@@ -278,7 +286,7 @@ impl Daemon {
                 )));
             }
         }
-        Ok(Self { address, shutdown, serving, delivering, protocol, recorder })
+        Ok(Self { address, shutdown, serving, delivering, protocol, recorder, fleet_file })
     }
 
     /// Ends after a shutdown. The protocol runs on until the requests in progress have been answered, and the servers
@@ -291,6 +299,7 @@ impl Daemon {
         let is_alone = self.protocol.call(|machine, now| machine.must_stop_alone(now)).await == Some(true);
         roster::hand_over_history(&self.protocol, &self.recorder).await;
         let shown_index = index::shown(&self.protocol).await;
+        self.fleet_file.close().await;
         self.protocol.stop().await;
         try_join_all(self.delivering).await?;
         // The recorder logs its own failures.

@@ -245,6 +245,10 @@ impl IntakeMachine {
         self.cities(now).into_iter().map(with_heard).collect()
     }
 
+    pub fn settle_servers(&mut self, now: Time, have_left: bool) {
+        self.intake.settle_servers(now, have_left);
+    }
+
     pub fn recall_servers(&mut self, now: Time, servers: SilentServers) {
         self.intake.recall_servers(now, servers);
     }

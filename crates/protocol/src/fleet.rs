@@ -1,10 +1,11 @@
 //! What an intake has heard from each server. It gives receipts their counts and the status page its rows, and
-//! never makes a purge `done`. Nothing is stored, and a server that stays silent is forgotten unless it holds receipts.
+//! never makes a purge `done`. A server that stays silent leaves the list for [`absent`], unless it holds receipts.
 
+mod absent;
 mod hearing;
 mod lag;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +17,10 @@ use larkspur_credentials::EdgeId;
 use larkspur_lease::Receipts;
 use larkspur_replication::PurgeId;
 use larkspur_types::position::{Position, Progress};
-use larkspur_types::{Drains, STALENESS_BOUND, Time};
-use larkspur_wire::{ANY_TABLE, About, HolderId, Nonce, OriginHolder, Sighting, Symptom};
+use larkspur_types::{Drains, STALENESS_BOUND, Time, lease_wait};
+use larkspur_wire::{
+    ANY_TABLE, About, Departure, HolderId, Nonce, OriginHolder, PURGES_LATE, Sighting, Symptom,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +34,8 @@ struct KnownServer {
     /// When it sent `about`, on its own clock.
     described: Time,
     heard: Time,
+    /// How much earlier than `heard` that really was, if it was before this machine booted.
+    heard_earlier: Duration,
     lag: Option<Lag>,
     progress: Progress,
     about: About,
@@ -42,8 +47,32 @@ struct KnownServer {
 }
 
 impl KnownServer {
+    fn recalled(now: Time, SilentServer { edge, nonce, silence, progress, about }: SilentServer) -> Self {
+        Self {
+            nonce,
+            described: nonce.sent,
+            heard: now - silence,
+            heard_earlier: silence.saturating_sub(now - Time::ZERO),
+            lag: None,
+            progress,
+            name: about.true_name(edge).map(String::from),
+            about,
+            claims_unguarded: false,
+            holds_receipts: false,
+        }
+    }
+
+    fn last_word(&self, now: Time, edge: EdgeId) -> SilentServer {
+        let (progress, about) = (self.progress.clone(), self.about.clone());
+        SilentServer { edge, nonce: self.nonce, silence: self.silence(now), progress, about }
+    }
+
+    fn silence(&self, now: Time) -> Duration {
+        (now - self.heard).saturating_add(self.heard_earlier)
+    }
+
     fn is_live(&self, now: Time) -> bool {
-        now - self.heard < SERVER_SILENT_AFTER
+        self.silence(now) < SERVER_SILENT_AFTER
     }
 
     fn name(&self) -> String {
@@ -93,6 +122,23 @@ struct SilentServer {
     about: About,
 }
 
+/// Why a server is off the list.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Absence {
+    LongSilent,
+    /// Its agent said goodbye while the cache ran.
+    AgentStopped,
+    /// Only this intake's last process knew it. It may have left while no process ran.
+    Remembered,
+}
+
+/// What an intake keeps of a server for its next process.
+#[derive(Serialize, Deserialize)]
+pub struct KeptServer {
+    last_word: SilentServer,
+    has_agent_stopped: bool,
+}
+
 /// What the servers that are in touch have applied. No promise of safety rests on it.
 #[derive(Default)]
 pub(crate) struct InTouch {
@@ -117,6 +163,14 @@ struct KnownCity {
 pub(crate) struct Fleet {
     cities: BTreeMap<String, KnownCity>,
     homes: FxHashMap<EdgeId, String>,
+    /// None of them has a home.
+    absent: FxHashMap<EdgeId, (Absence, KnownServer)>,
+    /// None of them is merely remembered.
+    has_settled: bool,
+    /// It rises when a process comes, goes or falls silent.
+    pub changes: u64,
+    /// At the last count.
+    live_servers: usize,
     /// Each server's last process that said goodbye, and when. Other intakes may have missed that.
     stopped: FxHashMap<EdgeId, (u64, Time)>,
     hearing: Hearing,
@@ -136,8 +190,8 @@ impl Fleet {
         let same = self.server(edge).filter(|server| server.nonce.incarnation == nonce.incarnation);
         if dated == Time::NEVER {
             // Its next process may have been heard already.
-            if same.is_some() {
-                self.remove(edge);
+            if self.last_process(edge).is_some_and(|it| it.nonce.incarnation == nonce.incarnation) {
+                self.see_off(edge);
             }
             self.stopped.insert(edge, (nonce.incarnation, now));
             return;
@@ -148,6 +202,7 @@ impl Fleet {
         }
         same.inspect(|server| progress.raise_to(&server.progress));
         let by_own_clock = same.map(|last| (last.heard + (nonce.sent - last.nonce.sent), last.lag));
+        self.changes += u64::from(by_own_clock.is_none());
         let came = self.hearing.date(now);
         let (heard, lag) = by_own_clock.map_or((came, None), |(sent, last)| lag::date(came, sent, last));
         let name = about.true_name(edge).map(String::from);
@@ -159,6 +214,7 @@ impl Fleet {
                 nonce,
                 described: nonce.sent,
                 heard,
+                heard_earlier: Duration::ZERO,
                 lag,
                 progress,
                 about,
@@ -176,20 +232,26 @@ impl Fleet {
         if nonce.sent > server.nonce.sent {
             let by_own_clock = server.heard + (nonce.sent - server.nonce.sent);
             (server.heard, server.lag) = lag::date(self.hearing.date(now), by_own_clock, server.lag);
-            server.nonce = nonce;
+            (server.nonce, server.heard_earlier) = (nonce, Duration::ZERO);
             server.progress.raise_to(progress);
             city.heard = city.heard.max(server.heard);
         }
         Some(&server.about)
     }
 
+    fn listed(&self) -> impl Iterator<Item = (&EdgeId, &KnownServer)> {
+        self.cities.values().flat_map(|city| &city.servers)
+    }
+
+    /// Those that are silent and have said no goodbye, on the list or off it.
+    fn unexplained(&self, now: Time) -> impl Iterator<Item = (&EdgeId, &KnownServer)> {
+        let silent = self.listed().filter(move |(_, it)| !it.is_live(now));
+        silent.chain(self.absent_for(|why| why != Absence::AgentStopped))
+    }
+
     pub fn silent(&self, now: Time) -> SilentServers {
-        let silent = self.cities.values().flat_map(|city| &city.servers).filter(|(_, it)| !it.is_live(now));
-        let last_word = |(&edge, it): (_, &KnownServer)| {
-            let (progress, about) = (it.progress.clone(), it.about.clone());
-            SilentServer { edge, nonce: it.nonce, silence: now - it.heard, progress, about }
-        };
-        SilentServers { servers: silent.map(last_word).collect(), known: self.count() as u32 }
+        let servers = self.unexplained(now).map(|(&edge, it)| it.last_word(now, edge)).collect();
+        SilentServers { servers, known: self.count() as u32 }
     }
 
     pub fn hears(&self, now: Time, (edge, incarnation): HolderId) -> bool {
@@ -197,8 +259,7 @@ impl Fleet {
     }
 
     pub fn silent_processes(&self, now: Time) -> impl Iterator<Item = HolderId> {
-        let servers = self.cities.values().flat_map(|city| &city.servers);
-        servers.filter(move |(_, it)| !it.is_live(now)).map(|(&edge, it)| (edge, it.nonce.incarnation))
+        self.unexplained(now).map(|(&edge, it)| (edge, it.nonce.incarnation))
     }
 
     pub fn has_stopped(&self, (edge, incarnation): HolderId) -> bool {
@@ -206,15 +267,19 @@ impl Fleet {
     }
 
     /// That process has gone. A cache that skips the gate does not go with it.
-    pub fn forget(&mut self, (edge, incarnation): HolderId) {
-        if self.process_mut(edge, incarnation).is_some_and(|it| !it.holds_receipts) {
-            self.remove(edge);
+    pub fn forget(&mut self, (edge, incarnation): HolderId, departure: Departure) {
+        if self.last_process(edge).is_some_and(|it| it.nonce.incarnation == incarnation && !it.holds_receipts)
+        {
+            match departure {
+                Departure::GivenUp => self.remove(edge),
+                Departure::Ended | Departure::Stopped => self.see_off(edge),
+            }
         }
     }
 
     /// Every server, as if it had an origin lease with no steps left.
     pub fn as_holders(&self) -> impl Iterator<Item = OriginHolder> {
-        self.cities.values().flat_map(|city| &city.servers).map(|(&edge, it)| OriginHolder {
+        self.listed().map(|(&edge, it)| OriginHolder {
             id: (edge, it.nonce.incarnation),
             address: it.about.address,
             table: if it.about.asks_origins { it.progress.table } else { ANY_TABLE },
@@ -230,27 +295,9 @@ impl Fleet {
         }
     }
 
-    fn recall_one(
-        &mut self,
-        now: Time,
-        SilentServer { edge, nonce, silence, progress, about }: SilentServer,
-    ) {
-        if !self.homes.contains_key(&edge) {
-            let (name, heard, described) =
-                (about.true_name(edge).map(String::from), now - silence, nonce.sent);
-            let (lag, claims_unguarded, holds_receipts) = (None, false, false);
-            let server = KnownServer {
-                nonce,
-                described,
-                heard,
-                lag,
-                progress,
-                about,
-                name,
-                claims_unguarded,
-                holds_receipts,
-            };
-            self.insert(now, edge, server);
+    fn recall_one(&mut self, now: Time, word: SilentServer) {
+        if !self.homes.contains_key(&word.edge) {
+            self.insert(now, word.edge, KnownServer::recalled(now, word));
         }
     }
 
@@ -278,6 +325,7 @@ impl Fleet {
         let home = &server.about.city.name;
         if self.homes.get(&edge) != Some(home) {
             self.remove(edge);
+            self.changes += 1;
             self.homes.insert(edge, home.clone());
             self.cities.entry(home.clone()).or_default();
         }
@@ -344,6 +392,11 @@ impl Fleet {
         self.cities.get(self.homes.get(&edge)?)?.servers.get(&edge)
     }
 
+    /// On the list or off it.
+    fn last_process(&self, edge: EdgeId) -> Option<&KnownServer> {
+        self.server(edge).or(self.absent.get(&edge).map(|it| &it.1))
+    }
+
     pub fn city_of(&self, edge: EdgeId) -> Option<&str> {
         self.homes.get(&edge).map(String::as_str)
     }
@@ -358,27 +411,33 @@ impl Fleet {
     }
 
     pub fn remove(&mut self, edge: EdgeId) {
-        let Some(name) = self.homes.remove(&edge) else { return };
-        if let Some(city) = self.cities.get_mut(&name) {
-            city.servers.remove(&edge);
-            if city.servers.is_empty() {
-                self.cities.remove(&name);
-            }
-        }
+        self.take(edge);
     }
 
-    /// A city that is cut off is remembered for longer than a server that is missing from its city.
+    fn take(&mut self, edge: EdgeId) -> Option<KnownServer> {
+        self.changes += u64::from(self.last_process(edge).is_some());
+        let Some(name) = self.homes.remove(&edge) else { return self.absent.remove(&edge).map(|it| it.1) };
+        let city = self.cities.get_mut(&name)?;
+        let server = city.servers.remove(&edge);
+        if city.servers.is_empty() {
+            self.cities.remove(&name);
+        }
+        server
+    }
+
+    /// A city that is cut off is listed for longer than a server that is missing from its city.
     pub fn keep_house(&mut self, now: Time) {
-        let mut forgotten = Vec::new();
+        let (mut forgotten, mut live) = (Vec::new(), 0);
         self.stopped.retain(|_, (_, at)| now - *at <= CITY_FORGOTTEN_AFTER);
         self.sound_servers = 0;
         for city in self.cities.values_mut() {
             let sound = city.servers.values().filter(|server| server.is_live(now) && server.obeys()).count();
+            live += city.servers.values().filter(|server| server.is_live(now)).count();
             city.is_sound = sound == city.servers.len();
             self.sound_servers += sound as u32;
             let is_gone = |server: &KnownServer| {
                 city.heard - server.heard > SERVER_FORGOTTEN_AFTER
-                    || now - server.heard > CITY_FORGOTTEN_AFTER
+                    || server.silence(now) > CITY_FORGOTTEN_AFTER
             };
             forgotten.extend(
                 city.servers
@@ -388,8 +447,12 @@ impl Fleet {
             );
         }
         for edge in forgotten {
-            self.remove(edge);
+            if let Some(server) = self.take(edge) {
+                self.absent.insert(edge, (Absence::LongSilent, server));
+            }
         }
+        self.changes += u64::from(std::mem::replace(&mut self.live_servers, live) != live);
+        self.review_absent(now);
     }
 
     pub fn cities_in_touch(&self, now: Time) -> usize {
@@ -430,7 +493,14 @@ impl Fleet {
             (false, true) => &mut receipt.barred,
             (false, false) => &mut receipt.pending,
         };
-        *unheard += self.unheard(now);
+        // Until the purge is done, any server that the last process knew may still serve the old copy.
+        let remembered =
+            (!done && !self.has_settled).then(|| self.absent_for(|why| why == Absence::Remembered));
+        let homes = Vec::from_iter(remembered.into_iter().flatten().map(|(_, it)| &it.about.city.name));
+        *unheard += self.unheard(now).max(homes.len() as u32);
+        let others = BTreeSet::from_iter(homes).into_iter().filter(|&city| !receipt.lagging.contains(city));
+        let others = Vec::from_iter(others.cloned());
+        receipt.lagging.extend(others);
         receipt
     }
 
@@ -445,12 +515,13 @@ impl Fleet {
             city: server.about.city.name.clone(),
             address: server.about.address,
             state: server.state(now),
+            may_be_well: server.state(now) == ServerState::Down && !self.hears_all(now),
             version: server.about.release.map(|number| number.to_string()).join("."),
             draining: server.is_draining(&self.drains),
             lag_ms: server
                 .is_live(now)
                 .then(|| receipts.lag(server.heard, &server.progress.positions).as_millis() as u64),
-            silent_ms: (now - server.heard).as_millis() as u64,
+            silent_ms: server.silence(now).as_millis() as u64,
         };
         let next = self.cities.iter().find(|(name, _)| Some(name.as_str()) > city);
         next.into_iter().flat_map(|(_, city)| city.servers.values()).map(status).collect()
@@ -466,7 +537,7 @@ impl KnownCity {
         );
         let live = || in_service.iter().copied().filter(|server| server.is_live(self.heard));
         let may_serve = in_service.iter().filter(|server| {
-            now - server.heard <= STALENESS_BOUND
+            now - server.heard <= lease_wait(STALENESS_BOUND)
                 && (server.about.is_confirmed || !server.is_live(self.heard))
         });
         let confirmed = || live().filter(|server| server.about.is_confirmed);
@@ -496,15 +567,16 @@ impl KnownCity {
             silent: in_service
                 .iter()
                 .filter(|it| !it.is_live(now))
-                .map(|it| (it.name(), (now - it.heard).as_millis() as u64))
+                .map(|it| (it.name(), it.silence(now).as_millis() as u64))
                 .collect(),
             has_heavy_loss: false,
+            late: live().filter(|it| it.about.health & PURGES_LATE != 0).count() as u32,
             name: name.into(),
             location: self.servers.values().find_map(|server| server.about.city.location),
             servers: in_service.len() as u32,
             draining: (self.servers.len() - in_service.len()) as u32,
             live: live().count() as u32,
-            confirmed: confirmed().filter(|server| now - server.heard <= STALENESS_BOUND).count() as u32,
+            confirmed: confirmed().filter(|server| server.is_live(now)).count() as u32,
             barred: (in_service.len() - may_serve.count()) as u32,
             table_version: live().map(version).min().unwrap_or(0),
             lag_ms: live().map(lag).max().unwrap_or_default().as_millis() as u64,

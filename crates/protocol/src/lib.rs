@@ -100,10 +100,10 @@ pub use larkspur_wire::{
 
 pub use catch_up::{Brief, ChunkWorker, Note};
 pub use edge::Edge;
-pub use fleet::SilentServers;
+pub use fleet::{KeptServer, SilentServers};
 pub use host::{EdgeHost, IntakeHost, TableHost};
 pub use intake::Intake;
-pub use status::{CityStatus, IntakeStatus, NodeStatus, Receipt, ServerState, ServerStatus};
+pub use status::{CityStatus, IntakeStatus, MissingServer, NodeStatus, Receipt, ServerState, ServerStatus};
 
 #[cfg(feature = "liar")]
 pub use liar::Liar;

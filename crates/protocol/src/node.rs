@@ -343,6 +343,7 @@ impl Node {
             network: self.network(),
             table_claim: None,
             symptoms: Vec::new(),
+            are_purges_late: false,
             confirmation_age_ms: self.lease.age(now).map(|age| age.as_millis() as u64),
             awaits_origin_lease: false,
             catching_up: self.catch_up.backlog().target().is_some(),

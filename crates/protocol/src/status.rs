@@ -55,6 +55,9 @@ pub struct NodeStatus {
     pub clock_disagreements: Vec<ClockDisagreement>,
     #[serde(default)]
     pub symptoms: Vec<Symptom>,
+    /// Over one in twenty of the latest purges took more than 300 ms to be applied here.
+    #[serde(default)]
+    pub are_purges_late: bool,
     pub counters: Counters,
 }
 
@@ -70,6 +73,9 @@ pub struct IntakeStatus {
     /// By index, with this one and those that have been removed.
     pub intakes: Vec<PeerStatus>,
     pub cities: Vec<CityStatus>,
+    /// By city. `cities` leaves them out.
+    #[serde(default)]
+    pub missing: Vec<MissingServer>,
     /// It lacks a majority, or has only just started or woken. So servers that it does not hear may be well.
     #[serde(default)]
     pub may_miss_servers: bool,
@@ -117,6 +123,7 @@ pub struct CityStatus {
     /// Servers that were in touch when the city was last heard.
     #[serde(default)]
     pub live: u32,
+    /// Servers that are heard now, and say that they hold a lease.
     pub confirmed: u32,
     /// Servers that can no longer serve unchecked.
     pub barred: u32,
@@ -130,6 +137,9 @@ pub struct CityStatus {
     /// The daemon sets it, and keeps it for a while, since such a city is heard only now and then.
     #[serde(default)]
     pub has_heavy_loss: bool,
+    /// Live servers at which [purges are late](NodeStatus::are_purges_late).
+    #[serde(default)]
+    pub late: u32,
     /// The live servers that have each.
     #[serde(default)]
     pub symptoms: BTreeMap<Symptom, Vec<SocketAddr>>,
@@ -141,6 +151,17 @@ pub struct CityStatus {
     pub silent: BTreeMap<String, u64>,
     pub repaired_frames_per_s: u32,
     pub silent_ms: u64,
+}
+
+/// A server that is off the list, and may still have readers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissingServer {
+    pub name: String,
+    pub city: String,
+    pub location: Option<(f32, f32)>,
+    pub silent_ms: u64,
+    /// Its agent stopped cleanly while the cache ran. Otherwise it fell silent.
+    pub has_agent_stopped: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +182,9 @@ pub struct ServerStatus {
     pub city: String,
     pub address: SocketAddr,
     pub state: ServerState,
+    /// It is silent here, but this intake [may miss servers](IntakeStatus::may_miss_servers).
+    #[serde(default)]
+    pub may_be_well: bool,
     pub draining: bool,
     /// The release that it runs.
     pub version: String,

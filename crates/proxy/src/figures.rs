@@ -89,7 +89,13 @@ impl Proxy {
             MetricValue::CountByReason(counts) => counts.into_iter().collect(),
         };
         let figures = self.figures().into_iter().map(|figure| (figure.name.to_owned(), value(figure.value)));
-        figures.collect::<Map<_, _>>().into()
+        let refuses = (
+            larkspur_service::REFUSES_READS.to_owned(),
+            (!self.origin_lease.is_valid(self.clock.now()) && !self.gate.is_confirmed(self.clock.now()))
+                .into(),
+        );
+        let serving = ("gate_serving".to_owned(), self.gate.is_confirmed(self.clock.now()).into());
+        figures.chain([refuses, serving]).collect::<Map<_, _>>().into()
     }
 
     pub(crate) fn register(self: &Arc<Self>, registry: &mut Registry) {

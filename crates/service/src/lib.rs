@@ -25,7 +25,7 @@ mod stopwatch;
 pub mod tls;
 pub mod workers;
 
-pub use admin::{Admin, ORIGIN_LEASE_PATIENCE, Status};
+pub use admin::{Admin, ORIGIN_LEASE_PATIENCE, REFUSES_READS, Status};
 pub use bulk::{Bulk, ChunkHost};
 pub use cache_keys::{CacheKeys, sender_key};
 pub use calls::Calls;

@@ -1,4 +1,4 @@
-//! Times purges from the stamp that an intake gave their frame until an edge has applied them. Only metrics rest on it.
+//! Times purges from the stamp that an intake gave their frame until an edge has applied them. Only reports rest on it.
 //!
 //! The protocol's estimate of a stream's clock is late by the very distance that is to be measured. So an edge reads each
 //! intake's clock itself, as NTP does, and takes the way there to be as long as the way back. No wall clock is used.
@@ -25,6 +25,7 @@ const INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(64
 const DRIFT_DIVISOR: i64 = 10_000;
 /// They have both bounds of the promise.
 const BUCKETS_MS: [u64; 14] = [10, 25, 50, 75, 100, 125, 150, 200, 300, 500, 1000, 3000, 10_000, 30_000];
+const LATE_MS: u64 = 300;
 
 #[derive(Debug, Default)]
 struct Offset {
@@ -69,6 +70,12 @@ impl Stopwatch {
             (micros(now).saturating_sub(sealed).max(0) as u64, frame.purges().len() as u64);
         self.purges[BUCKETS_MS.partition_point(|ms| ms * 1000 < took_us)].fetch_add(purges, Relaxed);
         self.total_us.fetch_add(took_us.saturating_mul(purges), Relaxed);
+    }
+
+    /// How many purges have taken longer than is promised even under loss, and how many have been timed.
+    pub fn late_and_all(&self) -> (u64, u64) {
+        let counts = self.purges.each_ref().map(|count| count.load(Relaxed));
+        (counts[BUCKETS_MS.partition_point(|&ms| ms <= LATE_MS)..].iter().sum(), counts.iter().sum())
     }
 }
 

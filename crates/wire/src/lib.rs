@@ -73,5 +73,5 @@ pub use seats::{IntakeSeat, Seats};
 pub use short_lease::{Alias, ShortAsk, ShortGrant};
 pub use sightings::{FleetNews, Glimpse, Sighting, Sightings};
 pub use subscription::{WAYS, Way};
-pub use symptom::Symptom;
+pub use symptom::{PURGES_LATE, Symptom};
 pub use vouch::{AppliedMark, ClockReading, StreamTime, StreamVouch, Vouch};

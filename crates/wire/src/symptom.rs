@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// A bit beside those of the symptoms: over one in twenty of the latest purges took more than 300 ms to be applied.
+pub const PURGES_LATE: u16 = 1 << 6;
+
 /// Each value is its bit on the wire, where one that a release does not know is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -166,6 +166,8 @@ impl Supervisor {
     async fn stop_all(&mut self) {
         self.stop(Signal::TERM).await;
         self.forget_votes();
+        // The next run in this folder may have other servers. Only an intake has this file.
+        _ = std::fs::remove_file(self.files.data.join("history/fleet"));
         if let Some(cache) = &mut self.cache {
             cache.stop(Signal::TERM).await;
         }

@@ -29,6 +29,8 @@ pub struct Plan {
     pub world: World,
     pub seed: u64,
     pub tuning: Tuning,
+    /// Each `--tune` that made it.
+    pub tuned: Vec<String>,
     pub cached_keys: usize,
     /// How many of a city's servers share a machine.
     pub group: usize,
@@ -153,6 +155,7 @@ impl Plan {
         Ok(Self {
             seed: args.seed,
             tuning: crate::tuning(&args.tune)?,
+            tuned: args.tune.clone(),
             cached_keys: args.cached_keys as usize,
             group: faults
                 .iter()

@@ -38,8 +38,10 @@ async fn has_disk_failed(peers: &OtherIntakes, intake: &PeerStatus) -> Option<bo
 
 /// Each intake is asked until it has answered at a time when this one hears all servers. Any that this one has not heard
 /// is silent there by then. An earlier answer is taken too, so that the list is soon of use.
+///
+/// An intake that gave both answers was listening before this one. So a server that only this one's file names has left.
 async fn recall_silent_servers(peers: &OtherIntakes) {
-    let mut answered = [None; MAX_INTAKES];
+    let (mut answered, mut is_elder) = ([None; MAX_INTAKES], [false; MAX_INTAKES]);
     loop {
         if let Some(status) = peers.protocol.call(|machine, now| machine.core().status(now)).await {
             let stage = Some(!status.may_miss_servers);
@@ -59,13 +61,25 @@ async fn recall_silent_servers(peers: &OtherIntakes) {
                         .and(stage);
                 }
             }
+            is_elder.iter_mut().zip(answered).for_each(|(is_elder, at)| *is_elder |= at == Some(false));
+            let elders = || (0..status.intakes.len()).filter(|&index| is_elder[index]);
+            let have_left = elders().any(|index| answered[index] == Some(true));
+            let is_due = !status.may_miss_servers
+                && (have_left || !elders().any(|index| status.intakes[index].is_heard()));
+            let is_settled = is_due
+                && peers
+                    .protocol
+                    .call(move |machine, now| machine.settle_servers(now, have_left))
+                    .await
+                    .is_some();
             let has_answered =
                 |index: usize| index == usize::from(peers.own) || answered[index] == Some(true);
-            if status
-                .intakes
-                .iter()
-                .enumerate()
-                .all(|(index, it)| has_answered(index) || it.standing == Standing::Removed)
+            if is_settled
+                && status
+                    .intakes
+                    .iter()
+                    .enumerate()
+                    .all(|(index, it)| has_answered(index) || it.standing == Standing::Removed)
             {
                 return;
             }

@@ -48,6 +48,8 @@ pub struct Watcher {
 struct WatcherState {
     watch: FileWatch,
     task: Task,
+    /// The table's version when the file was last seen unchanged.
+    unchanged_at: u64,
     /// Read from disk once there is a table to compare it with.
     note: Option<LastFileNote>,
 }
@@ -55,6 +57,8 @@ struct WatcherState {
 struct FoundFile {
     file: PublishersFile,
     stamp: FileStamp,
+    /// The table had this version a moment before the file was written.
+    written_after: u64,
 }
 
 enum Task {
@@ -83,6 +87,7 @@ impl Watcher {
             state: Mutex::new(WatcherState {
                 watch: FileWatch::new(&config.publishers),
                 task: Task::Read,
+                unchanged_at: u64::MAX,
                 note: None,
             }),
             error: Default::default(),
@@ -124,8 +129,9 @@ impl Watcher {
     async fn look(&self, seats_ahead: u8) -> Result<(), EditError> {
         let state = &mut *self.state.lock().await;
         let path = state.watch.path.clone();
+        let before = std::mem::replace(&mut state.unchanged_at, self.editor.table().version());
         if state.watch.settled_change().await || matches!(state.task, Task::Read) {
-            state.task = self.read(path.clone()).await;
+            state.task = self.read(path.clone(), before).await;
         }
         let version = self.editor.table().version();
         let found = match &state.task {
@@ -157,8 +163,11 @@ impl Watcher {
         Ok(())
     }
 
-    async fn read(&self, path: PathBuf) -> Task {
-        match spawn_blocking(move || read(&path)).await.unwrap_or_else(|error| Err(error.into())) {
+    async fn read(&self, path: PathBuf, written_after: u64) -> Task {
+        match spawn_blocking(move || read(&path, written_after))
+            .await
+            .unwrap_or_else(|error| Err(error.into()))
+        {
             Ok(Some(found)) => Task::Take(Arc::new(found)),
             Ok(None) => Task::Missing,
             Err(error) => {
@@ -219,13 +228,17 @@ impl Watcher {
     /// The version of the table that already had all of the file, if any. The file then asks for no change.
     fn version_having(
         &self,
-        FoundFile { file, stamp }: &FoundFile,
+        FoundFile { file, stamp, written_after }: &FoundFile,
         table: &Publishers,
         note: Option<LastFileNote>,
     ) -> Option<u64> {
         let is_left_alone = note.filter(|note| note.is_of(*stamp)).map(|note| note.version);
         // An intake with no note has an empty disk, so to it any copy of the table is one that was left alone.
-        let is_awaited = |version| note.is_none() || self.expected.lock().contains(&version);
+        // Intakes may share a file, and a command tells only one of them that it will bring that up to date.
+        let is_awaited = |version| {
+            note.is_none_or(|note| note.version < version && *written_after <= version)
+                || self.expected.lock().contains(&version)
+        };
         let copied =
             file.revision.filter(|it| it.is_of(table) && is_awaited(it.version) && file.is_unedited());
         let taken = table.version_made_by_file(stamp.fingerprint);
@@ -311,7 +324,7 @@ impl Watcher {
     }
 }
 
-fn read(path: &Path) -> Result<Option<FoundFile>> {
+fn read(path: &Path, written_after: u64) -> Result<Option<FoundFile>> {
     let unreadable = || format!("cannot read {}", path.display());
     if !path.try_exists().with_context(unreadable)? {
         return Ok(None);
@@ -319,5 +332,9 @@ fn read(path: &Path) -> Result<Option<FoundFile>> {
     let modified = path.metadata().and_then(|metadata| metadata.modified()).with_context(unreadable)?;
     let modified = Some(modified.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64);
     let file = publishers_file::read(path)?;
-    Ok(Some(FoundFile { stamp: FileStamp { fingerprint: file.fingerprint(), modified }, file }))
+    Ok(Some(FoundFile {
+        stamp: FileStamp { fingerprint: file.fingerprint(), modified },
+        file,
+        written_after,
+    }))
 }

@@ -479,3 +479,21 @@ fn beside_a_stopped_intake_no_command_passes_the_file_off_as_the_table() {
         );
     }
 }
+
+#[test]
+fn a_file_that_a_command_wrote_through_another_intake_is_not_taken_for_an_outdated_edit() {
+    let machines = Machines::start();
+    machines.run(1, "token add a");
+    machines.signal(1, Signal::STOP);
+    machines.run(0, "token add b");
+    // As if the two intakes shared the file.
+    machines.put_file(1, &machines.file(0));
+    machines.run(0, "token add b");
+    let version = machines.site.status(0)["intake"]["node"]["table_version"].take();
+    machines.signal(1, Signal::CONT);
+    machines.site.await_status(1, |status| status["intake"]["node"]["table_version"] == version);
+    for _ in 0..20 {
+        assert_eq!(machines.site.status(1)["reload_errors"], serde_json::json!([]));
+        sleep(Duration::from_millis(100));
+    }
+}

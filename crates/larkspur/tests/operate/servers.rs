@@ -90,3 +90,45 @@ fn a_draining_server_is_purged_and_counted_but_is_in_no_figure_that_alerts() {
     }
     assert!(machines.run(1, "audit").contains("city lima"));
 }
+
+fn await_saved_list(machines: &Machines) {
+    fn count(folder: &std::path::Path) -> usize {
+        let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.map(|path| if path.ends_with("history/fleet") { 1 } else { count(&path) }).sum()
+    }
+    eventually("each intake has saved its list", || count(machines.site.path()) == EDGE);
+}
+
+#[test]
+fn intakes_that_restart_together_remember_a_silent_city_until_it_is_given_up() {
+    let mut machines = Machines::start();
+    await_saved_list(&machines);
+    machines.daemons.fill_with(|| None);
+    // The second process has had no time to list the server.
+    for _ in 0..2 {
+        machines.daemons.fill_with(|| None);
+        machines.restart(&[0, 1, 2]);
+    }
+    (0..EDGE).for_each(|intake| await_state(&machines, intake, "down"));
+    let receipt = machines.purge(0, &machines.tokens[0], "a.example");
+    assert_eq!(receipt["lagging"], json!(["lima"]), "{receipt}");
+    eventually("the alert has its metric", || {
+        get(machines.site.admin(0), "/metrics").contains("larkspur_city_barred_servers{city=\"lima\"} 1")
+    });
+    machines.run(0, "node give-up lima-1");
+    (0..EDGE).for_each(|intake| eventually("it has left", || listed(&machines, intake, "") == json!([])));
+}
+
+#[test]
+fn an_intake_does_not_bring_back_a_server_that_was_given_up_while_it_was_off() {
+    let mut machines = Machines::start();
+    await_saved_list(&machines);
+    (machines.daemons[2], machines.daemons[EDGE]) = (None, None);
+    await_state(&machines, 0, "down");
+    machines.run(0, "node give-up lima-1");
+    machines.restart(&[2]);
+    machines.site.await_status(2, |status| {
+        let intake = &status["intake"];
+        intake["may_miss_servers"] == false && intake["cities"] == json!([]) && intake["missing"] == json!([])
+    });
+}

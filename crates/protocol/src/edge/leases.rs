@@ -13,7 +13,7 @@ use larkspur_types::Time;
 use larkspur_types::position::Progress;
 use larkspur_wire::{
     About, Alias, AskBatch, Body, CarriedAsk, CarriedGrant, Confirmation, Consignment, GrantBatch, Handout,
-    LeaseAsk, OriginGrant, PackedAsks, RollCall, ShortAsk, SignedAsk, Symptom, Trail, Wants,
+    LeaseAsk, OriginGrant, PURGES_LATE, PackedAsks, RollCall, ShortAsk, SignedAsk, Symptom, Trail, Wants,
 };
 
 use super::Edge;
@@ -25,7 +25,13 @@ const RELEASE: [&str; 3] =
 impl Edge {
     /// Sets what is wrong on this server, which every intake is then told.
     pub fn set_symptoms(&mut self, symptoms: impl IntoIterator<Item = Symptom>) {
-        self.remarks.health = symptoms.into_iter().fold(0, |health, symptom| health | symptom as u16);
+        let late = self.remarks.health & PURGES_LATE;
+        self.remarks.health = symptoms.into_iter().fold(late, |health, symptom| health | symptom as u16);
+    }
+
+    /// Every intake is told this too.
+    pub fn set_purges_late(&mut self, are_late: bool) {
+        self.remarks.health = self.remarks.health & !PURGES_LATE | if are_late { PURGES_LATE } else { 0 };
     }
 
     /// Its cache asks the origins that the table names, and so needs an [origin lease](EdgeHost::lease_origins).

@@ -355,6 +355,7 @@ impl Edge {
     pub fn status(&self, now: Time) -> NodeStatus {
         NodeStatus {
             symptoms: self.symptoms(),
+            are_purges_late: self.remarks.health & larkspur_wire::PURGES_LATE != 0,
             awaits_origin_lease: self.origin_lease.is_awaited(),
             table_claim: self.table_claim(),
             upstreams: self.city.upstreams(now),

@@ -21,10 +21,13 @@ use super::tellings::Telling;
 const IDS_IN_AN_INQUIRY: usize = 4 * IDS_IN_A_MESSAGE;
 
 impl Intake {
-    /// The silent processes of that server whose origin leases have not ended, and whether it hears another.
+    /// The silent processes of that server that are shown or whose origin leases have not ended, and whether it hears another.
     pub fn lease_holders(&self, now: Time, name: ServerName) -> (Vec<HolderId>, bool) {
-        let (heard, silent): (Vec<_>, _) =
+        let (heard, mut silent): (Vec<_>, _) =
             self.origins.processes_of(name).into_iter().partition(|&id| self.fleet.hears(now, id));
+        let shown =
+            Vec::from_iter(self.fleet.unheard_processes_of(now, name).filter(|id| !silent.contains(id)));
+        silent.extend(shown);
         (silent, !heard.is_empty())
     }
 
@@ -103,6 +106,7 @@ impl Intake {
                 !ids.iter().any(|&id| self.fleet.hears(now, id))
             }
             OperatorsWord::UnlistedAreOff => {
+                self.fleet.forget_absent();
                 self.fleet.hears_all(now) && self.origins.trust_list(self.fleet.as_holders())
             }
             OperatorsWord::FilesAreCurrent => {
@@ -123,7 +127,7 @@ impl Intake {
             Departure::Ended => self.origins.end_lease(id),
             Departure::Stopped => {}
         }
-        self.fleet.forget(id);
+        self.fleet.forget(id, departure);
     }
 
     pub(super) fn tick_departures(&mut self, now: Time, network: &mut impl Network) {
@@ -151,9 +155,8 @@ impl Intake {
 
     /// Those whose turn it is to be asked about.
     fn take_silent(&mut self, now: Time) -> Vec<HolderId> {
-        let (departed, mut silent): (BTreeSet<_>, _) =
-            self.fleet.silent_processes(now).partition(|&id| self.origins.departure(id).is_some());
-        departed.into_iter().for_each(|id| self.fleet.forget(id));
+        let mut silent = BTreeSet::from_iter(self.fleet.silent_processes(now));
+        silent.retain(|&id| self.origins.departure(id).inspect(|&how| self.fleet.forget(id, how)).is_none());
         silent
             .extend(self.origins.lacking(u64::MAX).map(|it| it.id).filter(|&id| !self.fleet.hears(now, id)));
         let mut rest = silent.range(self.departures.first_id..).copied();

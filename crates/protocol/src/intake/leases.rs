@@ -17,7 +17,7 @@ use larkspur_wire::{
 };
 
 use super::Intake;
-use crate::fleet::SilentServers;
+use crate::fleet::{KeptServer, SilentServers};
 use crate::status::ServerStatus;
 
 fn asker(ask: &LeaseAsk) -> EdgeProcess {
@@ -258,6 +258,26 @@ impl Intake {
 
     pub fn recall_servers(&mut self, now: Time, servers: SilentServers) {
         self.fleet.recall(now, servers, |edge| self.node.cx.revoked.contains(edge));
+    }
+
+    /// Takes the servers that the last process kept, `age` ago.
+    pub fn remember_servers(&mut self, now: Time, kept: Vec<KeptServer>, age: std::time::Duration) {
+        self.fleet.remember(now, kept, age, |edge| self.node.cx.revoked.contains(edge));
+    }
+
+    /// Lists those of them that nobody has heard or named, unless an intake that ran meanwhile shows that they `have_left`.
+    pub fn settle_servers(&mut self, now: Time, have_left: bool) {
+        self.fleet.settle_remembered(now, have_left);
+    }
+
+    /// It rises whenever the servers should be kept anew.
+    pub fn changes_to_servers(&self) -> u64 {
+        self.fleet.changes
+    }
+
+    /// The next part of what to keep, and the `city` that asks for the part after it, if there is one.
+    pub fn kept_servers_after(&self, now: Time, city: Option<&str>) -> (Vec<KeptServer>, Option<String>) {
+        self.fleet.kept_after(now, city)
     }
 
     /// Those of the next city by name, so that listing a large fleet never holds up the push for long.

@@ -592,6 +592,7 @@ impl Intake {
             table_done: self.table_done(),
             intakes: self.replication.peers(now, self.node.cx.config(), &OverlayRoutes(&self.overlay)),
             cities: self.fleet.cities(now, &self.receipts),
+            missing: self.fleet.missing(now),
             may_miss_servers: !self.fleet.hears_all(now),
             is_timing_out: false,
             is_table_frozen: self.replication.quorum().is_table_frozen(now),

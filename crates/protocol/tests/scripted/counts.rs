@@ -1,6 +1,6 @@
 //! What receipts and the status say of servers. None of it decides when a purge is done.
 
-use larkspur_protocol::{PurgeId, Receipt, Symptom};
+use larkspur_protocol::{OperatorsWord, PurgeId, Receipt, ServerName, Symptom};
 
 use crate::network::{Net, NodeId, ms, secs};
 
@@ -164,4 +164,73 @@ fn an_edge_whose_clock_has_lost_time_counts_as_live_again() {
     net[edge].is_paused = false;
     net.run_until(secs(3), |net| net.intake_status(0).cities[0].live == 2);
     net.run_while(secs(5), |net| net.intake_status(0).cities[0].live == 2);
+}
+
+fn missing(net: &Net, intake: NodeId) -> Vec<(String, bool)> {
+    net.intake_status(intake).missing.into_iter().map(|it| (it.city, it.has_agent_stopped)).collect()
+}
+
+#[test]
+fn a_server_that_leaves_the_list_is_missing_until_it_is_back_or_given_up() {
+    let mut net = Net::new(3);
+    let [back, gone, _] = net.add_city("north");
+    [back, gone].into_iter().for_each(|edge| net.crash(edge));
+    net.step = ms(10);
+    net.run(secs(620));
+    assert_eq!((servers(&net, 0), missing(&net, 0)), (1, vec![("north".into(), false); 2]));
+    net.restart(2);
+    let silent = net.with_intake(1, |intake, now, _| intake.silent_servers(now)).unwrap();
+    net.with_intake(2, |intake, now, _| intake.recall_servers(now, silent));
+    net.restart(back);
+    net.run(secs(10));
+    assert_eq!((servers(&net, 0), missing(&net, 0).len()), (2, 1));
+    assert_eq!(servers(&net, 2) as usize + missing(&net, 2).len(), 3);
+    let name = ServerName::Address(net.intake_status(0).missing[0].name.parse().unwrap());
+    let (ids, _) = net.with_intake(0, |intake, now, _| intake.lease_holders(now, name));
+    net.with_intake(0, |intake, now, _| intake.take_word(now, 1, OperatorsWord::AreOff(ids)));
+    net.run(secs(2));
+    assert_eq!([0, 1, 2].map(|intake| (servers(&net, intake), missing(&net, intake).len())), [(2, 0); 3]);
+}
+
+#[test]
+fn a_cache_whose_agent_stops_is_missing_unless_it_stopped_first() {
+    let mut net = Net::new(3);
+    let [running] = net.add_city("north");
+    let [stopped] = net.add_city("south");
+    for edge in [running, stopped] {
+        net[edge].uses_origins = false;
+        net.restart(edge);
+    }
+    net.run(secs(3));
+    net[stopped].edge_mut().unwrap().set_symptoms([Symptom::CacheDown]);
+    net.run(secs(2));
+    [running, stopped].into_iter().for_each(|edge| net.leave(edge));
+    net.run(secs(5));
+    assert_eq!((servers(&net, 0), missing(&net, 0)), (0, vec![("north".into(), true)]));
+}
+
+#[test]
+fn a_new_process_counts_as_pending_the_servers_that_its_last_one_knew() {
+    let mut net = Net::new(3);
+    net.add_city::<1>("north");
+    let [cut_off] = net.add_city("south");
+    let (kept, _) = net.with_intake(0, |intake, now, _| intake.kept_servers_after(now, Some("north")));
+    net[cut_off].is_paused = true;
+    (0..3).for_each(|intake| net.restart(intake));
+    net.with_intake(0, |intake, now, _| intake.remember_servers(now, kept, secs(60)));
+    net.run_until(secs(10), |net| net.takes_tokens(0));
+    let id = purge(&mut net, 0);
+    let Receipt { done, pending, lagging, .. } = receipt(&mut net, 0, id);
+    assert!(!done && pending > 0 && lagging.contains(&"south".into()), "{pending} {lagging:?}");
+}
+
+#[test]
+fn the_status_counts_no_server_as_confirmed_that_a_receipt_counts_as_barred() {
+    let mut net = Net::new(3);
+    let [dead] = net.add_city("north");
+    net.run(secs(10));
+    net.crash(dead);
+    let id = purge(&mut net, 0);
+    net.run_until(secs(11), |net| net[0].intake().unwrap().receipt(net[0].now(), id, None, 0).barred == 1);
+    assert_eq!(net.intake_status(0).cities[0].confirmed, 0);
 }

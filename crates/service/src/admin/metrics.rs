@@ -120,6 +120,15 @@ impl MetricsWriter<'_> {
             let counts = intake.cities.iter().map(|city| (&*city.name, count(city)));
             self.by_city(&name, &format!("Edges where {}", symptom.meaning()), counts)?;
         }
+        let silent = Vec::from_iter(intake.missing.iter().filter(|it| !it.has_agent_stopped));
+        let missing = silent.chunk_by(|a, b| a.city == b.city).map(|all| (&*all[0].city, all.len() as f64));
+        let none = intake.cities.iter().map(|city| (&*city.name, 0.0));
+        let missing = std::collections::BTreeMap::from_iter(none.chain(missing));
+        self.by_city(
+            "city_missing_servers",
+            "Silent edges that the other figures leave out",
+            missing.into_iter(),
+        )?;
         let mut cities = |name, help, value: fn(&CityStatus) -> f64| {
             self.by_city(name, help, intake.cities.iter().map(|city| (&*city.name, value(city))))
         };

@@ -39,6 +39,9 @@ const PROTOCOL_PATIENCE: Duration = Duration::from_secs(5);
 /// and their full disks must not keep out an edge that could give hits.
 pub const ORIGIN_LEASE_PATIENCE: Duration = Duration::from_secs(10);
 
+/// The key in a built-in edge's [`Status::details`] that is true while it answers every read with 503.
+pub const REFUSES_READS: &str = "refuses_reads";
+
 /// What a role adds to the admin port.
 pub struct Admin {
     /// Becomes [`Status::details`].
@@ -102,7 +105,7 @@ impl<M: Machine> Port<M> {
     }
 
     async fn json(State(port): State<Arc<Self>>) -> Result<Json<Status>, AdminError> {
-        port.status().await.map(Json)
+        port.status().await.map(|status| Json(Status { findings: status.findings(), ..status }))
     }
 
     async fn servers(
@@ -153,10 +156,14 @@ impl<M: Machine> Port<M> {
             keys.node.enrolled_as.as_ref().is_some_and(|name| publishers.drains.cover(name, &self.city));
         let uptime = boot_time() - self.started;
         let awaits_lease = report.node().awaits_origin_lease && uptime < ORIGIN_LEASE_PATIENCE;
+        let details = (self.role.details)();
+        let has_lapsed = details[REFUSES_READS] == true && report.node().confirmation_age_ms.is_some();
         let trouble = self
             .shutdown
             .is_cancelled()
             .then_some("shutting down")
+            .or(has_lapsed
+                .then_some("no longer confirmed, and with no origin lease it answers every read with 503"))
             .or(report.trouble())
             .or(draining.then_some("draining"))
             .or(awaits_lease.then_some("waiting for its first origin lease"));
@@ -181,6 +188,8 @@ impl<M: Machine> Port<M> {
             process_cpu_ns: process_cpu_ns(),
             resident_bytes: status::resident_bytes(),
             publishers: publishers.len(),
+            may_serve_stale: publishers.with_graces().next().is_some(),
+            findings: Vec::new(),
             publishers_lost_after: publishers.lost_after().filter(|_| is_intake),
             publishers_await_approval: is_intake && publishers.awaits_approval(),
             packet_keys: keys.packet_keys_id(),
@@ -190,7 +199,7 @@ impl<M: Machine> Port<M> {
                 .chain(secrets_error)
                 .map(|it| redact(&it))
                 .collect(),
-            details: (self.role.details)(),
+            details,
         })
     }
 }

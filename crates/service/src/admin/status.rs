@@ -32,6 +32,12 @@ pub struct Status {
     pub process_cpu_ns: u64,
     pub resident_bytes: u64,
     pub publishers: usize,
+    /// Some publisher has chosen serve-stale, or a server that is cut off may still think so.
+    #[serde(default)]
+    pub may_serve_stale: bool,
+    /// The lines of `/readyz` after its first.
+    #[serde(default)]
+    pub findings: Vec<String>,
     /// On an intake: changes to the publishers that came after this version may have been lost.
     #[serde(default)]
     pub publishers_lost_after: Option<u64>,

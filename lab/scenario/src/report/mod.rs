@@ -54,6 +54,9 @@ pub struct Report {
     pub scenario: String,
     pub about: String,
     pub seed: u64,
+    /// Each `--tune` of the run.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tuned: Vec<String>,
     pub seconds: f64,
     pub servers: usize,
     pub intakes: Vec<String>,
@@ -89,6 +92,8 @@ pub struct Report {
     /// The longest that any server took, from its heal, to apply all that it had missed.
     pub catch_up_s: Figure,
     pub bystander_hit_ratio: Figure,
+    /// With reads of servers that have no copy or are down, as in the timeline.
+    pub bystander_hit_ratio_of_all: Figure,
     pub bystanders_kept_ratio: Figure,
     #[serde(flatten, serialize_with = "judged_and_not")]
     pub checks: BTreeMap<&'static str, Verdict>,
@@ -144,6 +149,7 @@ impl Report {
             scenario: plan.name().to_owned(),
             about: plan.scenario.about.clone(),
             seed: plan.seed,
+            tuned: plan.tuned.clone(),
             seconds: seconds(plan.load_us),
             servers: plan.world.servers(),
             intakes: plan.world.intakes().iter().map(|&city| plan.world.cities()[city].id.clone()).collect(),
@@ -179,6 +185,7 @@ impl Report {
             last_resorts: record.nodes.iter().map(|cost| cost.last_resorts).sum(),
             catch_up_s: catch_up_s(record),
             bystander_hit_ratio: Figure(bystander_hit_ratio(&evidence)),
+            bystander_hit_ratio_of_all: phases::bystander_hit_ratio(plan, record),
             bystanders_kept_ratio: Figure(bystanders_kept_ratio(&evidence)),
             checks_failed: checks.values().filter(|verdict| verdict.violations > 0).count(),
             safety_violations: checks

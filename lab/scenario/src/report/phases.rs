@@ -110,10 +110,14 @@ pub struct Step {
     pub bystander_hit_ratio: Figure,
 }
 
+/// It ends before the last sweep, whose reads include copies that a restart has long since lost.
+fn timeline_seconds(plan: &Plan) -> Micros {
+    ((plan.end_us - SWEEP_US) / SECOND - 1).max(1)
+}
+
 /// Steps are a second long, or longer in a run of over ten minutes.
 pub(super) fn timeline(plan: &Plan, record: &Record, offered: &[(Micros, u32)]) -> Vec<Step> {
-    // It ends before the last sweep, whose reads include copies that a restart has long since lost.
-    let seconds = ((plan.end_us - SWEEP_US) / SECOND - 1).max(1) as usize;
+    let seconds = timeline_seconds(plan) as usize;
     let step_s = seconds.div_ceil(600);
     let mut steps: Vec<Step> = ((0..seconds).step_by(step_s))
         .map(|at_s| Step {
@@ -137,12 +141,26 @@ pub(super) fn timeline(plan: &Plan, record: &Record, offered: &[(Micros, u32)]) 
         }
     }
     let mut reads = vec![(0.0, 0.0); count];
-    for read in record.reads.iter().filter(|read| plan.readers.objects[read.object].is_bystander) {
-        if let Some(step) = place(read.started_us) {
-            reads[step].0 += f64::from(read.reply.is_some_and(|reply| reply.served == Served::Hit));
+    for (started_us, is_hit) in bystander_reads(plan, record) {
+        if let Some(step) = place(started_us) {
+            reads[step].0 += f64::from(is_hit);
             reads[step].1 += 1.0;
         }
     }
     steps.iter_mut().zip(reads).for_each(|(step, (hits, all))| step.bystander_hit_ratio = Figure(hits / all));
     steps
+}
+
+/// When each began, and whether it was a hit.
+fn bystander_reads(plan: &Plan, record: &Record) -> impl Iterator<Item = (Micros, bool)> {
+    let reads = record.reads.iter().filter(|read| plan.readers.objects[read.object].is_bystander);
+    reads.map(|read| (read.started_us, read.reply.is_some_and(|reply| reply.served == Served::Hit)))
+}
+
+/// Of all that the timeline shows.
+pub(super) fn bystander_hit_ratio(plan: &Plan, record: &Record) -> Figure {
+    let reads = || {
+        bystander_reads(plan, record).filter(|read| (0..timeline_seconds(plan) * SECOND).contains(&read.0))
+    };
+    Figure(reads().filter(|read| read.1).count() as f64 / reads().count() as f64)
 }

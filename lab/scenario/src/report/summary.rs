@@ -35,8 +35,9 @@ impl Report {
                 self.clock_error_ms
             )
         };
+        let tuned = String::from_iter(self.tuned.iter().map(|setting| format!(", with --tune {setting}")));
         format!(
-            "{} in {}, {}, {} s at {} purges a second, seed {}, {how}",
+            "{} in {}, {}, {} s at {} purges a second, seed {}, {how}{tuned}",
             counted(self.servers, "server", "servers"),
             counted(self.latency.cities.len(), "city", "cities"),
             counted(self.intakes.len(), "intake", "intakes"),
@@ -122,8 +123,9 @@ impl Report {
             (
                 "bystanders",
                 format!(
-                    "{} hits, {} kept",
+                    "{} hits of warm copies, {} of all reads, {} kept",
                     percent(self.bystander_hit_ratio),
+                    percent(self.bystander_hit_ratio_of_all),
                     percent(self.bystanders_kept_ratio)
                 ),
             ),

@@ -41,7 +41,8 @@ pub fn list(ServerFilter { name, city, state }: ServerFilter, operator: &Operato
         return Ok(());
     }
     let row = |it: ServerStatus| {
-        let state = word(it.state) + if it.draining { ", draining" } else { "" };
+        let state = if it.may_be_well { "not heard here".into() } else { word(it.state) };
+        let state = state + if it.draining { ", draining" } else { "" };
         let lag = joined(it.lag_ms.map(|ms| format!("{ms} ms")));
         [it.name, it.city, it.address.to_string(), state, it.version, lag, ago(it.silent_ms)]
     };

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use larkspur_intake::IntakeSettings;
 use larkspur_intake::history::messages::ROWS_TO_REFILL;
 use larkspur_intake::publishers::APPROVAL_ADVICE;
-use larkspur_protocol::{CityStatus, ClockDisagreement, PeerStatus, Standing};
+use larkspur_protocol::{CityStatus, ClockDisagreement, MissingServer, PeerStatus, Standing};
 use larkspur_runtime::CoreReport;
 use larkspur_service::{NodeConfig, Status};
 
@@ -83,9 +83,10 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
             print_intakes(intake.present())?;
             print_cities(&intake.cities)?;
             print_silent(&intake.cities);
+            print_missing(&intake.missing);
             if intake.may_miss_servers {
                 println!(
-                    "\nThis intake lacks a majority, or has just started or woken. Servers that it does not hear may be well."
+                    "\nThis intake lacks a majority, or has just started or woken. Servers and intakes that it does not hear may be well."
                 );
             }
         }
@@ -245,6 +246,16 @@ fn print_silent(cities: &[CityStatus]) {
     for city in cities.iter().filter(|city| !city.silent.is_empty()) {
         let servers = city.silent.iter().map(|(name, &ms)| format!("{} ({})", name.escape_debug(), ago(ms)));
         println!("last heard in {}: {}", city.name.escape_debug(), Vec::from_iter(servers).join(", "));
+    }
+}
+
+fn print_missing(missing: &[MissingServer]) {
+    for city in missing.chunk_by(|a, b| a.city == b.city) {
+        let servers = city.iter().map(|it| {
+            let what = if it.has_agent_stopped { "agent stopped" } else { "last heard" };
+            format!("{} ({what} {})", it.name.escape_debug(), ago(it.silent_ms))
+        });
+        println!("missing in {}: {}", city[0].city.escape_debug(), Vec::from_iter(servers).join(", "));
     }
 }
 

@@ -59,20 +59,3 @@ fn known_issue_explain_denies_the_purge_of_a_page_with_many_tags() {
     purge(&machines, &json!({"tags": ["product-17"]}));
     assert_explain_finds_the_purge(&machines);
 }
-
-#[test]
-#[should_panic(expected = "the silent server is forgotten")]
-fn known_issue_intakes_that_restart_together_forget_a_silent_city() {
-    let mut machines = Machines::start();
-    let is_listed = |status: &Value| status["intake"]["cities"][0]["name"] == "lima";
-    eventually("the edge serves", || machines.read("a.example").is_ok());
-    (0..EDGE).for_each(|intake| machines.site.await_status(intake, is_listed));
-    machines.daemons.fill_with(|| None);
-    machines.restart(&[0, 1, 2]);
-    let mut status = Value::Null;
-    eventually("London has listened for servers", || {
-        status = machines.site.status(0);
-        status["intake"]["may_miss_servers"] == false
-    });
-    assert!(is_listed(&status), "the silent server is forgotten: {}", status["intake"]["cities"]);
-}

@@ -13,7 +13,13 @@ const BAD_SHARE_OUT = 0.25;
 
 const CUT_OFF_AFTER_LOSS = "cut off after heavy loss";
 const REFUSING = "refusing purges";
-const FROM_ORIGIN = "Every read there goes to the origin, or fails if the origin does";
+const LOSSY_AND_DOWN = "heavy loss, servers down";
+const AGENT_STOPPED = "agent stopped";
+export const NOT_HEARD = "not heard here";
+// An intake cannot see whether an edge still holds its origin lease. The edge's own page can.
+const OR_503 = "A built-in edge answers 503 instead once its origin lease is gone, as after an hour or a reboot: see its own page.";
+/** The lines of /readyz that have words of their own here. Any other is shown as it is. */
+const RETOLD = ["disk_failed", "receipts_held", "heavy_loss", "draining"];
 
 /** What an edge may report of itself, worst first. With `isOut`, it does not count as serving from cache. */
 const SYMPTOMS = {
@@ -43,20 +49,54 @@ const SYMPTOMS = {
 
 const capital = (text) => text[0].toUpperCase() + text.slice(1);
 const sum = (cities, value) => cities.reduce((total, city) => total + value(city), 0);
+const ifOriginFails = (status) =>
+  status.may_serve_stale
+    ? "If the origin fails, publishers who chose serve-stale may get old pages, even purged ones, and others get errors."
+    : "Nothing stale is served, so a read fails if the origin does.";
 const worstFirst = (a, b) => TONES.indexOf(b.tone) - TONES.indexOf(a.tone);
 
 /** Servers whose readers get neither the cache nor the origin's pages, as far as is known. */
 const withoutCache = (city) => sum(Object.entries(city.symptoms), ([name, servers]) => (SYMPTOMS[name].isOut ? servers.length : 0));
 
 /** Only an intake that has been accepting purges for a while knows that a server which it cannot hear has no lease. */
-function judgeCity(city, { state, may_miss_servers, table_done }) {
+const isInDoubt = (intake) => intake.state !== "accepting" || intake.may_miss_servers;
+
+/** Servers that have been silent for longer than any lease, while their city was heard. */
+const longSilent = (city) => Object.keys(city.silent).filter((name) => city.silent[name] - city.silent_ms >= CUT_OFF_MS);
+
+/** Counts in their cities the servers that have left the intake's list. */
+function withMissing({ cities, missing }) {
+  const all = new Map(cities.map((city) => [city.name, { ...city, silent: { ...city.silent }, stopped: [] }]));
+  const figures = ["servers", "draining", "live", "confirmed", "late", "table_version", "lag_ms", "loss_percent", "repaired_frames_per_s"];
+  const zeros = Object.fromEntries(figures.map((figure) => [figure, 0]));
+  for (const { name, city: home, location, silent_ms, has_agent_stopped } of missing) {
+    if (!all.has(home)) {
+      all.set(home, { ...zeros, name: home, location, symptoms: {}, unguarded: [], silent: {}, stopped: [], silent_ms, isUnlisted: true });
+    }
+    const city = all.get(home);
+    if (city.isUnlisted) city.silent_ms = Math.min(city.silent_ms, silent_ms);
+    if (has_agent_stopped) {
+      city.stopped.push(name);
+    } else {
+      city.servers += 1;
+      city.silent[name] = silent_ms;
+    }
+  }
+  return [...all.values()];
+}
+
+function judgeCity(city, intake) {
   const { servers, live, confirmed } = city;
+  if (servers === 0 && city.stopped.length > 0) return ["warn", AGENT_STOPPED];
   if (servers === 0) return ["note", "draining"];
   const symptom = Object.keys(SYMPTOMS).map((name) => city.symptoms[name] && SYMPTOMS[name]).find(Boolean);
   const isSilent = city.silent_ms >= SILENT_MS;
-  if ((state !== "accepting" || may_miss_servers) && (isSilent || live < servers)) return ["unknown", "not heard here"];
+  if (isInDoubt(intake) && (isSilent || live < servers)) return ["unknown", NOT_HEARD];
+  // A server's word that it holds a lease can be older than the lease's end, once nobody renews that.
+  if (intake.state !== "accepting" && confirmed > 0 && !symptom?.isOut) return ["unknown", "not known here"];
   if (city.has_heavy_loss && !symptom?.isOut) {
     if (city.silent_ms >= CUT_OFF_MS) return ["bad", CUT_OFF_AFTER_LOSS];
+    if (longSilent(city).length > 0) return [longSilent(city).length > BAD_SHARE_OUT * servers ? "bad" : "warn", LOSSY_AND_DOWN];
     // Its servers come and go, and so would any state that went by them.
     return ["warn", isSilent ? "heavy loss, or cut off" : "heavy loss"];
   }
@@ -66,7 +106,8 @@ function judgeCity(city, { state, may_miss_servers, table_done }) {
   if (confirmed < live) return [tone, "asking origins"];
   if (live < servers) return [tone, "servers down"];
   if (symptom) return [symptom.tone, symptom.state];
-  if (city.lag_ms >= LAGGING_MS || city.table_version < table_done) return ["warn", "lagging"];
+  if (city.stopped.length > 0) return ["warn", AGENT_STOPPED];
+  if (city.late > 0 || city.lag_ms >= LAGGING_MS || city.table_version < intake.table_done) return ["warn", "lagging"];
   return city.loss_percent >= LOSSY_PERCENT ? ["note", "lossy"] : ["good", "serving from cache"];
 }
 
@@ -74,19 +115,20 @@ function judgeCity(city, { state, may_miss_servers, table_done }) {
 export function judgeCities(intake) {
   const judge = (city) => {
     const [tone, state] = judgeCity(city, intake);
-    const isHeard = city.silent_ms < SILENT_MS;
+    const isHeard = city.silent_ms < SILENT_MS && !city.isUnlisted;
     const confirmed = isHeard ? Math.min(city.confirmed, city.live - withoutCache(city)) : 0;
     // Lag is measured against saved purges, and an intake without a majority does not learn of new ones.
     const hasLag = isHeard && intake.state === "accepting";
-    return { ...city, tone, state, isHeard, hasLag, confirmed, out: city.servers - confirmed };
+    const [servers, down] = [city.servers + city.stopped.length, city.servers - city.live];
+    return { ...city, tone, state, isHeard, hasLag, confirmed, servers, down, out: servers - confirmed };
   };
   const isWhole = (city) => Number(city.confirmed === 0);
   const order = (a, b) => worstFirst(a, b) || isWhole(b) - isWhole(a) || b.out - a.out || a.name.localeCompare(b.name);
-  return intake.cities.map(judge).sort(order);
+  return withMissing(intake).map(judge).sort(order);
 }
 
 /** `isRefusing` is for the intake that serves the page, which knows of more reasons than a missing majority. */
-export function judgeIntake(peer, isRefusing) {
+function judgeIntake(peer, isRefusing) {
   if (peer.disk_failed) return { tone: "bad", state: "disk failed" };
   if (peer.standing !== "voting") {
     return { tone: "note", state: `${peer.standing}, ${judgeIntake({ ...peer, standing: "voting" }).state}` };
@@ -97,7 +139,16 @@ export function judgeIntake(peer, isRefusing) {
   return peer.recovered ? { tone: "good", state: "up" } : { tone: "warn", state: "recovering" };
 }
 
-function* readerFindings(cities, draining) {
+/** An intake that is out of the majority cannot tell whether those that it does not hear are accepting purges. */
+export function judgeIntakes({ intake, address, ready }) {
+  return intake.intakes.filter((peer) => peer.standing !== "removed").map((peer) => {
+    const [isOwn, isSilent] = [peer.address === address, (peer.silent_ms ?? Infinity) >= SILENT_MS];
+    const isUnknown = intake.state !== "accepting" && isSilent && !isOwn && !peer.disk_failed && peer.standing === "voting";
+    return { ...peer, ...(isUnknown ? { tone: "unknown", state: NOT_HEARD } : judgeIntake(peer, isOwn && !ready)) };
+  });
+}
+
+function* readerFindings(status, cities, draining) {
   const group = (cities, tone, describe) =>
     cities.length ? [{ who: "Readers", tone, text: describe(cities, names(cities.map((city) => city.name))) }] : [];
   const inState = (state) => cities.filter((city) => city.state === state);
@@ -109,11 +160,12 @@ function* readerFindings(cities, draining) {
   };
   const heard = cities.filter((city) => city.isHeard && city.tone !== "unknown");
   const cutOff = [...inState("cut off or down"), ...inState(CUT_OFF_AFTER_LOSS)];
-  const [asking, down] = [inState("asking origins"), heard.filter((city) => city.live < city.servers && !city.has_heavy_loss)];
+  const [asking, down] = [inState("asking origins"), heard.filter((city) => city.down > 0 && !city.has_heavy_loss)];
 
   yield* group(cutOff.filter((city) => withoutCache(city) === 0), "bad", (cities, where) =>
     `Cut off or down: ${where}, with ${silent(cities, (city) => city.servers)}. This intake cannot tell which. ` +
-    "If cut off, or if only agents are down, every read there goes to the origin after 10 s, so nothing stale is served. " +
+    "If cut off, or if only agents are down, every read there goes to the origin after 10 s. " +
+    `${ifOriginFails(status)} ${OR_503} ` +
     "If the caches are down, readers there get no answer.");
   yield* group(cutOff.filter((city) => withoutCache(city) > 0), "bad", (cities, where) =>
     `Cut off or down: ${where}, with ${silent(cities, (city) => city.servers)}. ` +
@@ -131,24 +183,32 @@ function* readerFindings(cities, draining) {
     `No receipt is done because of ${names(cities.flatMap((city) => city.unguarded))}. ` +
     "Mend or stop the cache, and leave its agent running. If the server is gone or stolen, run larkspur node revoke with that name.");
   yield* group(asking, toneOf(asking), (cities, where) =>
-    `Not serving from cache: ${servers(cities, (city) => city.live - city.confirmed)} in ${where}. ${FROM_ORIGIN}.`);
+    `Not serving from cache: ${servers(cities, (city) => city.live - city.confirmed)} in ${where}. ` +
+    `Every read there goes to the origin. ${ifOriginFails(status)} ${OR_503}`);
   yield* group(down, toneOf(down), (cities, where) =>
-    `Down or out of touch: ${silent(cities, (city) => city.servers - city.live)} in ${where}. ` +
-    "If only an agent or a link has failed, the cache there asks the origin on every read. If the server is dead, it answers nobody.");
-  yield* group(inState("not heard here"), "unknown", (cities, where) =>
+    `Down or out of touch: ${silent(cities, (city) => city.down)} in ${where}. ` +
+    `If only an agent or a link has failed, the cache there asks the origin on every read. ${OR_503} If the server is dead, it answers nobody.`);
+  yield* group(inState(LOSSY_AND_DOWN), toneOf(inState(LOSSY_AND_DOWN)), (cities, where) =>
+    `Down or out of touch: ${servers(cities, (city) => longSilent(city).length)} (${names(cities.flatMap(longSilent))}) in ${where}. ` +
+    "Others there are heard in spite of heavy loss.");
+  yield* group(cities.filter((city) => city.stopped.length > 0), "warn", (cities, where) =>
+    `Agent stopped: ${names(cities.flatMap((city) => city.stopped))} in ${where}. If the cache still runs, every read there goes to the origin. ` +
+    "If the server is gone for good, run larkspur node give-up with that name.");
+  yield* group(cities.filter((city) => city.tone === "unknown"), "unknown", (cities, where) =>
     `This intake cannot tell what readers get in ${where}, with ${servers(cities, (city) => city.servers)}. ` +
     "It lacks a majority, or has just started or woken. If other intakes have a majority, their pages can tell. " +
-    "If not, every read goes to the origin.");
-  yield* group(inState("lagging"), "warn", (_, where) => `Purges arrive late in ${where}, and receipts wait for them.`);
+    "If not, no server gives hits after 10 s.");
+  const isLate = (city) => city.state === "lagging" || (city.late > 0 && city.isHeard && !city.has_heavy_loss);
+  yield* group(cities.filter(isLate), "warn", (_, where) => `Purges arrive late in ${where}, and receipts wait for them.`);
   yield* group(cities.filter((city) => city.has_heavy_loss && city.isHeard), "warn", (_, where) =>
-    `Heavy packet loss in ${where}. Purges arrive late there, and servers that fall out of touch ask the origin.`);
+    `Heavy packet loss in ${where}, within the last 30 s. While it lasts, purges arrive late there, and servers that fall out of touch give no hits.`);
   yield* group(inState("heavy loss, or cut off"), "warn", (_, where) =>
-    `Heavy packet loss in ${where}, and now silence. If that lasts 10 s, every read there goes to the origin.`);
-  yield* group(inState("lossy"), "note", (_, where) => `Packet loss in ${where}. Purges still arrive in time.`);
+    `Heavy packet loss in ${where}, and now silence. If that lasts 10 s, no server there gives hits.`);
+  yield* group(inState("lossy"), "note", (_, where) => `Packet loss in ${where}. No server there reports late purges.`);
   yield* group(draining, "note", (cities, where) =>
     `Draining: ${servers(cities, (city) => city.draining)} in ${where}. They are still purged, and the figures here leave them out.`);
   if (cities.length + draining.length === 0) yield { who: "Readers", tone: "unknown", text: "No edge has reported to this intake yet." };
-  if (cities.length > 0 && cities.every((city) => city.out === 0 && !city.has_heavy_loss && Object.keys(city.symptoms).length === 0)) {
+  if (cities.length > 0 && !isInDoubt(status.intake) && cities.every((city) => city.out === 0 && !city.has_heavy_loss && Object.keys(city.symptoms).length === 0)) {
     yield { who: "Readers", tone: "good", text: "Every server is serving from cache." };
   }
 }
@@ -156,7 +216,7 @@ function* readerFindings(cities, draining) {
 /** One that is joining or leaving counts towards no majority. */
 export const voters = (intakes) => intakes.filter((intake) => intake.standing === "voting");
 
-function publisherFinding(status, intakes, cities) {
+function publisherFinding(status, intakes) {
   // When this one refuses, those that refuse with it are not the cause.
   const out = intakes.filter((intake) => intake.tone !== "good" && !(status.trouble && intake.state === REFUSING));
   const spare = intakes.length - out.length - (Math.floor(intakes.length / 2) + 1);
@@ -169,15 +229,20 @@ function publisherFinding(status, intakes, cities) {
   }
   if (status.trouble && spare >= 0) return ["bad", `Purges are refused here: ${status.trouble}. Publishers must use another intake.`];
   if (status.trouble || (spare < 0 && out.every((intake) => intake.state !== REFUSING))) {
-    const elsewhere = cities.some((city) => city.confirmed > 0)
-      ? "Some edges still serve from cache, so other intakes may accept them"
-      : "Unless this intake is the one cut off, they are refused everywhere";
-    return ["bad", `Purges are refused here, for want of ${missing}. ${elsewhere}.`];
+    return ["bad", `Purges are refused here, for want of ${missing}. Unless this intake is the one cut off, they are refused everywhere.`];
   }
   if (out.length === 0) return ["good", "Purges are accepted."];
   return spare <= 0
     ? ["bad", `Purges are accepted without ${missing}. If one more fails, all are refused and every read goes to the origin.`]
     : ["warn", `Purges are accepted without ${missing}. ${spare} more may fail.`];
+}
+
+function* otherFindings(status) {
+  for (const line of status.findings) {
+    const name = line.split(":", 1)[0];
+    const isRetold = RETOLD.includes(name) || SYMPTOMS[name] || (name === "publishers_frozen" && status.intake.is_table_frozen);
+    if (!isRetold) yield { who: "Publishers", tone: "bad", text: `${line.replaceAll("`", "")}.` };
+  }
 }
 
 function* nodeFindings(status, node) {
@@ -192,11 +257,11 @@ function* nodeFindings(status, node) {
 }
 
 export function networkFindings(status, intakes, cities) {
-  const [tone, text] = publisherFinding(status, voters(intakes), cities);
+  const [tone, text] = publisherFinding(status, voters(intakes));
   const disks = intakes.filter((intake) => intake.disk_failed).map((intake) => intake.city);
   const ofDisks = disks.length ? [{ who: "Intakes", tone: "bad", text: `Disk failed or full: ${names(disks)}. Free some room, or mend the disk and restart.` }] : [];
   const draining = status.intake.cities.filter((city) => city.draining > 0);
-  const all = [{ who: "Publishers", tone, text }, ...ofDisks, ...readerFindings(cities, draining), ...nodeFindings(status, status.intake.node)];
+  const all = [{ who: "Publishers", tone, text }, ...ofDisks, ...readerFindings(status, cities, draining), ...otherFindings(status), ...nodeFindings(status, status.intake.node)];
   // What has happened comes before what might.
   return (status.trouble ? all : [...all.slice(1), all[0]]).sort(worstFirst);
 }
@@ -210,10 +275,14 @@ export function edgeFindings(status) {
   }
   if (status.draining) readers.push({ tone: "note", text: "This edge is draining. It asks the load balancer for no readers, and is still purged." });
   if (status.trouble && status.trouble !== "draining" && !symptoms.some((symptom) => symptom.isOut)) {
-    readers.push({ tone: "bad", text: `This edge is not serving from cache: ${status.trouble}. ${FROM_ORIGIN}.${catchingUp}` });
+    const effect = status.details.refuses_reads ? "Every read gets 503." : `Every read goes to the origin. ${ifOriginFails(status)}`;
+    readers.push(status.details.gate_serving
+      ? { tone: "note", text: `This edge is serving from cache, but asks for no readers: ${status.trouble}.` }
+      : { tone: "bad", text: `This edge is not serving from cache: ${status.trouble}. ${effect}${catchingUp}` });
   }
   if (readers.length === 0) {
     readers.push({ tone: "good", text: "This edge is serving from cache. Each intake's page shows the whole network." });
   }
+  if (status.edge.are_purges_late) readers.push({ tone: "warn", text: "Purges arrive late: some of the latest took over 300 ms." });
   return [...readers.map((finding) => ({ who: "Readers", ...finding })), ...nodeFindings(status, status.edge)].sort(worstFirst);
 }

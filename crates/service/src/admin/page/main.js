@@ -1,6 +1,6 @@
 // Polls /status and shows it.
 import { element, find, setText, showRows } from "./dom.js";
-import { LAGGING_MS, edgeFindings, judgeCities, judgeIntake, networkFindings, voters } from "./judge.js";
+import { LAGGING_MS, NOT_HEARD, edgeFindings, judgeCities, judgeIntakes, networkFindings, voters } from "./judge.js";
 import { createMap } from "./map.js";
 import { createTable, lag, summary } from "./table.js";
 import { count, counted, duration } from "./text.js";
@@ -33,8 +33,8 @@ function purgeRate(node) {
 }
 
 function showNetwork(status) {
-  const { node, intakes: peers } = status.intake;
-  const intakes = peers.filter((peer) => peer.standing !== "removed").map((peer) => ({ ...peer, ...judgeIntake(peer, peer.address === status.address && !status.ready) }));
+  const { node } = status.intake;
+  const intakes = judgeIntakes(status);
   const places = judgeCities(status.intake);
   const cities = places.filter((city) => city.servers > 0);
   showFindings(networkFindings(status, intakes, cities));
@@ -50,11 +50,12 @@ function showNetwork(status) {
   const unknown = total((city) => (city.tone === "unknown" ? city.servers : 0));
   const lags = cities.filter((city) => city.hasLag).map((city) => city.lag_ms);
   const voting = voters(intakes);
-  const up = voting.filter((intake) => intake.tone === "good").length;
+  const up = status.intake.is_table_frozen ? 0 : voting.filter((intake) => intake.tone === "good").length;
+  const accepting = [`${up} / ${voting.length}`, up < voting.length && (2 * up > voting.length ? "warn" : "bad")];
   showTotals([
     ["Serving from cache", ...(unknown < servers ? [`${count(confirmed)} / ${count(servers - unknown)}`, confirmed < servers && cities[0].tone] : NOT_KNOWN)],
-    ...(unknown ? [["Servers not heard here", count(unknown), "unknown"]] : []),
-    ["Intakes accepting", `${up} / ${voting.length}`, up < voting.length && (2 * up > voting.length ? "warn" : "bad")],
+    ...(unknown ? [["Servers not known here", count(unknown), "unknown"]] : []),
+    ["Intakes accepting", ...(voting.some((intake) => intake.tone === "unknown") ? NOT_KNOWN : accepting)],
     ["Purges a second", purgeRate(node)],
     ["Worst lag of those heard", ...(lags.length ? [lag(Math.max(...lags)), Math.max(...lags) >= LAGGING_MS && "warn"] : NOT_KNOWN)],
     ["Publishers' version", String(node.table_version)],
@@ -87,10 +88,10 @@ async function showServers() {
   const query = new URLSearchParams({ limit: SERVERS_SHOWN, name: find("#servers input").value.trim() });
   const page = find("#servers").open && (await ask(`servers?${query}`));
   if (!page) return;
-  const row = ({ name, city, address, state, version, draining, lag_ms, silent_ms }) => {
-    const tone = draining ? "note" : state === "serving" ? "good" : "bad";
+  const row = ({ name, city, address, state, may_be_well, version, draining, lag_ms, silent_ms }) => {
+    const tone = draining ? "note" : may_be_well ? "unknown" : state === "serving" ? "good" : "bad";
     const progress = lag_ms === null ? `silent ${duration(silent_ms)}` : `lag ${lag(lag_ms)}`;
-    return [name, tone, name, state.replace("_", " ") + (draining ? ", draining" : ""), `${city}, ${address}, version ${version}, ${progress}`];
+    return [name, tone, name, (may_be_well ? NOT_HEARD : state.replace("_", " ")) + (draining ? ", draining" : ""), `${city}, ${address}, version ${version}, ${progress}`];
   };
   showRows(find("#servers ul"), page.servers.map(row), withChildren("li", "b", "span", "small"));
   setText(find("#servers > small"), `${page.next ? `The first ${SERVERS_SHOWN} of ` : ""}${counted(page.total, "server")}`);

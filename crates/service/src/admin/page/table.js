@@ -15,7 +15,7 @@ const COLUMNS = [
   ["City", (city) => city.name, (a, b) => a.name.localeCompare(b.name)],
   ["State", (city) => city.state, () => 0],
   ["From cache", (city) => `${city.tone === "unknown" ? "?" : city.confirmed} / ${city.servers}`, highestFirst((city) => city.out)],
-  ["Down", ifHeard((city) => (city.tone === "unknown" ? "?" : count(city.servers - city.live))), highestFirst((city) => city.servers - city.live)],
+  ["Down", ifHeard((city) => (city.tone === "unknown" ? "?" : count(city.down))), highestFirst((city) => city.down)],
   ["Lag", (city) => (city.hasLag ? lag(city.lag_ms) : "–"), highestFirst((city) => city.lag_ms)],
   ["Loss", ifHeard((city) => `${city.loss_percent.toFixed(1)}%`), highestFirst((city) => city.loss_percent)],
   ["Repairs/s", ifHeard((city) => count(city.repaired_frames_per_s)), highestFirst((city) => city.repaired_frames_per_s)],

@@ -1,0 +1,132 @@
+//! Servers that are off the list, although nothing shows that they have no readers. Time takes none of them away: it
+//! takes word from the server, another server at its address, or an operator.
+
+use std::time::Duration;
+
+use larkspur_base::timing::SERVER_SILENT_AFTER;
+use larkspur_credentials::EdgeId;
+use larkspur_types::Time;
+use larkspur_types::position::Position;
+use larkspur_wire::{HolderId, ServerName, Symptom};
+use rustc_hash::FxHashSet;
+
+use super::{Absence, Fleet, KeptServer, KnownServer};
+use crate::status::MissingServer;
+
+/// As many as the largest fleet. Past that, those that have been silent for longest are dropped.
+const MOST_ABSENT: usize = 20_000;
+
+impl Fleet {
+    pub(super) fn absent_for(
+        &self,
+        is_wanted: impl Fn(Absence) -> bool,
+    ) -> impl Iterator<Item = (&EdgeId, &KnownServer)> {
+        self.absent.iter().filter(move |(_, it)| is_wanted(it.0)).map(|(edge, it)| (edge, &it.1))
+    }
+
+    /// That process has said goodbye. A built-in edge's cache goes with it, but an agent's does not.
+    pub(super) fn see_off(&mut self, edge: EdgeId) {
+        let may_have_readers =
+            |it: &KnownServer| !it.about.asks_origins && !Symptom::CacheDown.is_in(it.about.health);
+        if let Some(server) = self.take(edge).filter(may_have_readers) {
+            self.absent.insert(edge, (Absence::AgentStopped, server));
+        }
+    }
+
+    pub(super) fn review_absent(&mut self, now: Time) {
+        if self.absent.is_empty() {
+            return;
+        }
+        let before = self.absent.len();
+        let live = self.listed().filter(|(_, it)| it.is_live(now));
+        let taken = FxHashSet::from_iter(live.map(|(_, it)| it.about.address));
+        self.absent.retain(|_, (_, it)| !taken.contains(&it.about.address));
+        let settled = self.absent_for(|why| why != Absence::Remembered);
+        let mut by_age = Vec::from_iter(settled.map(|(&edge, it)| (it.silence(now), edge)));
+        if by_age.len() > MOST_ABSENT {
+            by_age.select_nth_unstable(MOST_ABSENT);
+            by_age[MOST_ABSENT..].iter().for_each(|(_, edge)| _ = self.absent.remove(edge));
+        }
+        self.changes += u64::from(self.absent.len() != before);
+    }
+
+    /// Takes an operator's word that every server which is off the list is off.
+    pub fn forget_absent(&mut self) {
+        self.changes += u64::from(!self.absent.is_empty());
+        self.absent.retain(|_, it| it.0 == Absence::Remembered);
+    }
+
+    /// The processes of that server that are not heard, on the list or off it.
+    pub fn unheard_processes_of(&self, now: Time, name: ServerName) -> impl Iterator<Item = HolderId> {
+        let silent = self.listed().filter(move |(_, it)| !it.is_live(now));
+        let named = silent.chain(self.absent_for(|_| true)).filter(move |(edge, it)| match name {
+            ServerName::Enrolled(named) => **edge == named,
+            ServerName::Address(address) => it.about.address == address,
+        });
+        named.map(|(&edge, it)| (edge, it.nonce.incarnation))
+    }
+
+    pub fn missing(&self, now: Time) -> Vec<MissingServer> {
+        let in_service = self.absent.values().filter(|(_, it)| !it.is_draining(&self.drains));
+        let mut missing = Vec::from_iter(in_service.map(|(why, server)| MissingServer {
+            name: server.name(),
+            city: server.about.city.name.clone(),
+            location: server.about.city.location,
+            silent_ms: server.silence(now).as_millis() as u64,
+            has_agent_stopped: *why == Absence::AgentStopped,
+        }));
+        missing.sort_unstable_by(|a, b| (&a.city, &a.name).cmp(&(&b.city, &b.name)));
+        missing
+    }
+
+    /// The servers of the first city after this one, with its name. After the last city come those off the list.
+    pub fn kept_after(&self, now: Time, city: Option<&str>) -> (Vec<KeptServer>, Option<String>) {
+        let kept = |edge, server: &KnownServer, has_agent_stopped| KeptServer {
+            last_word: server.last_word(now, edge),
+            has_agent_stopped,
+        };
+        if let Some((name, city)) = self.cities.iter().find(|(name, _)| Some(name.as_str()) > city) {
+            return (
+                city.servers.iter().map(|(&edge, it)| kept(edge, it, false)).collect(),
+                Some(name.clone()),
+            );
+        }
+        let absent =
+            self.absent.iter().map(|(&edge, (why, it))| kept(edge, it, *why == Absence::AgentStopped));
+        (absent.collect(), None)
+    }
+
+    /// Takes what the last process kept, `age` ago.
+    pub fn remember(
+        &mut self,
+        now: Time,
+        kept: Vec<KeptServer>,
+        age: Duration,
+        is_revoked: impl Fn(&EdgeId) -> bool,
+    ) {
+        for KeptServer { last_word: mut word, has_agent_stopped } in kept {
+            let edge = word.edge;
+            if is_revoked(&edge) || self.homes.contains_key(&edge) || self.stopped.contains_key(&edge) {
+                continue;
+            }
+            // One that was live then may have been so until a moment ago.
+            let was_live = word.silence < SERVER_SILENT_AFTER && !has_agent_stopped;
+            word.silence = if was_live { Duration::ZERO } else { word.silence.saturating_add(age) }
+                .max(SERVER_SILENT_AFTER);
+            // The streams may have taken another branch since.
+            word.progress.positions.fill(Position(0));
+            let why = if has_agent_stopped { Absence::AgentStopped } else { Absence::Remembered };
+            self.absent.entry(edge).or_insert((why, KnownServer::recalled(now, word)));
+        }
+    }
+
+    /// Lists as silent those remembered that nobody has heard or named, unless they `have_left`.
+    pub fn settle_remembered(&mut self, now: Time, have_left: bool) {
+        self.has_settled = true;
+        for edge in Vec::from_iter(self.absent_for(|why| why == Absence::Remembered).map(|it| *it.0)) {
+            if let Some(server) = self.take(edge).filter(|_| !have_left) {
+                self.insert(now, edge, server);
+            }
+        }
+    }
+}

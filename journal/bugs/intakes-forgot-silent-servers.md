@@ -1,0 +1,29 @@
+# Intakes forgot silent servers, and then said that all was well
+
+**Found by** a model tester of earlier fixes, and a model tester of the live page.
+
+**Seen.** After the intakes restarted, together or quickly in turn, a cut-off city was in no receipt, status or metric,
+while its readers got the old page. The page also turned green once a dead server had been silent for ten minutes, once
+a city had been cut off for an hour, and when only a Varnish's agent was stopped.
+
+**Cause.** The list of servers was in memory only, and a peer shared it only after listening for 3 s. A server that left
+the list left no trace. So the lack of a record was shown as health.
+
+**Fix.** Each intake keeps the list in `history/fleet`. A new process counts the servers in it as pending until it hears
+them, and tells its peers of them. It drops those that an intake which was listening before it does not know, since they
+left meanwhile, and lists the rest as down.
+
+A server that leaves the list for its silence is now *missing*, and so is one whose agent stops while its cache runs. The
+status and the page show both kinds, and a metric and an alert cover the first. That ends when the server is heard,
+another takes its address, or an operator gives it up or revokes it. Receipts leave missing servers out, as before.
+
+**Cost.** A file of about 100 bytes a server, rewritten when the list changes: at most every 20 s with 20,000 servers. A
+server that is retired without a clean stop now needs `larkspur node give-up` to leave the page.
+
+**What is left.** A server that first appeared after the last write is forgotten if all intakes then crash. An intake that
+is cut off during a give-up may go on showing the server until the command is repeated there. An intake with an empty disk
+does not learn of agents that stopped before it came.
+
+**Tests.** `intakes_that_restart_together_remember_a_silent_city_until_it_is_given_up` and
+`an_intake_does_not_bring_back_a_server_that_was_given_up_while_it_was_off`, on real processes. Three scripted tests in
+`counts.rs`. `check_hours_of_silence` and `check_a_stopped_agent`, in the browser suite.
