@@ -134,8 +134,7 @@ impl Identities {
         let (folder, name) = (self.folder.as_ref()?, name.trim_end_matches('.'));
         let wildcard = name.split_once('.').map(|(_, parent)| format!("_.{parent}.pem"));
         let files = [format!("{name}.pem")].into_iter().chain(wildcard);
-        let path = files.map(|file| folder.join(file)).find(|path| path.is_file())?;
-        self.in_file(path)
+        files.map(|file| folder.join(file)).filter(|path| path.is_file()).find_map(|path| self.in_file(path))
     }
 
     /// Loads every host's file, so that a broken renewal finds a good certificate in use even if nobody has asked for it.
@@ -235,4 +234,24 @@ fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
         .with_context(|| format!("{} is not valid PEM", path.display()))?;
     ensure!(!chain.is_empty(), "{} holds no PEM certificate", path.display());
     Ok(chain)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wildcard_serves_a_host_whose_own_certificate_has_never_loaded() {
+        let folder = tempfile::tempdir().unwrap();
+        let made = rcgen::generate_simple_self_signed(["*.a.example".into()]).unwrap();
+        let text = made.cert.pem() + &made.signing_key.serialize_pem();
+        std::fs::write(folder.path().join("_.a.example.pem"), &text).unwrap();
+        std::fs::write(folder.path().join("www.a.example.pem"), &text[..100]).unwrap();
+        let identities = Identities {
+            default: TlsIdentity::new([]).into(),
+            folder: Some(folder.path().into()),
+            hosts: Mutex::default(),
+        };
+        assert_eq!(identities.for_host("www.a.example").unwrap().cert, [made.cert.der().clone()]);
+    }
 }
