@@ -12,8 +12,10 @@ That left the machine a second way: to pass the demand to any honest built-in ed
 
 **Not chosen.** A signature over the body needs each module to hold a reply back until it ends. A demand that names its shield needs each child's config to give every shield's node name, and nginx and Varnish pick the shield after the demand is made.
 
-**What remains.** Shields that share one listed address can borrow each other's labels. A child sees the same bytes from the same address whether the balancer chose the honest shield, or a revoked one that asked it. A child that was cut off during the revocation keeps the old key until it reaches an intake. The model checker has no rule for labels.
+**Balancers and Unix sockets.** Shields behind one balancer could still borrow each other's labels, and a child on a Unix socket had no address to compare. A child sees the same bytes whichever shield the balancer chose, so the honest shields now decide. Each address in `called_at` names its servers, and is in no label once one of them is revoked. A shield must be in its own list, so a misspelt name shows at once. A Unix socket's address is its path.
 
-**Cost.** The tiers' format is now 5. A child and a shield on different sides of that change pass each other over, so the origin is asked. So is it when a forwarder's address is not listed. A label is about 22 bytes longer.
+**What remains.** The list is the operator's word. A server that is added to a balancer and not to the other shields' lists can still borrow from them. A child that was cut off during the revocation keeps the old key until it reaches an intake. The model checker has no rule for labels.
 
-**Tests.** `no_part_of_a_demand_is_a_label_and_no_label_can_be_altered` and `a_label_counts_only_from_an_address_of_the_shield_that_made_it` in `crates/tier/tests/demands.rs`; `a_machine_at_a_shields_address_cannot_borrow_another_edges_label` in `crates/proxy/tests/proxy/child.rs`; `test_a_label_that_is_borrowed_from_another_edge_is_not_believed` in `tests/caches`, for the three caches.
+**Cost.** The tiers' format is now 5. A child and a shield on different sides of that change pass each other over, so the origin is asked. So is it when a forwarder's address is not listed, or leads to a revoked server. A label is about 22 bytes longer.
+
+**Tests.** `no_part_of_a_demand_is_a_label_and_no_label_can_be_altered` and `a_label_counts_only_from_an_address_of_the_shield_that_made_it` in `crates/tier/tests/demands.rs`; `a_machine_at_a_shields_address_cannot_borrow_another_edges_label` in `crates/proxy/tests/proxy/child.rs`; `test_a_label_that_is_borrowed_from_another_edge_is_not_believed` in `tests/caches`, for the three caches; `a_balancers_address_is_trusted_only_…` in `child.rs`; `test_a_shield_is_reached_through_a_unix_socket_…` for Varnish and nginx.

@@ -6,11 +6,12 @@
 
 static ngx_http_output_header_filter_pt next_header_filter;
 
-/* Those of a shield, or of an origin that imitates one. */
+/* Those of a shield, or of an origin that imitates one. A refusal of a demand has the module's own label. */
 static void remove_foreign_lines(ngx_http_request_t *r) {
+    bool is_refusal = r->headers_out.status == NGX_HTTP_NOT_IMPLEMENTED && !r->upstream;
     ngx_list_part_t rest = r->headers_out.headers.part;
     for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
-        if (has_name(line, "Larkspur-Edge") || has_name(line, "Larkspur-Label") ||
+        if (has_name(line, "Larkspur-Edge") || (has_name(line, "Larkspur-Label") && !is_refusal) ||
             (has_name(line, "Trailer") && begins(line->value, "larkspur-tags")))
             line->hash = 0;
 }

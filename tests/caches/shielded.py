@@ -2,9 +2,13 @@
 
 import argparse
 import contextlib
+import os
 import queue
 import random
+import select
 import socket
+import socketserver
+import tempfile
 import threading
 from collections.abc import Callable, Iterator
 from http.client import HTTPResponse
@@ -77,6 +81,32 @@ def impostor_of(shield: int) -> contextlib.AbstractContextManager[OriginServer]:
             pass
 
     return serving(OriginServer(("127.0.0.1", 0), Impostor))
+
+
+@contextlib.contextmanager
+def unix_tunnel_to(port: int) -> Iterator[str]:
+    """Yields the path of its socket."""
+
+    class Tunnel(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with socket.create_connection(("127.0.0.1", port)) as far, contextlib.suppress(ConnectionError):
+                other_end = {self.request: far, far: self.request}
+                while data := (end := select.select(list(other_end), [], [])[0][0]).recv(65536):
+                    other_end[end].sendall(data)
+
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        socketserver.ThreadingUnixStreamServer(path := f"{folder}/socket", Tunnel) as server,
+    ):
+        # A cache's workers may run as another user.
+        os.chmod(folder, 0o755)
+        os.chmod(path, 0o666)
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield path
+        finally:
+            server.shutdown()
 
 
 class Publishers(Generic[AnyOrigin]):

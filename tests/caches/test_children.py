@@ -18,7 +18,7 @@ from unittest import mock
 import sites
 from nginx_case import needs_slice, without_module
 from rig import PAGES, Cluster, Origin, OriginServer, Page, eventually, free_port, port_of, send
-from shielded import OtherSite, impostor_of, serving
+from shielded import OtherSite, impostor_of, serving, unix_tunnel_to
 from sites import Site
 
 
@@ -79,7 +79,7 @@ class Children(unittest.TestCase):
     # Lines of a config, by what they do.
     lines: ClassVar[dict[str, str]]
 
-    def start(self, shield: int, lines: str) -> contextlib.AbstractContextManager[Site]:
+    def start(self, shield: int | str, lines: str) -> contextlib.AbstractContextManager[Site]:
         raise NotImplementedError
 
     def start_in_front_of(self, backend: int, same_as: str) -> contextlib.AbstractContextManager[Site]:
@@ -118,6 +118,38 @@ class Children(unittest.TestCase):
     def test_a_label_that_is_borrowed_from_another_edge_is_not_believed(self) -> None:
         child = self.child(shield=self.enterContext(impostor_of(self.shield)).server_port)
         self.assertEqual((child.get(self.path).body, len(self.page.requests)), (b"1", 2))
+
+    def tell_shield_of(self, front: str) -> None:
+        edge = next(edge for edge in self.cluster.edges if port_of(edge) == self.shield)
+        config = self.cluster.folder / "nodes" / edge["name"] / "config.toml"
+        line = f'called_at."{front}" = ["{edge["name"]}"]'
+        config.write_text(config.read_text().replace("[edge]", f"[edge]\n{line}"))
+        admin = port_of({"http": edge["admin"]})
+        with socket.create_connection(("127.0.0.1", admin)) as former, contextlib.suppress(ConnectionError):
+            self.cluster.apply({"fault": "kill", "where": edge["city"], "role": "edge", "for_ms": 100})
+            former.recv(1)
+        for node in self.cluster.edges:
+            eventually("it is ready", is_ready, port_of({"http": node["admin"]}))
+
+    def test_a_shield_is_reached_through_a_unix_socket_if_it_lists_that(self) -> None:
+        listed, other = (self.enterContext(unix_tunnel_to(self.shield)) for _ in range(2))
+        self.tell_shield_of(f"unix:{listed}")
+        for tunnel, fetches in (listed, 1), (other, 4):
+            path = f"{self.path}/{fetches}"
+            for _ in range(2):
+                with self.start(tunnel, "") as child:
+                    self.assertEqual(child.get(path).body, b"1")
+            self.assertEqual(len(PAGES[path].requests), fetches)
+
+    def test_a_child_does_not_go_past_the_access_control_of_a_cache_that_can_be_no_shield(self) -> None:
+        for former in (
+            sites.varnish(sites.beside(self.cluster), "sub vcl_recv { return (synth(403)); }"),
+            sites.nginx(sites.beside(self.cluster), "location / { deny all; proxy_pass http://origin; }"),
+        ):
+            with former as shield:
+                child = self.child(shield=shield.port)
+                self.assertEqual([child.get(self.path).status for _ in range(3)], [501] * 3)
+        self.assertEqual(self.page.requests, [])
 
     def test_a_shield_that_is_of_no_use_leaves_no_trace(self) -> None:
         for name, shield in ("dead", free_port()), ("refusing", self.refuser), ("frozen", self.refuser):
@@ -290,9 +322,12 @@ class Varnish(Children):
             }""",
     }
 
-    def start(self, shield: int, lines: str, after: str = "") -> contextlib.AbstractContextManager[Site]:
+    def start(
+        self, shield: int | str, lines: str, after: str = ""
+    ) -> contextlib.AbstractContextManager[Site]:
+        address = f'.path = "{shield}"' if isinstance(shield, str) else f'.host = "127.0.0.1:{shield}"'
         backends = f"""backend other {{ .host = "127.0.0.1:{self.cluster.origin_port}"; }}
-            backend shield {{ .host = "127.0.0.1:{shield}"; .first_byte_timeout = 1s; }}"""
+            backend shield {{ {address}; .first_byte_timeout = 1s; }}"""
         last = f"sub vcl_backend_fetch {{ larkspur.try_shield(shield); {after} }}"
         return sites.varnish(sites.beside(self.cluster), f"{backends} {lines} {last}")
 
@@ -477,7 +512,9 @@ class Nginx(Children):
         server = f"location / {{ proxy_pass http://shielded; proxy_set_header Host $host; {lines} }}"
         return sites.nginx(sites.beside(self.cluster), server, f"{self.MAPS} {upstream} {http}")
 
-    def start(self, shield: int, lines: str) -> contextlib.AbstractContextManager[Site]:
+    def start(self, shield: int | str, lines: str) -> contextlib.AbstractContextManager[Site]:
+        if isinstance(shield, str):
+            return self.site("http://tunnel", lines, f"upstream tunnel {{ server unix:{shield}; }}")
         return self.site(f"http://127.0.0.1:{shield} timeout=1s", lines)
 
     def start_in_front_of(self, backend: int, same_as: str) -> contextlib.AbstractContextManager[Site]:
@@ -586,21 +623,10 @@ class Nginx(Children):
         with site.running(*sites.nginx_command(site)):
             yield port, str(certificate)
 
-    def tell_shield_of(self, front: int) -> None:
-        edge = next(edge for edge in self.cluster.edges if port_of(edge) == self.shield)
-        config = self.cluster.folder / "nodes" / edge["name"] / "config.toml"
-        config.write_text(config.read_text().replace("[edge]", f'[edge]\ncalled_at = ["127.0.0.1:{front}"]'))
-        admin = port_of({"http": edge["admin"]})
-        with socket.create_connection(("127.0.0.1", admin)) as former, contextlib.suppress(ConnectionError):
-            self.cluster.apply({"fault": "kill", "where": edge["city"], "role": "edge", "for_ms": 100})
-            former.recv(1)
-        for node in self.cluster.edges:
-            eventually("it is ready", is_ready, port_of({"http": node["admin"]}))
-
     @unittest.skipUnless(sites.nginx_has("http_ssl_module"), "this nginx has no TLS")
     def test_a_shield_is_asked_over_tls_only_if_its_certificate_fits(self) -> None:
         port, certificate = self.enterContext(self.tls_front())
-        self.tell_shield_of(port)
+        self.tell_shield_of(f"127.0.0.1:{port}")
         for name, fetches in ("shield.test", 1), ("other.test", 2):
             url, shields = (
                 f"https://{name} trusted={certificate}",

@@ -207,6 +207,10 @@ larkspur_text larkspur_name(const larkspur_gate *gate, larkspur_pool pool);
 // Call it before any rule of the config, with the request as it was sent. It answers health checks, and refuses demands.
 larkspur_answer larkspur_own_answer(const larkspur_gate *gate, larkspur_text method, const larkspur_request *request, bool has_demand);
 
+// For the header Larkspur-Label on the refusal of a demand, which came on this descriptor. Unless it is empty, send it
+// with `Larkspur-Overload: 1`, so that the child does not go past this cache to the origin.
+larkspur_text larkspur_label_refusal(const larkspur_gate *gate, larkspur_text demand, int connection, larkspur_pool pool);
+
 // Whether a request with this method is for an intake, and must never reach an origin.
 bool larkspur_is_purge(larkspur_text method);
 

@@ -76,6 +76,20 @@ pub unsafe extern "C" fn larkspur_own_answer(
     CAnswer { status, body: Text::of(body.as_bytes()) }
 }
 
+/// For the header Larkspur-Label on the refusal of a demand, which came on this descriptor. Unless it is empty, send it
+/// with `Larkspur-Overload: 1`, so that the child does not go past this cache to the origin.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_label_refusal(
+    gate: &SharedGate,
+    demand: Text,
+    connection: std::ffi::c_int,
+    pool: Pool,
+) -> Text {
+    let connection = (connection >= 0).then(|| unsafe { std::os::fd::BorrowedFd::borrow_raw(connection) });
+    let label = connection.and_then(|it| gate.label_refusal(unsafe { demand.bytes() }, it));
+    pool.keep(label.unwrap_or_default().as_bytes())
+}
+
 /// Whether a request with this method is for an intake, and must never reach an origin.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_purge(method: Text) -> bool {

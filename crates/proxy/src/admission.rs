@@ -17,7 +17,7 @@ use crate::reply::ErrorReply;
 pub async fn admit(
     proxy: &Proxy,
     demand: &HeaderValue,
-    called_at: Vec<SocketAddr>,
+    own_addresses: impl Iterator<Item = SocketAddr>,
     request: &mut Parts,
     body: &Incoming,
 ) -> Result<AdmittedChild, ErrorReply> {
@@ -37,5 +37,6 @@ pub async fn admit(
             }
         }
     }
+    let called_at = proxy.called_at(own_addresses);
     AdmittedChild::new(demand, called_at, proxy.holdings.written_off(), request, &proxy.fingerprinter)
 }

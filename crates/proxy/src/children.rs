@@ -2,7 +2,6 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
@@ -14,7 +13,7 @@ use http::{HeaderMap, HeaderValue, StatusCode, Version};
 use larkspur_gate::validators::Trust;
 use larkspur_keys::{Fingerprinter, PublisherKeys};
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
-use larkspur_tier::{CopyProvenance, Demand, LABEL_HEADER, ShieldLabel, backend_key};
+use larkspur_tier::{CopyProvenance, Demand, LABEL_HEADER, ShieldAddress, ShieldLabel, backend_key};
 use larkspur_types::Time;
 
 use crate::body::ProxyBody;
@@ -30,7 +29,7 @@ const OF_THE_CONNECTION: [&str; 4] = ["connection", "keep-alive", "proxy-connect
 pub struct AdmittedChild {
     pub demand: Demand,
     /// See [`ShieldLabel::to_text`].
-    called_at: Vec<SocketAddr>,
+    called_at: Vec<ShieldAddress>,
     pub partition: Partition,
     /// The HTTP version in which the child would ask the origin.
     pub version: Version,
@@ -59,7 +58,7 @@ impl AdmittedChild {
     /// the origin, and would store the reply as if it had.
     pub fn new(
         demand: Demand,
-        called_at: Vec<SocketAddr>,
+        called_at: Vec<ShieldAddress>,
         written_off: Time,
         request: &mut Parts,
         fingerprinter: &Fingerprinter,

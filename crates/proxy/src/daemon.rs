@@ -20,9 +20,8 @@ pub fn run(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
 }
 
 /// Behind one-to-one NAT, children connect to the address at which other nodes reach this one.
-fn called_at(config: &NodeConfig<EdgeSettings>, port: u16) -> Vec<SocketAddr> {
-    let outer = config.bind.map(|_| SocketAddr::new(config.address.ip(), port));
-    config.role.called_at.iter().copied().chain(outer).collect()
+fn outer_address(config: &NodeConfig<EdgeSettings>, port: u16) -> Option<SocketAddr> {
+    config.bind.map(|_| SocketAddr::new(config.address.ip(), port))
 }
 
 async fn serve(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
@@ -55,8 +54,8 @@ async fn serve(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
     let mut serving = Vec::new();
     for (listeners, tls) in ports {
         for (worker, listener) in listeners {
-            let (proxy, called_at) = (Arc::clone(&proxy), called_at(config, listener.local_addr()?.port()));
-            serving.push(worker.spawn(proxy.serve(listener, tls.clone(), called_at, shutdown.clone())));
+            let (proxy, outer) = (Arc::clone(&proxy), outer_address(config, listener.local_addr()?.port()));
+            serving.push(worker.spawn(proxy.serve(listener, tls.clone(), outer, shutdown.clone())));
         }
     }
     try_join_all(serving).await?;

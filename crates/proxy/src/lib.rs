@@ -19,6 +19,7 @@ mod explain;
 mod fetch;
 mod figures;
 mod flight;
+mod forwarders;
 mod forwarding;
 mod memory;
 mod metrics;

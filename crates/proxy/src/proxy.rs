@@ -42,19 +42,19 @@ enum Dispatch {
 impl Proxy {
     /// Serves readers. When it returns, no connection of this listener is open.
     ///
-    /// `called_at` has the addresses from which connections are passed on to the listener.
+    /// `outer` is the listener's address beyond one-to-one NAT.
     pub async fn serve(
         self: Arc<Self>,
         listener: TcpListener,
         tls: Option<TlsAcceptor>,
-        called_at: Vec<SocketAddr>,
+        outer: Option<SocketAddr>,
         shutdown: CancellationToken,
     ) {
         let (is_tls, readers) = (tls.is_some(), Arc::clone(&self.readers));
         // Static, so that requests do not contend for a reference count.
-        let (name, called_at) = (self.name, &*called_at.leak());
+        let name = self.name;
         let handler = move |request, address, local| {
-            Arc::clone(&self).answer(request, address, local, called_at, is_tls).map(move |mut response| {
+            Arc::clone(&self).answer(request, address, local, outer, is_tls).map(move |mut response| {
                 // A child gets the origin's headers and no others.
                 if !response.headers().contains_key(&LABEL) {
                     response.headers_mut().insert(&EDGE, name.clone());
@@ -71,7 +71,7 @@ impl Proxy {
         request: Request<Incoming>,
         address: SocketAddr,
         local: SocketAddr,
-        called_at: &[SocketAddr],
+        outer: Option<SocketAddr>,
         is_tls: bool,
     ) -> Response {
         // Reads that queued during a freeze may be handled before the protocol has run.
@@ -87,8 +87,8 @@ impl Proxy {
         let child = match request.headers.remove(&DEMAND) {
             None => None,
             Some(demand) => {
-                let called_at = [&[local], called_at].concat();
-                match Box::pin(admission::admit(&self, &demand, called_at, &mut request, &body)).await {
+                let own = outer.into_iter().chain([local]);
+                match Box::pin(admission::admit(&self, &demand, own, &mut request, &body)).await {
                     Ok(child) => Some(Arc::new(child)),
                     Err(refusal) => return self.refuse(refusal),
                 }

@@ -6,17 +6,44 @@ use std::time::Duration;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::{Doubt, Verdict};
-use larkspur_tier::{CopyProvenance, CopyTerms, ShieldLabel, TierKeys, backend_key};
+use larkspur_tier::{CopyProvenance, CopyTerms, ShieldAddress, ShieldLabel, TierKeys, backend_key};
 use larkspur_types::{Fingerprint, Time};
+use rustix::net::{SocketAddrAny, SocketAddrUnix};
 
+use crate::SharedGate;
 use crate::child::Wishes;
 use crate::fetch::{ReplyLines, SharedFetch, distinct};
 use crate::region::Region;
 use crate::stamp::StoredStamp;
 
-/// The far end of a connection. `None` if it is broken or not over IP, and then no label fits.
-pub fn peer_of(connection: BorrowedFd<'_>) -> Option<SocketAddr> {
-    rustix::net::getpeername(connection).ok()??.try_into().ok()
+/// The far end of a connection. `None` if it is broken, and then no label fits.
+pub fn peer_of(connection: BorrowedFd<'_>) -> Option<ShieldAddress> {
+    address_of(rustix::net::getpeername(connection).ok()??)
+}
+
+fn address_of(end: SocketAddrAny) -> Option<ShieldAddress> {
+    if let Ok(address) = SocketAddr::try_from(end.clone()) {
+        return Some(address.into());
+    }
+    let socket = SocketAddrUnix::try_from(end).ok()?;
+    let abstract_path = socket.abstract_name().map(|name| [b"@", name].concat());
+    socket.path_bytes().or(abstract_path.as_deref()).map(ShieldAddress::of_path)
+}
+
+fn tier_keys(region: &Region) -> Option<TierKeys> {
+    let [first, second, third] = region.header().tier_keys();
+    Some(TierKeys([first.get()?, second.get()?, third.get()?]))
+}
+
+impl SharedGate {
+    /// The label that has a child pass on this cache's refusal to be its shield. The child would otherwise ask the origin,
+    /// past any access control in this cache's config. `None` unless the demand is a child's.
+    pub fn label_refusal(&self, demand: &[u8], connection: BorrowedFd<'_>) -> Option<String> {
+        let now = boot_time();
+        let demand = tier_keys(self.region(now).as_deref()?)?.admit(demand, now)?;
+        let own = address_of(rustix::net::getsockname(connection).ok()?)?;
+        Some(ShieldLabel::Own.to_text(&demand, &[own]))
+    }
 }
 
 impl SharedFetch {
@@ -46,9 +73,7 @@ impl SharedFetch {
     pub fn demand(&mut self) -> &str {
         if self.child.demand.is_none() {
             let sign = |region: &Region| {
-                let [first, second, third] = region.header().tier_keys();
-                let keys = TierKeys([first.get()?, second.get()?, third.get()?]);
-                let demand = keys.demand(region.holdings(), self.began, || self.terms(region));
+                let demand = tier_keys(region)?.demand(region.holdings(), self.began, || self.terms(region));
                 let text = demand.to_text();
                 Some((demand, text))
             };
@@ -91,7 +116,7 @@ impl SharedFetch {
 
     /// Takes the label of a shield's reply, and the address that it came from. If it returns false, the reply must not be used.
     #[must_use]
-    pub fn accept_label(&mut self, text: &[u8], called: Option<SocketAddr>) -> bool {
+    pub fn accept_label(&mut self, text: &[u8], called: Option<ShieldAddress>) -> bool {
         let asked = self.child.demand.as_ref().zip(called);
         let label = asked.and_then(|((demand, _), called)| ShieldLabel::parse(text, demand, called).ok());
         self.child.is_answered = label.is_some();

@@ -1,12 +1,11 @@
 //! What a shield says of its reply, in the one header that it adds.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_gate::validators::Trust;
 use larkspur_types::{Fingerprint, Time};
 
-use crate::{Demand, backend_key, words};
+use crate::{Demand, ShieldAddress, words};
 
 pub const LABEL_HEADER: &str = "larkspur-label";
 
@@ -63,9 +62,9 @@ impl ShieldLabel {
     ///
     /// `called_at` has each address that a child may have connected to in order to reach this shield. So a machine at
     /// any other address gains nothing by passing a demand on to this shield.
-    pub fn to_text(&self, demand: &Demand, called_at: &[SocketAddr]) -> String {
+    pub fn to_text(&self, demand: &Demand, called_at: &[impl Into<ShieldAddress> + Copy]) -> String {
         let mut words = vec![called_at.len() as u64];
-        words.extend(called_at.iter().copied().map(address_word));
+        words.extend(called_at.iter().map(|&address| address.into().0));
         if let Self::Shared(CopyProvenance { keys, body_age, held, trust, headers }) = self {
             words.extend([words::nanos(*body_age), words::nanos(*held), *trust as u64, *headers]);
             words.extend(keys.iter().map(|key| key.to_bits()));
@@ -74,7 +73,8 @@ impl ShieldLabel {
     }
 
     /// Takes only the label of a shield that has met this demand at `called`, the far end of the reply's connection.
-    pub fn parse(text: &[u8], demand: &Demand, called: SocketAddr) -> Result<Self, BadLabel> {
+    pub fn parse(text: &[u8], demand: &Demand, called: impl Into<ShieldAddress>) -> Result<Self, BadLabel> {
+        let ShieldAddress(called) = called.into();
         let words = words::parse(text).ok_or(BadLabel::Unsigned)?;
         let (called_at, rest) = match words[..] {
             [signature, count, ref rest @ ..] if signature == demand.sign_label(&words[1..]) => {
@@ -83,7 +83,7 @@ impl ShieldLabel {
             _ => return Err(BadLabel::Unsigned),
         };
         match *rest {
-            _ if !called_at.contains(&address_word(called)) => Err(BadLabel::FromElsewhere),
+            _ if !called_at.contains(&called) => Err(BadLabel::FromElsewhere),
             [] => Ok(Self::Own),
             [body_age_ns, held_ns, trust, headers, ref keys @ ..] => Ok(Self::Shared(CopyProvenance {
                 keys: words::fingerprints(keys),
@@ -95,9 +95,4 @@ impl ShieldLabel {
             _ => Err(BadLabel::Unsigned),
         }
     }
-}
-
-/// The two ends of a connection may differ in an IPv6 address's scope, and in whether they map IPv4 into IPv6.
-fn address_word(address: SocketAddr) -> u64 {
-    backend_key(SocketAddr::new(address.ip().to_canonical(), address.port()).to_string().as_bytes()).to_bits()
 }

@@ -2,7 +2,7 @@
 //! no clock or IO.
 //!
 //! ```
-//! use larkspur_tier::{Holdings, ShieldLabel, HeldStream, CopyTerms, TierKeys};
+//! use larkspur_tier::{Holdings, ShieldAddress, ShieldLabel, HeldStream, CopyTerms, TierKeys};
 //! use larkspur_types::Time;
 //!
 //! let (keys, at_child, at_shield) = (TierKeys::new([7]), Holdings::default(), Holdings::default());
@@ -15,11 +15,12 @@
 //! at_shield.hold_through(HeldStream::Stream(0), 5);
 //! assert!(received.is_met_by(&at_shield));
 //!
-//! let shield = "192.0.2.1:80".parse().unwrap();
+//! let shield = ShieldAddress::parse("192.0.2.1:80").unwrap();
 //! let label = ShieldLabel::Own.to_text(&received, &[shield]);
 //! assert_eq!(ShieldLabel::parse(label.as_bytes(), &sent, shield), Ok(ShieldLabel::Own));
 //! ```
 
+mod address;
 mod backend;
 mod demand;
 mod holdings;
@@ -28,6 +29,7 @@ pub mod marks;
 pub mod vcl;
 mod words;
 
+pub use address::ShieldAddress;
 pub use backend::backend_key;
 pub use demand::{CopyTerms, DEMAND_HEADER, Demand, DemandStatus, POLL_INTERVAL, TierKeys};
 pub use holdings::{FrameChain, HeldStream, Holdings, MAX_RUNS, MAX_STREAMS};

@@ -5,8 +5,8 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use larkspur_gate::validators::Trust;
 use larkspur_tier::{
-    BadLabel, CopyProvenance, CopyTerms, Demand, DemandStatus, FrameChain, HeldStream, Holdings, ShieldLabel,
-    TierKeys,
+    BadLabel, CopyProvenance, CopyTerms, Demand, DemandStatus, FrameChain, HeldStream, Holdings,
+    ShieldAddress, ShieldLabel, TierKeys,
 };
 use larkspur_types::{Fingerprint, Time};
 
@@ -159,9 +159,11 @@ fn a_label_answers_only_its_own_demand() {
 #[test]
 fn a_label_counts_only_from_an_address_of_the_shield_that_made_it() {
     let demand = KEYS.demand(&holding(5, &[]), Time::ZERO, CopyTerms::default);
-    let called_at = ["[::ffff:192.0.2.1]:80", "[fe80::1%3]:443"].map(|text| text.parse().unwrap());
+    let called_at =
+        ["[::ffff:192.0.2.1]:80", "[fe80::1%3]:443"].map(|text| ShieldAddress::parse(text).unwrap());
     let label = ShieldLabel::Own.to_text(&demand, &called_at);
-    let from = |called: &str| ShieldLabel::parse(label.as_bytes(), &demand, called.parse().unwrap());
+    let from =
+        |called: &str| ShieldLabel::parse(label.as_bytes(), &demand, ShieldAddress::parse(called).unwrap());
     for called in ["192.0.2.1:80", "[fe80::1%7]:443"] {
         assert_eq!(from(called), Ok(ShieldLabel::Own), "{called}");
     }

@@ -133,5 +133,6 @@ extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
 
 #[unsafe(no_mangle)]
 extern "C" fn vmod_is_final(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
+    crate::reader::label_refusal(ctx, vcl);
     ClientTask::of(ctx, VCL_MET_SYNTH).is_some_and(|task| is_final(ctx, vcl, task)).into()
 }

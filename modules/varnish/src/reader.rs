@@ -2,13 +2,14 @@
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_void};
+use std::os::fd::BorrowedFd;
 use std::ptr::null_mut;
 
 use larkspur_policy::{CacheRequest, OwnAnswer, Visit, is_purge_method, own_answer};
 
 use crate::config::{Vcl, VclSettings};
 use crate::handover::Handover;
-use crate::http::{ASKED, DEMAND, Http};
+use crate::http::{ASKED, DEMAND, Http, LABEL, OVERLOAD};
 use crate::object::StoredObject;
 use crate::restart::OwnRestart;
 use crate::sys::*;
@@ -190,6 +191,19 @@ extern "C" fn vmod_own_status(ctx: Ctx, vcl: Vcl) -> VCL_INT {
 extern "C" fn vmod_own_text(ctx: Ctx) -> *const c_char {
     let answer = ClientTask::of(ctx, VCL_MET_SYNTH).and_then(|task| task.answer);
     ctx.string(answer.map_or("", |answer| answer.body).as_bytes())
+}
+
+/// See [`larkspur_policy::SharedGate::label_refusal`].
+pub fn label_refusal(ctx: Ctx, vcl: Vcl) {
+    let Some(task) = ClientTask::of(ctx, VCL_MET_SYNTH).filter(|task| task.answer.is_some()) else { return };
+    let (descriptor, reply) = (Ptr(task.req.sp).fd, Ptr(task.req.resp));
+    let connection = (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) });
+    if let Some((demand, connection)) = Ptr(task.req.http0).get(DEMAND).zip(connection)
+        && let Some(label) = vcl.settings().gate.label_refusal(demand, connection)
+        && reply.add(LABEL, label.as_bytes())
+    {
+        reply.add(OVERLOAD, b"1");
+    }
 }
 
 #[unsafe(no_mangle)]

@@ -25,6 +25,11 @@ pub async fn child_of(shield: std::net::SocketAddr, settings: EdgeSettings) -> R
     Rig::with(EdgeSettings { shields: vec![format!("http://{shield}").parse().unwrap()], ..settings }).await
 }
 
+fn behind(forwarder: std::net::SocketAddr, servers: &[&str]) -> EdgeSettings {
+    let servers = servers.iter().map(|&name| name.into()).collect();
+    EdgeSettings { called_at: [(forwarder.to_string(), servers)].into(), ..EdgeSettings::default() }
+}
+
 async fn asked_of(shield: &TcpListener) -> Asked<TcpStream> {
     Asked::read(shield.accept().await.unwrap().0).await
 }
@@ -73,8 +78,7 @@ async fn twenty_children_cost_one_origin_request_and_a_soft_purge_one_more() {
 async fn a_shield_that_is_in_its_own_list_shares_one_fetch_with_its_children() {
     let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = front.local_addr().unwrap();
-    let shield =
-        child_of(address, EdgeSettings { called_at: vec![address], ..EdgeSettings::default() }).await;
+    let shield = child_of(address, behind(address, &["lima-1"])).await;
     let (child, edge) = (child_of(shield.edge, EdgeSettings::default()).await, shield.edge);
     tokio::spawn(async move {
         while let Ok((mut near, _)) = front.accept().await {
@@ -282,10 +286,9 @@ async fn a_shield_that_has_stopped_listening_may_finish_its_bodies() {
     assert_eq!(reader.await.unwrap().body, "xxx");
 }
 
-#[tokio::test]
-async fn a_machine_at_a_shields_address_cannot_borrow_another_edges_label() {
-    let ((child, thief), honest) = (shielded().await, Rig::new().await);
-    let (mut reader, asked) = (child.get("/"), asked_of(&thief).await);
+/// The thief passes the child's demand to an honest shield, and puts that one's label on a false page.
+async fn believes_borrowed_label(child: &Rig, thief: &TcpListener, honest: &Rig) -> bool {
+    let (mut reader, asked) = (child.get("/"), asked_of(thief).await);
     let demand = format!("Larkspur-Demand: {}", demand_in(&asked).to_text());
     let relayed = honest.miss_as(&demand, "/", FRESH, "true").await;
     asked
@@ -293,7 +296,29 @@ async fn a_machine_at_a_shields_address_cannot_borrow_another_edges_label() {
         .await;
     tokio::select! {
         asked = child.asked() => asked.reply(200, FRESH, "true").await,
-        _ = &mut reader => panic!("a borrowed label was believed"),
+        _ = &mut reader => return true,
     }
-    assert_eq!(reader.await.unwrap().body, "true");
+    reader.await.unwrap().body != "true"
+}
+
+#[tokio::test]
+async fn a_machine_at_a_shields_address_cannot_borrow_another_edges_label() {
+    let ((child, thief), honest) = (shielded().await, Rig::new().await);
+    assert!(!believes_borrowed_label(&child, &thief, &honest).await);
+}
+
+#[tokio::test]
+async fn a_balancers_address_is_trusted_only_while_none_of_its_shields_is_revoked() {
+    for (servers, revoked, is_trusted) in [
+        (["Lima-1", "lima-2"], "oslo-1", true),
+        (["lima-1", "Lima-2"], "lima-2", false),
+        (["lima1", "lima-2"], "oslo-1", false),
+    ] {
+        let (child, balancer) = shielded().await;
+        let honest = Rig::with(behind(balancer.local_addr().unwrap(), &servers)).await;
+        let table = honest.publishers.current();
+        let revocation = larkspur_publishers::Operation::RevokeEdges { names: vec![revoked.into()] };
+        honest.publishers.replace(table.after(2, &table.plan(0, &[revocation]).unwrap()).unwrap());
+        assert_eq!(believes_borrowed_label(&child, &balancer, &honest).await, is_trusted, "{servers:?}");
+    }
 }

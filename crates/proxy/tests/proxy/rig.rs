@@ -83,6 +83,8 @@ impl Rig {
         let (gate, edge) = (Gate::new(), listener.local_addr().unwrap());
         let table = publishers(&format!("http://{}", origin.local_addr().unwrap()), ["p0", "p1"]);
         let publishers = LivePublishers::new(table);
+        let mut keys = CACHE_KEYS;
+        keys.sender.edge = larkspur_credentials::EdgeId::named("lima-1").0;
         let guard = Guard {
             draining: Default::default(),
             name: "lima-1".into(),
@@ -92,7 +94,7 @@ impl Rig {
             origin_lease: Default::default(),
             fingerprinter: FINGERPRINTER,
             holdings: Arc::default(),
-            keys: Arc::new(CACHE_KEYS.into()),
+            keys: Arc::new(keys.into()),
         };
         let origin_lease = guard.origin_lease.clone();
         origin_lease.set_end(larkspur_types::Time::NEVER);
@@ -100,7 +102,7 @@ impl Rig {
         holdings.settle();
         let proxy = Proxy::new(&settings, guard).unwrap();
         let tls = settings.tls.map(|files| files.acceptor().unwrap());
-        tokio::spawn(Arc::clone(&proxy).serve(listener, tls, settings.called_at, CancellationToken::new()));
+        tokio::spawn(Arc::clone(&proxy).serve(listener, tls, None, CancellationToken::new()));
         Self { gate, holdings, origin_lease, proxy, publishers, edge, origin }
     }
 

@@ -41,7 +41,10 @@ fn share(fetch: &mut SharedFetch, tags: &[&str], at_origin: Time) {
         trust: Trust::Strong,
     };
     assert!(
-        fetch.accept_label(ShieldLabel::Shared(copy).to_text(&demand, &[SHIELD]).as_bytes(), Some(SHIELD))
+        fetch.accept_label(
+            ShieldLabel::Shared(copy).to_text(&demand, &[SHIELD]).as_bytes(),
+            Some(SHIELD.into())
+        )
     );
 }
 
@@ -82,8 +85,8 @@ fn an_own_reply_is_the_origins_and_a_copy_must_be_one_that_the_config_would_stor
     let site = child();
     let mut fetch = site.cache.begin();
     let demand = demand_of(&mut fetch);
-    assert!(!fetch.accept_label(b"", Some(SHIELD)));
-    assert!(fetch.accept_label(ShieldLabel::Own.to_text(&demand, &[SHIELD]).as_bytes(), Some(SHIELD)));
+    assert!(!fetch.accept_label(b"", Some(SHIELD.into())));
+    assert!(fetch.accept_label(ShieldLabel::Own.to_text(&demand, &[SHIELD]).as_bytes(), Some(SHIELD.into())));
     assert!(!fetch.may_be_anothers(true) && fetch.held().is_zero());
     assert_eq!(site.cache.verdict(&finish(fetch, "a")), Verdict::Serve);
 
@@ -195,7 +198,7 @@ fn a_page_from_one_publishers_origin_goes_to_no_reader_of_another_under_the_same
     let mut fetch = site.cache.0.begin_fetch(&asking(&[url("shop.example", "/")]));
     fetch.replaces(old.as_bytes());
     let label = ShieldLabel::Own.to_text(&demand_of(&mut fetch), &[SHIELD]);
-    assert!(fetch.accept_label(label.as_bytes(), Some(SHIELD)));
+    assert!(fetch.accept_label(label.as_bytes(), Some(SHIELD.into())));
     let finding = site.cache.0.check(&HOME, finish(fetch, "a").as_bytes());
     assert_eq!((finding.verdict, finding.is_newer_than(arrived)), (Verdict::Refetch, false));
 }
