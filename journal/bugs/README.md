@@ -6,6 +6,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
 - [A 304 that was not kept passed for the reader's own fetch](a-304-that-was-not-kept-passed-for-a-fetch.md)
+- [A 403 left a purged copy on the disk](a-403-left-a-purged-copy-on-the-disk.md)
 - [A Traffic Server reader who tired of waiting had no copy to fall back on](a-reader-who-tired-of-waiting-had-no-fallback.md)
 - [A Traffic Server that was down under its manager held every receipt](a-dead-cache-under-its-manager-held-every-receipt.md)
 - [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)
@@ -28,6 +29,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A bare majority with a booted snapshot took a revoked token](a-bare-majority-took-a-revoked-token.md)
 - [A batch ignored `If-Match`](batch-ignores-if-match.md)
 - [A brief process left its predecessor in the register](a-brief-process-left-a-ghost.md)
+- [A broken certificate hid a good wildcard](a-broken-certificate-hid-a-wildcard.md)
 - [A broken folder got sound pages refused](a-broken-folder-got-sound-pages-refused.md)
 - [A broken renewal displaced a good certificate](a-broken-renewal-displaced-a-good-certificate.md)
 - [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
@@ -46,6 +48,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A check that some seeds skipped](a-check-that-half-the-seeds-skipped.md)
 - [A child gave one reader's page to all who waited](waiting-readers-shared-a-personal-page.md)
 - [A child kept a raw template](a-child-kept-a-raw-template.md)
+- [A child went past its former shield's access control](a-child-went-past-its-former-shield.md)
 - [A child's own `Surrogate-Capability` gave its shield's readers the template](a-childs-capability-poisoned-its-shield.md)
 - [A city with an intake is slow on two megabits](an-intake-on-two-megabits.md)
 - [A cluster was ready before its origin leases](ready-before-its-origin-lease.md)
@@ -149,6 +152,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A page that Traffic Server had joined kept one part's validators](a-joined-page-kept-one-parts-validators.md)
 - [A page that a transform had joined came back after a reboot](a-joined-page-came-back-after-a-reboot.md)
 - [A page that was renamed in front of a guarded cache outlived its purge](a-renamed-page-outlived-its-purge.md)
+- [A partial 200 was cut twice](a-partial-200-was-cut-twice.md)
 - [A passed-over hard purge was forgotten in a restart](a-passed-over-purge-was-forgotten.md)
 - [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
 - [A paused download stopped the other readers](a-paused-download-stopped-the-others.md)
@@ -180,6 +184,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A refused file of another network revoked an edge](foreign-file-revoked-an-edge.md)
 - [A refused purge can be undone at a child](a-refused-purge-can-be-undone-at-a-child.md)
 - [A refused purge emptied every cache](a-refused-purge-emptied-every-cache.md)
+- [A refused range stopped caching for everyone](a-refused-range-stopped-caching.md)
 - [A region that came back through a far city waited on itself](catch-up-through-a-far-city.md)
 - [A relay overruled its config's `Accept-Encoding`](a-relay-overruled-its-configs-accept-encoding.md)
 - [A relay's rule hid tags from the cache in front](a-relays-rule-hid-tags-from-the-cache-in-front.md)
@@ -246,6 +251,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A slow install revived a token](a-slow-install-revived-a-token.md)
 - [A slow page was fetched twice through a shield](a-slow-page-was-fetched-twice.md)
 - [A slow start set the streams' clocks back](a-slow-start-set-the-clocks-back.md)
+- [A small edge cut off paused private downloads](a-small-edge-cut-off-private-downloads.md)
 - [A small step of the clock ended a whole origin lease](small-clock-step-ended-the-origin-lease.md)
 - [A stale fallback stored a member's page for every guest](a-stale-fallback-stored-a-members-page-for-guests.md)
 - [A stale fallback used up a restart that the VCL counted](a-stale-fallback-used-up-a-restart.md)
@@ -439,6 +445,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Purges missed URLs that nginx made on the way](nginx-misses-urls-on-the-way.md)
 - [Purges that were altered on their way missed, or purged everything](purges-that-were-altered-on-their-way.md)
 - [Random configs failed by chance](random-configs-failed-by-chance.md)
+- [Ranges fetched a large file from its start again and again](ranges-refetched-a-file-from-its-start.md)
 - [Readers got tag headers from Varnish and nginx](readers-got-tag-headers.md)
 - [Readers of a built-in edge hung on a frozen shield](a-frozen-shield.md)
 - [Readers of a changed page waited for a slow disk](readers-waited-for-a-slow-sync.md)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{
-    AGE, CONTENT_LENGTH, CONTENT_RANGE, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE, RANGE, RETRY_AFTER,
+    AGE, CONTENT_LENGTH, CONTENT_RANGE, IF_MODIFIED_SINCE, IF_NONE_MATCH, RANGE, RETRY_AFTER,
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Trust;
@@ -17,19 +17,19 @@ use larkspur_types::{Fingerprint, Time};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::Proxy;
 use crate::ask::{OriginRequester, WholeReply};
 use crate::body::{Chunks, ProxyBody};
 use crate::cache::{Fill, Filled, Object, PartialBody, Unshared};
 use crate::children::Own;
 use crate::flight::{Flight, FlightKey, FlightOutcome};
 use crate::metrics::Unstored;
-use crate::origin::OriginFailure;
+use crate::origin::{OriginFailure, OriginReply};
 use crate::read::ReaderRequest;
 use crate::reply::{self, Response};
 use crate::rules::freshness::{self, Storable};
 use crate::rules::vary::Variant;
 use crate::rules::{conditional, credentials, fields, tags};
+use crate::{Proxy, late_range};
 
 /// How long readers of a URL that could not be shared go straight to the origin, without waiting for each other.
 const UNSHARED_FOR: Duration = Duration::from_secs(30);
@@ -39,13 +39,15 @@ const MAX_KEYS: usize = 2 * larkspur_keys::MAX_TAGS;
 
 static CONDITIONS: [HeaderName; 2] = [IF_MODIFIED_SINCE, IF_NONE_MATCH];
 
-/// What a fetch asks for. A child's request is always sent as it came.
+/// What a fetch asks for. A child's request is sent as it came, except to regain a page.
 #[derive(Clone, Copy, PartialEq)]
 pub enum FetchKind {
     /// The whole page, for its readers and the cache.
     Whole,
     /// The reply is unlikely to be stored, so the reader's own range and conditions go to the origin.
     AsSent,
+    /// A child's request without its validators, since a 304 would leave this shield without the page again.
+    Regain,
 }
 
 pub struct FetchJob {
@@ -89,6 +91,7 @@ impl FetchJob {
         let asker = self.asker();
         let mut answer = match (&self.read.child, self.kind) {
             (None, FetchKind::Whole) => asker.whole().await,
+            (_, FetchKind::Regain) => asker.get(self.read.headers_for_whole()).await.map(Some),
             (Some(_), _) => asker.for_child().await.map(Some),
             (None, _) => asker.as_sent().await.map(Some),
         };
@@ -268,11 +271,7 @@ impl FetchJob {
         (FlightOutcome::Shared { object, origin_status, stored, _fill: fill }, own, arriving)
     }
 
-    async fn keep_to_leader(
-        &self,
-        mut answer: WholeReply,
-        cause: Unstored,
-    ) -> (FlightOutcome, Option<Response>) {
+    async fn keep_to_leader(&self, answer: WholeReply, cause: Unstored) -> (FlightOutcome, Option<Response>) {
         let Self { proxy, read, flight, .. } = self;
         proxy.metrics.unstored(cause).inc();
         let had_credentials = credentials::are_in(&read.headers);
@@ -286,8 +285,11 @@ impl FetchJob {
             !is_failure && (answer.reply.status != StatusCode::NOT_MODIFIED || read.child.is_none());
         // The mark has the next reader's conditions go to the origin, which alone may answer them.
         let has_conditions = !is_as_sent && CONDITIONS.iter().any(|name| read.headers.contains_key(name));
-        let was_in_vain = wants_part || has_conditions || flight.is_joined();
-        let is_marked = is_page && was_in_vain;
+        let was_in_vain =
+            wants_part || has_conditions || flight.is_joined() || self.kind == FetchKind::Regain;
+        // One reader's refusal tells nothing of the page either.
+        let is_for_all = larkspur_policy::displaces(answer.reply.status.into(), CopyStanding::Unpurged);
+        let is_marked = is_page && is_for_all && was_in_vain;
         if is_page {
             self.drop_superseded(answer.reply.status);
         }
@@ -300,34 +302,57 @@ impl FetchJob {
                 proxy.store.mark_unshared(read, Unshared { until, stamp, had_credentials });
             }
         }
-        // Some links work only once, so the reply in hand is used if it will do.
-        if wants_part && !read.can_have_part_of(answer.reply.length) && answer.origin_status == StatusCode::OK
-        {
-            drop(answer);
-            answer = match self.asker().as_sent().await {
-                Ok(answer) => answer,
-                Err(failure) => return (self.failed(failure), None),
-            };
-        }
-        let WholeReply { mut reply, origin_status, renewed, .. } = answer;
-        if read.child.is_none() {
-            fields::take_hidden(&mut reply.headers);
-        }
-        let body = renewed.map_or(ProxyBody::Stream(reply.body), |(_, body)| body);
-        let outcome = if freshness::is_failure(origin_status) {
-            FlightOutcome::Declined { origin_status, retry_after: reply.headers.get(RETRY_AFTER).cloned() }
+        let origin_status = answer.origin_status;
+        let outcome = if is_failure {
+            FlightOutcome::Declined {
+                origin_status,
+                retry_after: answer.reply.headers.get(RETRY_AFTER).cloned(),
+            }
+        } else if self.shows_missing_page(&answer.reply) && proxy.store.mark_missing(read) {
+            FlightOutcome::Void
         } else {
             FlightOutcome::Unshared { origin_status, had_credentials }
         };
-        let response = reply::assemble(reply.status, reply.headers, body);
-        (outcome, Some(self.for_leader(response, &unconditional_range(&read.headers))))
+        let lacks_part = wants_part
+            && origin_status == StatusCode::OK
+            && !late_range::is_at_hand(&read.headers, &answer.reply);
+        let in_hand = self.unstored_response(answer);
+        if !lacks_part {
+            return (outcome, Some(in_hand));
+        }
+        // A page that is only too large is public, so to ask for it again does no harm.
+        let head_start =
+            if matches!(cause, Unstored::Size) { Duration::ZERO } else { late_range::HEAD_START };
+        let asked = async { Ok(self.unstored_response(self.asker().as_sent().await?)) };
+        match late_range::choose(in_hand, head_start, asked).await {
+            Ok(response) => (outcome, Some(response)),
+            Err(failure) => (self.failed(failure), None),
+        }
+    }
+
+    fn unstored_response(&self, WholeReply { mut reply, renewed, .. }: WholeReply) -> Response {
+        if self.read.child.is_none() {
+            fields::take_hidden(&mut reply.headers);
+        }
+        let range = late_range::range_to_cut(&self.read.headers, &reply.headers);
+        let body = renewed.map_or(ProxyBody::Stream(reply.body), |(_, body)| body);
+        self.for_leader(reply::assemble(reply.status, reply.headers, body), &range)
+    }
+
+    /// Whether this is a 304 that has renewed only a child's copy, of a page that this shield could share.
+    fn shows_missing_page(&self, reply: &OriginReply) -> bool {
+        (self.kind, reply.status) == (FetchKind::Whole, StatusCode::NOT_MODIFIED)
+            && self.read.child.is_some()
+            && self.is_confirmed
+            && self.storable(StatusCode::OK, &reply.headers).is_some_and(|it| !it.freshness.is_single_use())
     }
 
     /// The origin has answered, so the copy from before this fetch may be out of date even if none replaces it.
     fn drop_superseded(&self, status: StatusCode) {
         let Self { proxy, read, flight, .. } = self;
+        // A copy that is only on the disk cannot be judged, and may have been purged.
         let standing =
-            proxy.held(read).map_or(CopyStanding::Unpurged, |held| standing(&held, proxy.clock.now()));
+            proxy.held(read).map_or(CopyStanding::Purged, |held| standing(&held, proxy.clock.now()));
         if status != StatusCode::NOT_MODIFIED && !larkspur_policy::displaces(status.into(), standing) {
             return;
         }
@@ -353,23 +378,26 @@ fn standing(held: &Object, now: Time) -> CopyStanding {
     }
 }
 
-/// What the edge may act on in a request whose reply it does not store. A cache judges conditions only against a stored
-/// reply (RFC 9111, section 4.3.2).
-fn unconditional_range(request: &HeaderMap) -> HeaderMap {
-    let range = request.get(RANGE).filter(|_| !request.contains_key(IF_RANGE));
-    HeaderMap::from_iter(range.map(|range| (RANGE, range.clone())))
-}
-
 async fn receive(proxy: &Proxy, read: &ReaderRequest, arriving: Arriving) {
     let Arriving { object, fill, mut source, stored } = arriving;
     // Once the body is whole, it is served as a hit.
     proxy.outlast_crash(read).await;
     let filled = fill.collect(&mut source, || stored && !object.stamp.is_dead()).await;
+    // Otherwise each further range would fetch the page from its start.
+    if matches!(filled, Filled::InTheWay | Filled::Overflowed(_))
+        && read.child.is_none()
+        && read.headers.contains_key(RANGE)
+    {
+        let now = proxy.clock.now();
+        let stamp = proxy.begin_fetch(read, now).finish(object.stamp.keys(), None);
+        let had_credentials = credentials::are_in(&read.headers);
+        proxy.store.mark_unshared(read, Unshared { until: now + UNSHARED_FOR, stamp, had_credentials });
+    }
     let _ =
         object.body.set(if let Filled::Complete(content) = &filled { Some(content.clone()) } else { None });
     match filled {
         Filled::Complete(_) => proxy.store.reweigh(read),
-        Filled::Broken => proxy.store.restore_displaced(read, &object),
+        Filled::Broken | Filled::InTheWay => proxy.store.restore_displaced(read, &object),
         Filled::LateHeaders => {
             proxy.metrics.unstored(Unstored::Tags).inc();
             proxy.store.reweigh(read);

@@ -86,7 +86,8 @@ pub enum FlightOutcome {
         origin_status: StatusCode,
         retry_after: Option<HeaderValue>,
     },
-    /// A 304 for a copy that can no longer be served. Its readers start over.
+    /// A 304 for a copy that can no longer be served, or that only a child has. That child gets it, and other
+    /// readers start over.
     Void,
     Failed {
         failure: OriginFailure,

@@ -21,6 +21,7 @@ mod figures;
 mod flight;
 mod forwarders;
 mod forwarding;
+mod late_range;
 mod memory;
 mod metrics;
 mod miss;

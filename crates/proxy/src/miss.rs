@@ -181,9 +181,10 @@ impl Miss {
 
         let kind = match held {
             None if resource.is_unshared(&read.headers, now) => FetchKind::AsSent,
+            _ if resource.lacks_page() => FetchKind::Regain,
             _ => FetchKind::Whole,
         };
-        let step = if kind != FetchKind::Whole || held.is_some_and(|held| held.freshness.is_single_use()) {
+        let step = if kind == FetchKind::AsSent || held.is_some_and(|held| held.freshness.is_single_use()) {
             gate::ReaderStep::FetchAlone
         } else if let Some(flight) = flights.get(&key) {
             flight.step_for(&mut self.reader, now)
@@ -194,7 +195,7 @@ impl Miss {
             gate::ReaderStep::Join => MissStep::Join(flights[&key].join()),
             gate::ReaderStep::Gather(time) => MissStep::Gather(time),
             gate::ReaderStep::Lead => {
-                let (flight, own) = self.begin(now, Some(key.clone()), FetchKind::Whole);
+                let (flight, own) = self.begin(now, Some(key.clone()), kind);
                 flights.insert(key, Arc::clone(&flight));
                 MissStep::Lead(flight, own)
             }
@@ -284,11 +285,16 @@ impl Miss {
     }
 
     fn take_own(&mut self, outcome: &FlightOutcome, own: Option<Response>) -> Option<Response> {
-        let own = own.map(|own| match outcome {
+        let own = match own {
             // A shared body is fetched at the origin's pace.
-            FlightOutcome::Shared { .. } => own,
-            _ => own.map(|body| self.proxy.slow_readers.watch_reply(self.peer, &self.read, body)),
-        });
+            Some(own) if !matches!(outcome, FlightOutcome::Shared { .. }) => {
+                match self.proxy.slow_readers.admit_reply(self.peer, &self.read, own) {
+                    None => return Some(self.refuse()),
+                    admitted => admitted,
+                }
+            }
+            own => own,
+        };
         match *outcome {
             FlightOutcome::Failed { failure, .. } => Some(self.fail(failure)),
             // A purge that has overtaken the reply will reach the child too, whose own rules then decide.
@@ -362,6 +368,15 @@ impl Miss {
         let (detail, held) = self.proxy.fallback(&self.read, now).filter(|(_, held)| self.may_open(held))?;
         self.reply_from(&held, now, Some(reply::stale(detail, Occasion::Failed)))
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
+    }
+
+    /// The origin has answered, so no stale copy may stand in.
+    fn refuse(&self) -> Response {
+        let forward = self.forward(None);
+        self.describe(
+            forward,
+            sparing_origin(ErrorReply::of(OriginFailure::Overloaded, forward.reason).response()),
+        )
     }
 
     fn fail(&mut self, failure: OriginFailure) -> Response {

@@ -15,7 +15,7 @@ use crate::cache::{CacheKey, Object};
 use crate::children::AdmittedChild;
 use crate::forwarding::{self, Downstream};
 use crate::reply::ErrorReply;
-use crate::rules::{credentials, range};
+use crate::rules::credentials;
 
 /// The host and target, as the reader spelled them.
 pub struct Aim<'a> {
@@ -134,15 +134,6 @@ impl ReaderRequest {
             headers.remove(name);
         }
         headers
-    }
-
-    /// Whether a whole reply of this length, which is not stored, answers the reader's range. To read up to a late part
-    /// could take minutes, and only the origin may judge `If-Range`.
-    pub fn can_have_part_of(&self, length: Option<u64>) -> bool {
-        let can_cut = length.is_some() && !self.headers.contains_key(IF_RANGE);
-        self.headers
-            .get(RANGE)
-            .is_none_or(|it| it == "bytes=0-" || can_cut && range::begins_early(it.as_bytes()))
     }
 
     pub fn disk_name(&self) -> CacheKey {

@@ -93,6 +93,8 @@ pub enum Filled {
     LateHeaders,
     /// The origin failed, or nobody wanted the rest.
     Broken,
+    /// Its readers have left, and its publisher needs the room.
+    InTheWay,
     /// There is no room for this chunk. Give it to [`Fill::relay`].
     Overflowed(Bytes),
 }
@@ -125,6 +127,7 @@ impl Fill {
                         }
                         (FillEnd::Overflowed, Filled::Overflowed(chunk))
                     }
+                    Some(Ok(_)) if is_wanted() => (FillEnd::Broken, Filled::InTheWay),
                     Some(_) => (FillEnd::Broken, Filled::Broken),
                 };
                 (progress.end, filled) = (Some(end), Some(outcome));

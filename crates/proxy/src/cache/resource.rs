@@ -21,6 +21,8 @@ pub struct Resource {
     /// Copies whose bodies are arriving, each with the one to put back if its body breaks off.
     pub(super) displaced: Vec<(Arc<Object>, Arc<Object>)>,
     pub(super) unshared: Option<Arc<Unshared>>,
+    /// The origin has told a child that its copy is current, and no reply has been stored since.
+    pub(super) is_missing: bool,
     /// The disk lacks nothing that is worth writing.
     pub(super) is_saved: bool,
 }
@@ -82,6 +84,11 @@ impl Resource {
 
     pub fn newest(&self) -> Option<&Arc<Object>> {
         self.objects.first()
+    }
+
+    /// Whether a shield should fetch the page whole. Even an old mark shows that this may be in vain.
+    pub fn lacks_page(&self) -> bool {
+        self.is_missing && self.unshared.is_none()
     }
 
     pub fn is_unshared(&self, request: &HeaderMap, now: Time) -> bool {

@@ -100,6 +100,7 @@ impl MemoryCache {
                 let old = resource.select(request).map(|held| resource.displaced_by(held).unwrap_or(held));
                 resource.displaced.extend(old.cloned().map(|old| (Arc::clone(object), old)));
                 resource.replace(request, object);
+                resource.is_missing = false;
                 resource.unshared.take_if(|mark| !mark.had_credentials || !object.variant.is_for_guests());
             }
         });
@@ -128,6 +129,16 @@ impl MemoryCache {
 
     pub fn mark_unshared(&self, read: &ReaderRequest, mark: Unshared) {
         self.update(read, |resource| resource.unshared = Some(Arc::new(mark)));
+    }
+
+    /// Returns whether the next request is to [regain the page](Resource::lacks_page).
+    pub fn mark_missing(&self, read: &ReaderRequest) -> bool {
+        let mut lacks_page = false;
+        self.update(read, |resource| {
+            resource.is_missing = true;
+            lacks_page = resource.lacks_page();
+        });
+        lacks_page
     }
 
     /// Returns the key's entry. If it has none, `from_disk` may give its copies, and whether they are saved.
@@ -174,7 +185,12 @@ impl MemoryCache {
             bytes += displaced.iter().map(|(_, old)| old.bytes()).sum::<usize>();
             match &self.disk {
                 Some(disk) => resource.write_through(held, disk, read),
-                None if resource.objects.is_empty() && resource.unshared.is_none() => return None,
+                None if resource.objects.is_empty()
+                    && resource.unshared.is_none()
+                    && !resource.is_missing =>
+                {
+                    return None;
+                }
                 None => {}
             }
             Some((resource.into(), ENTRY_BYTES + read.key.len() + bytes))

@@ -2,9 +2,6 @@ use std::ops::Range;
 
 use super::fields;
 
-/// To read and drop this much costs a reader little time.
-const MOST_SKIPPED_BYTES: u64 = 1 << 20;
-
 #[derive(Debug, PartialEq)]
 pub enum Part {
     /// Also the answer to several ranges or a malformed one, which a server may ignore.
@@ -20,11 +17,6 @@ pub fn select(header: &[u8], length: u64) -> Part {
         Some(range) if range.is_empty() => Part::Unsatisfiable,
         Some(range) => Part::Bytes(range),
     }
-}
-
-/// Whether the header names one range that begins early in a body of any length.
-pub fn begins_early(header: &[u8]) -> bool {
-    parse(header, u64::MAX).is_some_and(|range| range.start <= MOST_SKIPPED_BYTES)
 }
 
 fn parse(header: &[u8], length: u64) -> Option<Range<u64>> {

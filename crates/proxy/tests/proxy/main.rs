@@ -14,6 +14,7 @@ mod memory;
 mod origins;
 mod outages;
 mod races;
+mod ranges;
 mod requests;
 mod revalidation;
 mod rig;

@@ -6,55 +6,7 @@ use larkspur_proxy::EdgeSettings;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::outages::answer_all;
-use crate::rig::{DATED, FRESH, Got, Rig, patient, tag};
-
-#[tokio::test]
-async fn a_range_request_does_not_use_up_a_link_that_works_once() {
-    let rig = Rig::with(patient()).await;
-    let reader = rig.send("GET", "/film?ticket=1", "Range: bytes=0-");
-    rig.asked().await.reply(200, "Cache-Control: private, no-store", "film").await;
-    let got = answer_all(&rig, vec![reader], 410, "Cache-Control: no-store").await.remove(0);
-    assert_ne!(got.status, 410, "the edge has used up the link");
-    assert_eq!(got.body, "film");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the edge has used up the link")]
-async fn known_issue_a_late_range_uses_up_a_link_that_works_once() {
-    let rig = Rig::with(patient()).await;
-    rig.read("Range: bytes=-2", "/", 200, "Cache-Control: private").await;
-    assert_eq!(rig.metric("origin_requests"), 1, "the edge has used up the link");
-}
-
-#[tokio::test]
-async fn no_answer_to_one_readers_range_is_stored_as_the_page() {
-    for (status, line) in [(200, "Content-Range: 5-6/*"), (404, "")] {
-        let rig = Rig::with(patient()).await;
-        assert!(!rig.read("Range: 5-6", "/new", 200, FRESH).await.1.unwrap().contains("range"));
-        rig.read("Range: bytes=0-", "/", 200, "Cache-Control: private").await;
-        let (_, head) = rig.read("Range: 5-6", "/", status, &format!("{FRESH}\n{line}")).await;
-        assert!(head.unwrap().contains("range"));
-        rig.miss("/", FRESH, "whole").await;
-    }
-}
-
-#[tokio::test]
-async fn readers_of_a_late_range_share_one_fetch() {
-    let rig = Rig::with(patient()).await;
-    let readers = Vec::from_iter((0..5).map(|_| rig.send("GET", "/", "Range: bytes=-4")));
-    rig.until_forwarded(5).await;
-    answer_all(&rig, readers, 200, FRESH).await;
-    assert_eq!(rig.metric("origin_requests"), 1);
-}
-
-#[tokio::test]
-async fn an_early_resume_of_a_page_that_serves_one_reader_gets_its_part() {
-    let (rig, resume) = (Rig::with(patient()).await, "Range: bytes=1-\nIf-Range: \"1\"");
-    assert_eq!(rig.read(resume, "/a", 200, "Cache-Control: no-cache\nETag: \"1\"").await.0.status, 206);
-    let (_, head) = rig.read(resume, "/b", 200, "Cache-Control: private\nETag: \"1\"").await;
-    assert!(head.unwrap().contains("if-range"));
-}
+use crate::rig::{DATED, FRESH, Got, Rig, patient, tag, until};
 
 #[tokio::test]
 async fn a_hang_up_on_one_reader_does_not_fail_those_who_joined_its_fetch() {
@@ -95,6 +47,25 @@ async fn one_readers_403_leaves_the_copy_that_stands_in_for_an_error() {
     rig.miss("/", "Cache-Control: max-age=10, stale-if-error=3600\nAge: 20", "old").await;
     assert_eq!(rig.read("User-Agent: crawler", "/", 403, "").await.0.status, 403);
     assert_eq!(rig.read("User-Agent: browser", "/", 503, "").await.0.body, "old", "the stale copy is gone");
+}
+
+#[tokio::test]
+async fn a_403_ends_a_purged_copy_that_could_not_be_read_from_the_disk_just_then() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = Some(folder.path().into());
+    let rig = Rig::with(EdgeSettings { memory_mib: 16, disk_mib: 100, data, ..patient() }).await;
+    let (headers, page) = ("Cache-Control: max-age=3600, stale-if-error=3600", "x".repeat(1 << 20));
+    rig.miss("/", &format!("{headers}\nSurrogate-Key: t"), &page).await;
+    for other in 1..30 {
+        until(|| rig.metric("disk_writes") == other).await;
+        rig.miss(&format!("/{other}"), headers, &page[..900_000]).await;
+    }
+    rig.purge(tag("t"), true);
+    // So little memory leaves no room to read the record.
+    rig.proxy.fit(usize::MAX);
+    assert_eq!((rig.read("", "/", 403, "").await.0.status, rig.metric("disk_reads")), (403, 0));
+    rig.proxy.fit(0);
+    assert_eq!(rig.read("", "/", 503, "").await.0.status, 503, "the withdrawn page has come back");
 }
 
 #[tokio::test]

@@ -21,9 +21,8 @@ async fn read_through(shield: &Rig, child: &Rig, headers: &str) {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "the shield has not regained the page")]
-async fn known_issue_a_shield_that_lacks_a_page_passes_on_every_childs_revalidation() {
+/// A shield with no copy, and five children whose copies are soft-purged.
+async fn shield_that_lacks_the_page() -> (Rig, Vec<Rig>) {
     let (shield, mut children) = (Rig::with(patient()).await, Vec::new());
     for _ in 0..5 {
         // A child that cannot name its purges fills from the origin, so the shield has no copy.
@@ -34,12 +33,42 @@ async fn known_issue_a_shield_that_lacks_a_page_passes_on_every_childs_revalidat
         children.push(child);
     }
     children.iter().chain([&shield]).for_each(|rig| rig.purge(tag("t"), true));
-    for child in &children {
+    (shield, children)
+}
+
+#[tokio::test]
+async fn a_shield_that_lacks_a_page_regains_it_at_the_second_childs_revalidation() {
+    let (shield, children) = shield_that_lacks_the_page().await;
+    for (child, requests) in children.iter().zip([1, 2, 2, 2, 2]) {
         read_through(&shield, child, FRESH).await;
+        assert_eq!(shield.metric("origin_requests"), requests);
     }
-    // One may answer the first child's question, and one bring the page.
-    let requests = shield.metric("origin_requests");
-    assert!(requests <= 2, "the shield has not regained the page in {requests} requests");
+}
+
+#[tokio::test]
+async fn children_that_revalidate_at_once_share_the_fetch_that_regains_it() {
+    let (shield, children) = shield_that_lacks_the_page().await;
+    let readers = Vec::from_iter(children.iter().map(|child| child.get("/")));
+    shield.until_forwarded(5).await;
+    shield.asked().await.reply(304, FRESH, "").await;
+    let second = shield.asked().await;
+    assert!(!second.head.contains("\nif-"));
+    second.reply(200, FRESH, "page").await;
+    assert!(try_join_all(readers).await.unwrap().iter().all(|got| got.body == "page"));
+    assert_eq!(shield.metric("origin_requests"), 2);
+}
+
+#[tokio::test]
+async fn children_keep_their_validators_once_the_whole_page_has_proved_unfit_to_store() {
+    let (shield, children) = shield_that_lacks_the_page().await;
+    read_through(&shield, &children[0], FRESH).await;
+    read_through(&shield, &children[1], "Cache-Control: private").await;
+    for child in &children[2..] {
+        let (reader, asked) = (child.get("/"), shield.asked().await);
+        assert!(asked.head.contains("\nif-none-match"));
+        asked.reply(304, FRESH, "").await;
+        assert_eq!(reader.await.unwrap().body, "page");
+    }
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use tokio::io::AsyncBufReadExt;
 use tokio::time::timeout;
 
 use crate::connections::{plain_http2, send};
-use crate::rig::{FRESH, Rig};
+use crate::rig::{FRESH, Rig, patient};
 
 #[tokio::test]
 async fn a_post_invalidates_its_page_though_its_reader_has_left() {
@@ -97,4 +97,31 @@ async fn one_connections_unread_replies_give_up_their_fetches() {
         }
         rig.miss("/", FRESH, "page").await;
     }
+}
+
+#[tokio::test]
+async fn a_long_private_download_is_refused_before_its_head_or_may_pause_even_if_memory_runs_short() {
+    let rig = Rig::with(EdgeSettings { max_fetches: 30, ..patient() }).await;
+    let (file, mut paused) = ("x".repeat(2 << 20), Vec::new());
+    for page in 0..15 {
+        let socket = tokio::net::TcpStream::connect(rig.edge).await.unwrap();
+        let (mut reader, connection) = h2::client::handshake(socket).await.unwrap();
+        tokio::spawn(connection);
+        let request = Request::get(format!("http://p0.example/{page}")).body(()).unwrap();
+        let (reply, _) = reader.send_request(request, true).unwrap();
+        let (asked, file) = (rig.asked().await, file.clone());
+        tokio::spawn(async move { asked.reply(200, "Cache-Control: private", &file).await });
+        paused.extend(Some(reply.await.unwrap()).filter(|reply| reply.status() != 503));
+    }
+    rig.proxy.fit(usize::MAX);
+    // The edge looks for unread replies four times in this pause.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    rig.proxy.fit(0);
+    rig.miss("/", FRESH, "page").await;
+    for body in paused.iter_mut().map(|reply| reply.body_mut()) {
+        while let Some(chunk) = body.data().await {
+            body.flow_control().release_capacity(chunk.expect("the download goes on").len()).unwrap();
+        }
+    }
+    assert!((10..15).contains(&paused.len()), "{} have begun", paused.len());
 }
