@@ -342,7 +342,11 @@ impl FetchJob {
     /// Whether this is a 304 that has renewed only a child's copy, of a page that this shield could share.
     fn shows_missing_page(&self, reply: &OriginReply) -> bool {
         (self.kind, reply.status) == (FetchKind::Whole, StatusCode::NOT_MODIFIED)
-            && self.read.child.is_some()
+            && self
+                .read
+                .child
+                .as_ref()
+                .is_some_and(|child| child.demand.terms().max_age != Some(Duration::ZERO))
             && self.is_confirmed
             && self.storable(StatusCode::OK, &reply.headers).is_some_and(|it| !it.freshness.is_single_use())
     }
@@ -364,7 +368,12 @@ impl FetchJob {
     }
 
     fn for_leader(&self, response: Response, request: &HeaderMap) -> Response {
-        if self.read.child.is_some() { response } else { reply::tailor(response, &self.read.method, request) }
+        match (&self.read.child, self.kind) {
+            (None, _) => reply::tailor(response, &self.read.method, request),
+            // A child's config can tell a 200 from the 304 that the origin would have given.
+            (Some(_), FetchKind::Regain) => reply::unless_reader_has(response, request),
+            (Some(_), _) => response,
+        }
     }
 }
 

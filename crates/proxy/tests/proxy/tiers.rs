@@ -54,7 +54,13 @@ async fn children_that_revalidate_at_once_share_the_fetch_that_regains_it() {
     let second = shield.asked().await;
     assert!(!second.head.contains("\nif-"));
     second.reply(200, FRESH, "page").await;
-    assert!(try_join_all(readers).await.unwrap().iter().all(|got| got.body == "page"));
+    for got in try_join_all(readers).await.unwrap() {
+        assert!(
+            got.body == "page" && got.header("cache-status").contains("fwd-status=304"),
+            "{:?}",
+            got.headers
+        );
+    }
     assert_eq!(shield.metric("origin_requests"), 2);
 }
 
