@@ -72,6 +72,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A dropped host empties the cache of the wildcard's owner](dropped-host-empties-wildcard-owners-cache.md)
 - [A failed command was made when a hung disk returned](a-failed-command-was-made-later.md)
 - [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
+- [A few edges let an origin's queue grow again](a-few-edges-let-a-queue-grow-again.md)
 - [A file that was cut short revoked nothing](broken-file-revoked-nothing.md)
 - [A file that was cut short was taken for whole](cut-file-taken-for-whole.md)
 - [A flood's refusals held up other publishers over HTTP/2](refusals-held-up-other-publishers.md)

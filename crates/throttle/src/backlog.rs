@@ -12,12 +12,16 @@ use crate::{Feedback, LEAST_PATIENCE};
 const ROUND: (Duration, u32) = (Duration::from_secs(1), 64);
 const LIMIT_LIFE: Duration = Duration::from_secs(300);
 const PROBE_GAP: Duration = Duration::from_secs(1);
+/// Replies are quick for a shorter time whenever every edge has paused at once.
+const CALM: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct BacklogLimit {
     in_flight: u32,
     /// When the newest request with a reply was sent.
     reached: Time,
+    /// When a reply last showed a queue.
+    last_slow: Time,
     /// When this round began, and `reached` as it was then.
     began: (Time, Time),
     replies: u32,
@@ -50,6 +54,9 @@ impl BacklogLimit {
             Feedback::TimedOut => return,
             _ => (self.reached, self.replies) = (self.reached.max(sent), self.replies + 1),
         }
+        if now - self.reached > PROBE_GAP {
+            self.last_slow = now;
+        }
         let time = now - self.began.0;
         if time < ROUND.0 || self.replies < ROUND.1 {
             return;
@@ -62,7 +69,13 @@ impl BacklogLimit {
             // A full edge refuses readers anyway, so a long queue gains them nothing.
             None => speed < 0.75 && wait > timeout.as_secs_f64() / if self.was_full { 4.0 } else { 1.0 },
             Some((known, since)) => {
-                now - since > LIMIT_LIFE || self.began.1 > since && !(0.5..2.0).contains(&(rate / known))
+                // A pause halves the rate too, but leaves the wait short. So do other edges' requests, but then the wait
+                // grows, shrinks or is near the timeout.
+                let is_just_slow = rate < known / 2.0
+                    && (0.75..1.25).contains(&speed)
+                    && (LEAST_PATIENCE * 2..timeout / 2).contains(&(now - self.reached));
+                let has_recovered = rate > known * 2.0 && now - self.last_slow > CALM;
+                now - since > LIMIT_LIFE || self.began.1 > since && (is_just_slow || has_recovered)
             }
         };
         if wants_change && self.wanted_change {

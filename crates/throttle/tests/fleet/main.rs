@@ -101,23 +101,11 @@ fn assert_queue_stays_short(run: &Run) {
     assert_recovers(run, 120, 3);
 }
 
-fn a_few_edges_at_a_queue(seeds: usize) -> impl Iterator<Item = Run> {
-    runs_of(Fleet { is_zipf: false, ..popular(Origin::Queues, u64::MAX, 120) }, seeds)
-}
-
-/// It happens in about one seed in thirteen, and the test ends at the first.
+/// One edge's pause or flood changes what the others see, and none may take that for the end of the queue.
 #[test]
-#[should_panic(expected = "offered")]
-fn known_issue_a_few_edges_sometimes_let_an_origins_queue_grow_again() {
-    a_few_edges_at_a_queue(300).for_each(|run| assert_queue_stays_short(&run));
-}
-
-#[test]
-fn in_most_seeds_a_few_edges_keep_it_short_and_soon_recover() {
-    let spared =
-        Vec::from_iter(a_few_edges_at_a_queue(12).filter(|run| is_spared_and_busy(run.mean(30..120))));
-    assert!(spared.len() >= 9, "only {} of 12 seeds spare it", spared.len());
-    spared.iter().for_each(|run| assert_recovers(run, 120, 3));
+fn a_few_edges_keep_it_short_and_soon_recover() {
+    runs_of(Fleet { is_zipf: false, ..popular(Origin::Queues, u64::MAX, 120) }, 16)
+        .for_each(|run| assert_queue_stays_short(&run));
 }
 
 #[test]
