@@ -403,6 +403,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
 - [Intakes with slow disks said that they were ready](slow-disks-stay-ready.md)
 - [Jitter passed for a thin link](jitter-passed-for-a-thin-link.md)
+- [Large bodies took memory that was not there](large-bodies-took-memory-that-was-not-there.md)
 - [Letter case decided Greek, Turkish and German tags](letter-case-decided-some-tags.md)
 - [Long reply heads stayed in every connection's memory](long-reply-heads-stayed-in-memory.md)
 - [Lost changes raised no alarm once the restored table had passed the edges' version](lost-changes-behind-a-higher-version.md)

@@ -4,7 +4,6 @@
 //! address is in no label once one of its servers is revoked.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
@@ -12,11 +11,9 @@ use larkspur_credentials::EdgeId;
 use larkspur_publishers::{RevokedEdges, check_edge_name};
 use larkspur_tier::ShieldAddress;
 
-use crate::Proxy;
-
 pub struct Forwarder {
     text: String,
-    address: ShieldAddress,
+    pub address: ShieldAddress,
     servers: Vec<EdgeId>,
     times_left_out: AtomicU64,
 }
@@ -41,7 +38,7 @@ impl Forwarder {
     }
 
     /// A list without this server is out of date or misspelt, so other shields that have it would miss a revocation.
-    fn is_trusted(&self, own: EdgeId, revoked: &RevokedEdges) -> bool {
+    pub fn is_trusted(&self, own: EdgeId, revoked: &RevokedEdges) -> bool {
         let flaw = if self.servers.iter().any(|&server| revoked.contains(server)) {
             "names a revoked server: stop forwarding to that, and then remove its name"
         } else if !self.servers.contains(&own) {
@@ -56,14 +53,5 @@ impl Forwarder {
             );
         }
         false
-    }
-}
-
-impl Proxy {
-    /// The addresses for a label. Ask once the demand is met, so that the table has every revocation that the child's has.
-    pub(crate) fn called_at(&self, own: impl Iterator<Item = SocketAddr>) -> Vec<ShieldAddress> {
-        let (id, table) = (EdgeId(self.keys.read().sender.edge), self.publishers.current());
-        let trusted = self.forwarders.iter().filter(|it| it.is_trusted(id, table.revoked_edges()));
-        own.map(ShieldAddress::from).chain(trusted.map(|it| it.address)).collect()
     }
 }

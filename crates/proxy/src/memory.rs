@@ -18,7 +18,7 @@ use crate::shares::Shares;
 const GROWTH_BYTES_PER_MS: usize = 2 << 20;
 const LEAST_INTERVAL_MS: usize = 5;
 const MOST_INTERVAL_MS: usize = 500;
-/// What the process may grow by before the next look, and so how far below the limit it aims.
+/// What the process may grow by before the next look, and so the least that it aims below the limit.
 const MARGIN_BYTES: usize = LEAST_INTERVAL_MS * GROWTH_BYTES_PER_MS;
 /// Huge pages make hits cheaper, but one byte makes 2 MiB resident. So they end this near to the limit.
 const HUGE_PAGE_MARGIN_BYTES: usize = 128 << 20;
@@ -42,19 +42,22 @@ impl Resident {
 
 /// Starts a thread that calls [`Proxy::fit`] for as long as the process runs.
 pub fn govern(proxy: Arc<Proxy>, workers: Vec<Handle>) -> io::Result<()> {
-    let (resident, limit) = (Resident::open()?, proxy.shares.process - MARGIN_BYTES);
+    let Shares { process, largest_body, .. } = proxy.shares;
+    // A body is admitted only into memory that is free, so copies leave room for the largest.
+    let margin = MARGIN_BYTES.max(largest_body + largest_body / 8);
+    let (resident, limit) = (Resident::open()?, process - margin);
     let watch = move || {
         loop {
-            let mut bytes = resident.bytes();
+            let bytes = resident.bytes();
             let mut interval_ms = limit.saturating_sub(bytes) / GROWTH_BYTES_PER_MS;
             if bytes > limit {
                 release_free_pages(&workers);
-                (bytes, interval_ms) = (resident.bytes(), 0);
+                interval_ms = 0;
             }
             if bytes + HUGE_PAGE_MARGIN_BYTES > limit {
                 let _ = rustix::thread::disable_transparent_huge_pages(true);
             }
-            proxy.fit(bytes + MARGIN_BYTES);
+            proxy.fit(proxy.budget.headroom.measure(process, || resident.bytes()) + margin);
             std::thread::sleep(Duration::from_millis(
                 interval_ms.clamp(LEAST_INTERVAL_MS, MOST_INTERVAL_MS) as u64
             ));

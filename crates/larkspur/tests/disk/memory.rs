@@ -77,7 +77,7 @@ fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000
         }
     });
     println!("{} MiB at the peak, in {:?}", rig.peak_mib(), began.elapsed());
-    assert!(rig.peak_mib() <= MEMORY_MIB * 115 / 100);
+    assert!(rig.peak_mib() <= MEMORY_MIB * 105 / 100);
 }
 
 #[test]

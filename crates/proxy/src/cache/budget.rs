@@ -8,6 +8,7 @@ use larkspur_service::pool::{FairPool, PoolShare};
 use larkspur_types::Fingerprint;
 use parking_lot::Mutex;
 
+use super::headroom::{BodyHeadroom, Promise};
 use crate::shares::Shares;
 
 /// Up to this size a body costs a slow reader's connection no more than its buffers do.
@@ -20,6 +21,7 @@ pub struct MemoryBudget {
     max_object_bytes: usize,
     pub arriving: FairPool<Fingerprint>,
     pub lingering: FairPool<Fingerprint>,
+    pub headroom: BodyHeadroom,
 }
 
 impl MemoryBudget {
@@ -28,6 +30,7 @@ impl MemoryBudget {
             max_object_bytes: shares.largest_body,
             arriving: FairPool::new(shares.arriving_bodies),
             lingering: FairPool::new(shares.lingering_bodies),
+            headroom: BodyHeadroom::default(),
         }
     }
 
@@ -38,6 +41,8 @@ impl MemoryBudget {
             bytes: Vec::new(),
             max_bytes: self.max_object_bytes,
             leases: Some((self.arriving.open(publisher), self.lingering.open(publisher))),
+            headroom: self.headroom.clone(),
+            promises: Vec::new(),
         };
         partial.reserve(length.unwrap_or(0).try_into().ok()?).then_some(partial)
     }
@@ -54,22 +59,27 @@ impl MemoryBudget {
             return Some(BodyLoan::default());
         }
         let (mut share, mut polls) = (self.lingering.open(publisher), 0..LENDING_POLLS);
-        while !(share.has_room(size) && share.grow(size)) {
+        loop {
+            if share.has_room(size)
+                && let Some(promise) = self.headroom.promise(size)
+                && share.grow(size)
+            {
+                return Some(BodyLoan(Some((share, promise))));
+            }
             polls.next()?;
             tokio::time::sleep(LENDING_POLL).await;
         }
-        Some(BodyLoan(Some(share)))
     }
 }
 
 /// See [`MemoryBudget::lend`]. A small body needs no share.
 #[derive(Default)]
-pub struct BodyLoan(Option<PoolShare<Fingerprint>>);
+pub struct BodyLoan(Option<(PoolShare<Fingerprint>, Promise)>);
 
 impl BodyLoan {
     /// False once evictions have overdrawn the pool, or it has shrunk.
     pub fn is_covered(&self) -> bool {
-        self.0.as_ref().is_none_or(|share| share.has_room(0))
+        self.0.as_ref().is_none_or(|(share, _)| share.has_room(0))
     }
 }
 
@@ -79,6 +89,8 @@ pub struct PartialBody {
     max_bytes: usize,
     /// For arriving and for lingering, until the body is whole.
     leases: Option<(PoolShare<Fingerprint>, PoolShare<Fingerprint>)>,
+    headroom: BodyHeadroom,
+    promises: Vec<Promise>,
 }
 
 impl PartialBody {
@@ -110,6 +122,7 @@ impl PartialBody {
         if bytes.len() < bytes.capacity() {
             bytes = bytes.clone();
         }
+        self.promises.clear();
         let lingering = self.leases.take().map(|(_, lingering)| lingering);
         WholeBody::new(bytes, || lingering)
     }
@@ -122,9 +135,11 @@ impl PartialBody {
     fn reserve(&mut self, size: usize) -> bool {
         let Some((arriving, lingering)) = &mut self.leases else { return false };
         let more = size - arriving.amount();
+        let mut promise = || self.headroom.promise(more).map(|promise| self.promises.push(promise)).is_some();
         size <= self.max_bytes
             && (size <= SMALL_BYTES || lingering.has_room(size))
             && arriving.has_room(more + size / 2)
+            && (size <= SMALL_BYTES || promise())
             && arriving.grow(more)
     }
 }

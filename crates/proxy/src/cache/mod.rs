@@ -3,6 +3,7 @@
 mod budget;
 mod fifo;
 mod fill;
+mod headroom;
 mod object;
 mod resource;
 mod store;

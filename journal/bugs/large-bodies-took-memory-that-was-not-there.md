@@ -1,0 +1,15 @@
+# Large bodies took memory that was not there
+
+**Found by** the ignored test of 12,000 publishers, large downloads and 40,000 purges a second.
+
+**How it showed.** An edge of 192 MiB peaked at 224 and 213 in two whole runs.
+
+**Cause.** A count of live allocations showed up to 13 bodies of 7 MiB. While the process was under its limit, bodies had their full shares, however little was left. Each burst took them before the next measurement.
+
+**Fix.** A body over 64 KiB is admitted only into what the last measurement left free, less what has been promised since. Copies leave room for the largest body. To turn off huge pages or the allocator's delay did not help, at 208 and 236 MiB.
+
+**What remains.** The test goes by the kernel's peak of resident pages. No cgroup caps the process, so socket buffers are not counted.
+
+**Cost.** An edge that is at its limit keeps up to 7% of it free. In a burst there, some large bodies are passed on and not stored.
+
+**Test.** `bodies_from_the_origin_and_the_disk_together_…` in `crates/proxy/src/cache/headroom.rs`, and that ignored one in `crates/larkspur/tests/disk/memory.rs`.
