@@ -196,6 +196,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A repeated removal was called in force while an edge asked the former origin](repeated-removal-is-in-force-too-early.md)
 - [A repeated request that had changed nothing undid a later change](needless-request-undoes-a-later-change.md)
 - [A repeated undrain got 404](a-repeated-undrain-got-404.md)
+- [A report left out its tuning, and its hits disagreed with its chart](a-report-left-out-its-tuning.md)
 - [A report's pooled figures were better than its own rows](a-report-flattered-itself.md)
 - [A request that an intake had never read passed for a finished one](a-missing-request-passed-for-a-finished-one.md)
 - [A restart emptied a cache whose landmark no living intake had](a-landmark-that-no-intake-had.md)
@@ -401,6 +402,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [In nginx, an unrelated `set` made a purge drop queries](an-unrelated-set-made-a-purge-drop-queries.md)
 - [In nginx, signed URLs escaped the purge of their path](signed-urls-escaped-the-purge-of-their-path.md)
 - [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
+- [Intakes forgot silent servers, and then said that all was well](intakes-forgot-silent-servers.md)
 - [Intakes with slow disks said that they were ready](slow-disks-stay-ready.md)
 - [Jitter passed for a thin link](jitter-passed-for-a-thin-link.md)
 - [Large bodies took memory that was not there](large-bodies-took-memory-that-was-not-there.md)
@@ -488,6 +490,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The hold after lost disks spoke of a restore](lost-disks-were-called-a-restore.md)
 - [The lab's `saved` asked for too few disks](saved-counted-too-few-voters.md)
 - [The live page counted a joining intake as a voter](the-page-counted-a-joiner-as-a-voter.md)
+- [The live page guessed what readers get](the-page-guessed-what-readers-get.md)
 - [The loss of an intake cost the history half of a burst](history-lost-half-of-a-burst.md)
 - [The manual's line for ESI at children gave readers the raw template](the-manuals-line-for-esi-gave-raw-templates.md)
 - [The plugin broke a request that `s3_auth` had signed](the-plugin-broke-a-signed-request.md)
@@ -564,6 +567,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [`larkspur_url` gave 502 in front of a cache](larkspur-url-gave-502-before-a-cache.md)
 - [`larkspur_url` with a scheme named no page](larkspur-url-with-a-scheme-named-no-page.md)
 - [`publisher push` and `add` said "in force everywhere" while an edge asked the former origin](push-did-not-wait-for-an-origin.md)
+- [`status` blamed an untouched file, and called a barred server confirmed](status-blamed-an-untouched-file.md)
 - [`status` could exit 0 before the others had said what they hold](status-exits-0-after-a-change-of-keepers.md)
 - [`status` exited 0 before the history's copy had caught up](status-exited-0-before-the-history-caught-up.md)
 - [`status` exited 0 for an empty intake whose link to its keeper was cut](status-exits-0-beside-a-cut-link.md)

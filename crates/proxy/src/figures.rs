@@ -89,11 +89,8 @@ impl Proxy {
             MetricValue::CountByReason(counts) => counts.into_iter().collect(),
         };
         let figures = self.figures().into_iter().map(|figure| (figure.name.to_owned(), value(figure.value)));
-        let refuses = (
-            larkspur_service::REFUSES_READS.to_owned(),
-            (!self.origin_lease.is_valid(self.clock.now()) && !self.gate.is_confirmed(self.clock.now()))
-                .into(),
-        );
+        let refuses =
+            (larkspur_service::REFUSES_READS.to_owned(), (!self.may_ask_origins(self.clock.now())).into());
         let serving = ("gate_serving".to_owned(), self.gate.is_confirmed(self.clock.now()).into());
         figures.chain([refuses, serving]).collect::<Map<_, _>>().into()
     }

@@ -129,7 +129,7 @@ impl Proxy {
     }
 
     /// Ask before reading the table, which is then no older than the leases.
-    fn may_ask_origins(&self, now: Time) -> bool {
+    pub(crate) fn may_ask_origins(&self, now: Time) -> bool {
         self.origin_lease.is_valid(now) || self.gate.is_confirmed(now)
     }
 
