@@ -28,9 +28,13 @@ pub struct Branch {
 }
 
 impl Branch {
-    /// The branch that this process begins by a skip to `since`.
+    /// The branch that this process begins by a skip to `since`. A purge's ID has only 16 bits of the name, so those
+    /// differ from each earlier name that it knows, under which forgotten epochs may have gone on.
     pub fn skip(self, since: u32, incarnation: u64) -> Self {
-        Self { since, name: name(since, incarnation), parent: self.name }
+        let is_new =
+            |name: &u32| [0, self.name, self.parent].iter().all(|&known| known as u16 != *name as u16);
+        let mut names = (0..).map(|draw| name(since, incarnation.wrapping_add(draw)));
+        Self { since, name: names.find(is_new).expect("the draws never end"), parent: self.name }
     }
 }
 
@@ -65,5 +69,28 @@ impl Fence {
         } else {
             high
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn short_names(parent: Branch) -> impl Iterator<Item = u16> {
+        (0..500_000).map(move |incarnation| parent.skip(20, incarnation).name as u16)
+    }
+
+    #[test]
+    fn no_branch_shares_its_short_name_with_the_one_that_it_left() {
+        let parent = Branch::default().skip(10, 1);
+        assert!(short_names(parent).all(|name| name != 0 && name != parent.name as u16));
+    }
+
+    /// Neither process knows of the other's skip.
+    #[test]
+    #[should_panic(expected = "two branches give the same IDs")]
+    fn known_issue_two_skips_from_one_branch_can_share_a_short_name() {
+        let first = Branch::default().skip(20, 1 << 40).name as u16;
+        assert!(short_names(Branch::default()).all(|name| name != first), "two branches give the same IDs");
     }
 }
