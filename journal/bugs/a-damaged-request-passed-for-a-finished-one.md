@@ -11,6 +11,6 @@
 **Failed attempts.** At first the intake only read the chunk again. Its chunk worker was idle and fetched nothing, so the same damage on each intake in turn lost the request. The read now wakes the worker.
 The mark of finished requests could also pass a hole that was slow to be mended, and the replacement was then ignored. That showed once the test held the mending back. The mark now waits for it.
 
-**What is left.** A request whose frame rots in every log at once is lost. Its receipt stays at `first`.
+**What is left.** A request whose frame rots in every log at once was [lost until later](a-request-that-rotted-everywhere-was-lost.md).
 
 **Tests.** `a_request_that_a_start_cannot_read_has_no_false_receipt_and_is_fetched_again`, and the rule `DamagedIsUnread` in the model.

@@ -19,7 +19,10 @@ Chicago is `voting` at its old address, on its old data folder. The command said
 
 **A first try** let an intake join only at the address that the operator gave. Seed 10 of the simulator's random faults showed that this locked out the replacement of a joining intake.
 
-**What remains.** The old machine can still take the place if it runs 0.5.0, or if it restarts after the list of intakes has grown as well.
-A script also showed that one which restarts after its successor has voted takes the place while that successor is down, as a replaced machine does.
+**A second fix.** One that restarted after its successor had voted still took the place while that was down. The successor's higher mileage made its disk pass for an empty one.
+So did one that was down through both changes, or that restarted after the roster had grown. The intake now goes by the mileage that it started with, and takes a new address under other voters for a successor's.
+It stores that finding in its log, in place of the former roster. A replaced machine that returns after any change of voters therefore needs an empty folder too.
 
-**Tests.** `a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city` and `a_joining_intake_may_be_replaced_at_another_address`.
+**What remains.** The old machine can still take the place if it runs 0.5.0.
+
+**Tests.** `a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city`, `a_removed_intake_that_starts_again_…` and `a_joining_intake_may_be_replaced_at_another_address`.

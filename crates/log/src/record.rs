@@ -55,6 +55,11 @@ pub enum LogRecord<'a> {
     Coverage(Vec<(u8, Span)>, Vec<(u8, u16, Position)>),
     /// Follows each state: [`Marks::orphans`] and [`Marks::has_lost_log`]. Releases up to 0.5.0 wrote none.
     Owed(Vec<(u8, Span)>, bool),
+    /// Follows each `Owed`. Until there is a branch, only this says whether a sweep is owed.
+    Standing {
+        owes_sweep: bool,
+        has_successor: bool,
+    },
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.

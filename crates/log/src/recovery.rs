@@ -266,6 +266,10 @@ impl Recovered {
                 LogRecord::Owed(orphans, has_lost_log) => {
                     (self.stored.marks.orphans, self.stored.marks.has_lost_log) = (orphans, has_lost_log)
                 }
+                LogRecord::Standing { owes_sweep, has_successor } => {
+                    (self.stored.marks.owes_sweep, self.stored.marks.has_successor) =
+                        (owes_sweep, has_successor)
+                }
                 LogRecord::Network(network) => self.stored.marks.network = network,
             }
         }
@@ -299,6 +303,7 @@ impl Recovered {
         (self.stored.marks.owes_sweep, self.stored.marks.repeated) = (earlier.owes_sweep, earlier.repeated);
         (self.stored.marks.unread, self.stored.marks.left_branches) = (earlier.unread, earlier.left_branches);
         (self.stored.marks.orphans, self.stored.marks.has_lost_log) = (earlier.orphans, earlier.has_lost_log);
+        self.stored.marks.has_successor = earlier.has_successor;
         for (fence, earlier) in self.stored.marks.fences.iter_mut().zip(&earlier.fences) {
             fence.branch = earlier.branch;
         }

@@ -423,6 +423,8 @@ impl Log {
                 encoder.push(&LogRecord::Repeated(self.state.marks.repeated.clone().into()));
                 encoder
                     .push(&LogRecord::Owed(self.state.marks.orphans.clone(), self.state.marks.has_lost_log));
+                let larkspur_protocol::Marks { owes_sweep, has_successor, .. } = self.state.marks;
+                encoder.push(&LogRecord::Standing { owes_sweep, has_successor });
             }
             let larkspur_protocol::Marks { unread, left_branches, .. } = &self.state.marks;
             if !unread.is_empty() || !left_branches.is_empty() {

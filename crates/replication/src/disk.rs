@@ -78,6 +78,9 @@ pub struct Marks {
     /// The log has been empty, old or damaged, and the intake has not heard from every voter since.
     #[serde(skip)]
     pub has_lost_log: bool,
+    /// The intake was removed, and its city has been added again at another address.
+    #[serde(skip)]
+    pub has_successor: bool,
     /// The log drops nothing beyond these, since something may be owed for it. It is not stored.
     #[serde(skip)]
     pub unneeded: Option<Positions>,
@@ -103,6 +106,7 @@ impl Marks {
             left_branches: Vec::new(),
             orphans: Vec::new(),
             has_lost_log: false,
+            has_successor: false,
             unneeded: None,
             is_cut_off: false,
         }

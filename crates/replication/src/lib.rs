@@ -52,7 +52,7 @@ mod writer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_base::timing::{FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
+use larkspur_base::timing::{FIRST_RELEASE_WAIT, FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, NetworkId, Roster, Standing};
 use larkspur_frame::Frame;
 use larkspur_streams::Streams;
@@ -92,8 +92,12 @@ pub struct Replication {
     roster: Option<Arc<Roster>>,
     /// Whether the roster has no place for this process.
     is_unlisted: bool,
-    /// Whether it was removed, and its city has been added again at another address.
+    /// See [`Marks::has_successor`].
     has_successor: bool,
+    /// Whether its disk had voted before this process. A successor's higher mileage does not undo that.
+    had_served: bool,
+    /// It opens no epoch sooner, so that the wait which follows outlasts an earlier release's leases.
+    opens_from: Time,
     network: NetworkId,
     /// See [`NetworkMarks::leaps`].
     leaps: u32,
@@ -155,6 +159,10 @@ impl Replication {
         let (marks, intakes) = ((stored.marks.fences.clone(), homes), stored.held.len());
         let synced = stored.held.iter().map(SpanSet::prefix).collect();
         let mut mileages = stored.marks.mileages;
+        // Release 0.1.0 kept no network, no table and no time of its last vote.
+        let is_of_first_release = !stored.is_blank()
+            && logs_network.or(tables_network).is_none()
+            && stored.marks.voted_at.is_none();
         mileages.check_table(own.index, table.committed.version);
         let mut quorum =
             Quorum::new(own.index, config.roster.voters(), config.incarnation, marks, (synced, table));
@@ -169,7 +177,9 @@ impl Replication {
             leaps,
             roster: stored.marks.roster.clone().filter(|roster| roster.voters() == config.roster.voters()),
             is_unlisted: false,
-            has_successor: false,
+            has_successor: stored.marks.has_successor,
+            had_served: !stored.marks.mileages.is_outdated(own.index),
+            opens_from: if is_of_first_release { now + FIRST_RELEASE_WAIT } else { now },
             birth: Birth::new(now, own, stored.is_blank(), tables_network),
             is_outlived: false,
             quorum,
@@ -213,21 +223,26 @@ impl Replication {
     pub fn follow_roster(&mut self, config: &Config) {
         let (roster, intakes) = (&config.roster, config.roster.members.len());
         let standing_in = |roster: &Roster| roster.standing_of(self.index, &config.city.name);
-        let is_added_again = matches!(
-            (self.roster.as_deref().map(standing_in), standing_in(roster)),
-            (Some(Standing::Voting), Standing::Joining)
-                | (Some(Standing::Leaving | Standing::Removed), Standing::Joining | Standing::Voting)
-        );
-        let is_elsewhere = roster.find(&config.city.name).is_some_and(|(_, it)| it.address != config.address);
+        let is_elsewhere = |roster: &Roster| {
+            roster.find(&config.city.name).is_some_and(|(_, it)| it.address != config.address)
+        };
+        let is_added_again = self.roster.as_deref().is_some_and(|former| {
+            match (standing_in(former), standing_in(roster)) {
+                // It may have been down through both changes.
+                (Standing::Voting, Standing::Voting) => {
+                    !is_elsewhere(former) && former.voters() != roster.voters()
+                }
+                (Standing::Joining, _) | (_, Standing::Leaving | Standing::Removed) => false,
+                _ => true,
+            }
+        });
         // An empty disk at another address is a replacement.
-        self.has_successor =
-            is_elsewhere && (self.has_successor || is_added_again && self.has_ever_recovered());
+        let has_served = self.had_served || self.has_ever_recovered();
+        self.has_successor = is_elsewhere(roster) && (self.has_successor || is_added_again && has_served);
         self.is_unlisted = standing_in(roster) == Standing::Removed || self.has_successor;
-        // The former roster tells the next process the same, but the log needs one that has every stream.
-        let keeps_former = self.has_successor && intakes == self.quorum.fences().len();
         // The first is kept too, since the config may be given an `index` in its place.
         let is_tried = self.has_ever_recovered() && !roster.is_unknown();
-        if !keeps_former && (roster.version > 0 || is_tried || roster.voters() != self.quorum.voters()) {
+        if roster.version > 0 || is_tried || roster.voters() != self.quorum.voters() {
             self.roster = Some(Arc::new(roster.clone()));
         }
         self.quorum.widen(intakes);
@@ -426,6 +441,7 @@ impl Replication {
             self.repeats.refuse(refusal, settle);
         }
         let may_open = phase == Phase::Recovering
+            && self.opens_from <= now
             && self.guard.allows_opening(now, &self.quorum)
             && self.patience.allows_opening(now, &self.quorum);
         let was_outdated = self.quorum.is_outdated();
@@ -486,6 +502,7 @@ impl Replication {
             left_branches: self.repeats.coverage.left_branches.clone(),
             orphans: self.orphans.owed.clone(),
             has_lost_log: self.repeats.has_lost_log,
+            has_successor: self.has_successor,
             unneeded: Some(self.unneeded()),
             is_cut_off: !(self.has_majority && self.is_recovered()),
         };
@@ -610,7 +627,9 @@ impl Replication {
         self.backfill.mend_damage(now, &self.quorum, replacement, &mut self.writer);
         if let Some(lost) = self.guard.beyond_mending(now, &self.quorum) {
             self.backfill.give_up(&lost);
+            self.quorum.owes_sweep |= !self.repeats.finished().covers(&lost);
         }
+        self.sweep_for_damage();
     }
 
     /// A peer that does not answer counts as near, so that nothing is slowed for it.

@@ -6,7 +6,7 @@
 use larkspur_base::Network;
 use larkspur_frame::Frame;
 use larkspur_types::position::Positions;
-use larkspur_types::span::SpanSet;
+use larkspur_types::span::{Span, SpanSet};
 use larkspur_types::{Purge, Time};
 use larkspur_wire::{ChunkName, Context};
 
@@ -95,6 +95,19 @@ impl Replication {
     /// The chunks that may hold a request and could not be read, when it is time to ask peers for them.
     pub fn take_damaged(&mut self, now: Time) -> Vec<ChunkName> {
         self.repeats.recall.take_damaged(now, self.writer.discarded(), self.quorum.synced())
+    }
+
+    /// Damaged frames that no peer can supply may have asked for repeats, which only a sweep stands in for. Call it before
+    /// the write that gives them up, so that the debt is saved with it.
+    pub(crate) fn sweep_for_damage(&mut self) {
+        let given_up = self.backfill.given_up();
+        let is_lost = |(stream, hole): (u8, Span)| hole.after < given_up[usize::from(stream)];
+        if self.repeats.recall.damage(self.writer.discarded()).any(is_lost) && !self.quorum.owes_sweep {
+            (self.quorum.owes_sweep, self.repeats.has_lost_log) = (true, true);
+            if self.is_recovered() {
+                self.quorum.give_way(self.quorum.epoch());
+            }
+        }
     }
 
     /// See [`Marks::unneeded`].

@@ -49,6 +49,11 @@ impl LogRecall {
         streams.flat_map(|(stream, unseen)| unseen.spans().map(move |span| (stream, span)))
     }
 
+    /// The holes that the log has not dropped, and that a peer may yet mend.
+    pub fn damage(&self, discarded: &Positions) -> impl Iterator<Item = (u8, Span)> {
+        self.holes().filter(|&(stream, hole)| hole.through > discarded[usize::from(stream)])
+    }
+
     /// From time to time, the holes that peers should be asked for. That ends when each is mended or given up.
     pub fn take_damaged(&mut self, now: Time, discarded: &Positions, synced: &Positions) -> Vec<ChunkName> {
         if now < self.next_search || !self.walk.is_over() {

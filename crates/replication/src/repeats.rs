@@ -120,9 +120,9 @@ impl Repeats {
         &self.finished
     }
 
-    /// How far the log may drop each stream. What has yet to be read may hold any request.
+    /// How far the log may drop each stream. What has yet to be read or mended may hold any request.
     pub(super) fn unneeded(&self) -> Positions {
-        let mut unneeded = self.waiting.unneeded();
+        let mut unneeded = Marks::before(&Vec::from_iter(self.recall.holes()), self.waiting.unneeded());
         if !self.recall.walk.is_over() {
             unneeded.lower_to(&self.finished);
         }
@@ -337,6 +337,7 @@ impl Repeats {
         }
         let has_handed_over = self.is_all_copied
             && !self.has_lost_log
+            && self.recall.holes().next().is_none()
             && self.abreast.as_ref().is_some_and(|(_, synced)| quorum.saved().covers(synced));
         for &request in &self.waiting.sweeps {
             if self.words.waive(request) {

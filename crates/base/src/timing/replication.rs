@@ -58,6 +58,9 @@ pub const SAVE_TIMEOUT: Duration = secs(2);
 // A request is refused before its frames are written off.
 fits!(SAVE_TIMEOUT => INTAKE_DOWN_AFTER);
 
+/// A lease of release 0.1.0 lasts the whole bound. It takes so much longer to wait out than one of today's.
+pub const FIRST_RELEASE_WAIT: Duration = ms(3600);
+
 // ---- Repeats ----
 
 pub const LONGEST_REPEAT_WAIT_S: u16 = 3600;

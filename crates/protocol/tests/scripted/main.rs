@@ -12,6 +12,7 @@ mod counts;
 mod couriers;
 mod damaged_logs;
 mod events;
+mod first_release;
 mod forgotten_epochs;
 mod framing;
 mod frozen;

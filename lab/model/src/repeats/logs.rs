@@ -8,7 +8,7 @@ use stateright::{Model, Property};
 use super::{FINISHES, INTAKES};
 
 pub const COVERS_ONLY_WHAT_CAME: &str = "a receipt covers a repeat only once edges have it";
-pub const IS_KNOWN: &str = "until its repeat is saved, some intake or log has each request";
+pub const IS_KNOWN: &str = "until its repeat is saved, some intake or log has each request, or owes a sweep";
 
 const BRANCHES: usize = 2;
 
@@ -21,6 +21,8 @@ pub enum LogRule {
     KeptUntilCopied,
     /// A start concludes nothing about a frame that it cannot read.
     DamagedIsUnread,
+    /// A log that gives up a damaged frame saves, in the same write, that it owes a sweep.
+    SweptIfGivenUp,
     /// A start concludes nothing about what its log has dropped.
     DroppedIsUnread,
     /// An intake concludes nothing about a branch that it has not followed.
@@ -50,8 +52,9 @@ pub struct Memos {
     readers: [Reader; INTAKES],
     copied: [bool; BRANCHES],
     repeated: [bool; BRANCHES],
-    /// The one log in which the request's frame has rotted.
-    damaged: Option<usize>,
+    /// The logs in which the request's frame has rotted.
+    damaged: [bool; INTAKES],
+    owes_sweep: bool,
 }
 
 impl Memos {
@@ -69,6 +72,7 @@ impl Memos {
 pub enum LogAction {
     Drop(usize),
     Damage(usize),
+    GiveUp(usize),
     Restart(usize),
     Copy(usize, usize),
     ReadCopy(usize, usize),
@@ -97,7 +101,8 @@ impl Logs {
                 memos.copied[request] || memos.repeated[request] || !rules.into_iter().all(|it| self.has(it))
             }
             // A request of a forgotten branch may be in one log only, so that one fault more loses it.
-            LogAction::Damage(_) => memos.damaged.is_none() && !memos.has_forked(),
+            LogAction::Damage(_) => !memos.has_forked(),
+            LogAction::GiveUp(own) => memos.readers[own].started_with_damage,
             LogAction::Restart(_) => true,
             LogAction::Copy(own, request) => {
                 self.has(LogRule::CopiedForward) && memos.readers[own].waiting[request]
@@ -126,7 +131,7 @@ impl Model for Logs {
     fn actions(&self, memos: &Memos, actions: &mut Vec<LogAction>) {
         use LogAction::*;
         for own in 0..INTAKES {
-            actions.extend([Drop(own), Damage(own), Restart(own)]);
+            actions.extend([Drop(own), Damage(own), GiveUp(own), Restart(own)]);
             for request in memos.requests() {
                 actions.extend([Copy, ReadCopy, Repeat, Forget].map(|action| action(own, request)));
             }
@@ -138,11 +143,15 @@ impl Model for Logs {
         let mut next = memos.clone();
         match action {
             LogAction::Drop(own) => next.readers[own].has_dropped = true,
-            LogAction::Damage(own) => next.damaged = Some(own),
+            LogAction::Damage(own) => next.damaged[own] = true,
+            LogAction::GiveUp(own) => {
+                next.readers[own].has_dropped = true;
+                next.owes_sweep |= self.has(LogRule::SweptIfGivenUp);
+            }
             LogAction::Restart(own) => {
                 let reader = &mut next.readers[own];
                 (reader.waiting, reader.witnessed) = (memos.copied, [false; BRANCHES]);
-                reader.started_with_damage = memos.damaged == Some(own);
+                reader.started_with_damage = memos.damaged[own];
                 reader.waiting[reader.branch] |= !reader.has_dropped && !reader.started_with_damage;
                 reader.started_after_dropping = reader.has_dropped;
             }
@@ -165,13 +174,9 @@ impl Model for Logs {
             }),
             Property::<Self>::always(IS_KNOWN, |_, memos| {
                 memos.requests().all(|request| {
-                    let has_it = |(own, it): (usize, &Reader)| {
-                        it.waiting[request]
-                            || it.branch == request && !it.has_dropped && memos.damaged != Some(own)
-                    };
-                    memos.repeated[request]
-                        || memos.copied[request]
-                        || memos.readers.iter().enumerate().any(has_it)
+                    // A damaged frame is sought from peers until it is given up.
+                    let has_it = |it: &Reader| it.waiting[request] || it.branch == request && !it.has_dropped;
+                    memos.repeated[request] || memos.copied[request] || memos.readers.iter().any(has_it)
                 })
             }),
             Property::<Self>::sometimes(FINISHES, |logs, memos| {

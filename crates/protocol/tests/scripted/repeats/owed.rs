@@ -198,3 +198,46 @@ fn a_later_sweep_stands_in_even_if_both_disks_are_replaced_at_once() {
     assert!(all_accept(&net, 0..3));
     assert!(second_sweeps(&net, edge).last() > Some(&repeat.due), "nothing stands in for the second purge");
 }
+
+/// A start notices damage to the newest segment at once, and to an older one only when it reads the frame.
+#[test]
+fn a_later_sweep_stands_in_for_a_request_that_is_damaged_in_every_log() {
+    for is_noticed_at_once in [false, true] {
+        let (mut net, edge) = network(3);
+        net.checks_promises = false;
+        let repeat = Repeat::ask(&mut net, 0, 45);
+        net.run_with_purges(secs(2), 0, ms(20));
+        net.run(secs(2));
+        let damage = |net: &mut Net, intake: NodeId| {
+            net[intake].host.disk.frames.retain(|it| (it.stream, it.position) != (0, repeat.id.position))
+        };
+        (0..3).for_each(|intake| net.crash(intake));
+        // The edge's memory would mend the logs.
+        let bookmark = net[edge].edge().unwrap().bookmark();
+        net.resume(edge, bookmark);
+        for intake in 0..3 {
+            if is_noticed_at_once {
+                damage(&mut net, intake);
+            }
+            net.restart_process(intake);
+            damage(&mut net, intake);
+        }
+        net.run_while(secs(100), |net| !net.ids().any(|node| repeat.is_done_at(net, node)));
+        assert!(all_accept(&net, 0..3) && (0..3).all(|intake| net.takes_tokens(intake)));
+        let is_stood_in_for = second_sweeps(&net, edge).last() > Some(&repeat.due);
+        assert!(is_stood_in_for, "the second purge is lost. Noticed at once: {is_noticed_at_once}");
+        assert!(net.is_serving(edge) && net[edge].host.last_resorts().is_empty());
+    }
+}
+
+#[test]
+fn after_a_fork_a_receipt_outlives_a_new_disk_at_one_intake_and_a_power_cut_at_the_others() {
+    let (mut net, edge, [forgotten, _]) = super::fork([20, 1], ms(100));
+    net.restart(1);
+    net.run_until(secs(80), |net| (0..3).all(|intake| forgotten.is_done_at(net, intake)));
+    net.run(secs(2));
+    net.crash(1);
+    net[1].host.disk = Disk::empty(3);
+    (0..3).for_each(|intake| net.restart(intake));
+    forgotten.finish(&mut net, edge);
+}

@@ -3,8 +3,8 @@
 use larkspur_protocol::{IntakeState, RosterChange, Standing};
 use larkspur_types::reports_loss;
 
-use super::{change, network, removal, revive_former_voters, roster, standing};
-use crate::network::{address, secs};
+use super::{add, change, network, removal, revive_former_voters, roster, standing};
+use crate::network::{Disk, address, secs};
 
 #[test]
 fn a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city() {
@@ -26,6 +26,36 @@ fn a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city() {
     net.crash(successor);
     net.run_while(secs(8), |net| roster(net, 0).members[3].address == address(successor));
     assert_eq!(net.state(3), IntakeState::Unlisted);
+}
+
+/// It may have learned of its removal or not, and the roster may have grown, which its log must follow.
+#[test]
+fn a_removed_intake_that_starts_again_does_not_take_the_place_of_a_successor_that_is_down() {
+    for (was_told, has_grown) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (mut net, city) = (network(4), "intake-3");
+        net.run(secs(2));
+        if was_told {
+            change(&mut net, 0, removal(city), city, Standing::Leaving);
+            net.run(secs(2));
+        }
+        net.crash(3);
+        change(&mut net, 0, removal(city), city, Standing::Removed);
+        let successor = add(&mut net, 0, city);
+        if has_grown {
+            add(&mut net, 0, "oslo");
+        }
+        net.crash(successor);
+        for _ in 0..2 {
+            net.restart(3);
+            net.run_while(secs(8), |net| roster(net, 0).members[3].address == address(successor));
+            assert_eq!(net.state(3), IntakeState::Unlisted, "told: {was_told}, grown: {has_grown}");
+        }
+        // With an empty disk it is a replacement like any other.
+        net.crash(3);
+        net[3].host.disk = Disk::empty(4);
+        net.restart(3);
+        net.run_until(secs(12), |net| roster(net, 0).members[3].address == address(3));
+    }
 }
 
 #[test]
