@@ -176,7 +176,10 @@ impl Model for Logs {
                 memos.requests().all(|request| {
                     // A damaged frame is sought from peers until it is given up.
                     let has_it = |it: &Reader| it.waiting[request] || it.branch == request && !it.has_dropped;
-                    memos.repeated[request] || memos.copied[request] || memos.readers.iter().any(has_it)
+                    memos.repeated[request]
+                        || memos.copied[request]
+                        || memos.owes_sweep
+                        || memos.readers.iter().any(has_it)
                 })
             }),
             Property::<Self>::sometimes(FINISHES, |logs, memos| {
