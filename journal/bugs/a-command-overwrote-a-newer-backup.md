@@ -14,3 +14,8 @@ Refusing would have stopped backups from following the table, and a leap does no
 **What remains.** If every disk is an unnoticed old copy, no leap follows. A file whose lost changes revoke nothing is then still replaced.
 
 **Test.** `an_empty_disk_beside_one_that_is_given_up_is_held_and_the_newer_backup_is_kept`.
+
+## After a restore from an older backup
+
+A model tester of the operator's tools found that `publisher pull` still replaced a newer backup, unless that had a further revocation. A restore begins another table, and versions were compared only within one.
+A backup of another table is now kept whenever its content differs. So the first pull after a restore may leave a needless copy. The test is `a_pull_after_a_restore_from_an_older_backup_keeps_the_newer_one`.

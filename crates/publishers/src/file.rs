@@ -110,8 +110,11 @@ impl PublishersFile {
     pub fn may_outdo(&self, table: &Self) -> bool {
         let (Some(own), Some(theirs)) = (self.revision, table.revision) else { return false };
         let [own_leaps, their_leaps] = [own, theirs].map(|it| last_before_leap(it.version));
-        let is_passed_over =
-            own.table == theirs.table && (own.version > theirs.version || own_leaps < their_leaps);
+        let is_passed_over = match own.table == theirs.table {
+            true => own.version > theirs.version || own_leaps < their_leaps,
+            // A restore begins another table, whose versions say nothing of the lost one's.
+            false => own.version > 0 && self.publishers.checksum() != table.publishers.checksum(),
+        };
         let revokes_more = self.publishers.revoked_tokens().iter().any(|it| !table.publishers.is_revoked(it))
             || !self.publishers.revoked_edges.without(&table.publishers.revoked_edges).is_empty();
         self.is_unedited() && (is_passed_over || revokes_more)

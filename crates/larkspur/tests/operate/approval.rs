@@ -181,6 +181,24 @@ fn an_empty_disk_beside_one_that_is_given_up_is_held_and_the_newer_backup_is_kep
 }
 
 #[test]
+fn a_pull_after_a_restore_from_an_older_backup_keeps_the_newer_one() {
+    let mut machines = Machines::start();
+    machines.run(0, "publisher pull");
+    let older = machines.file(0);
+    machines.run(0, "token add b");
+    let (newer, site) = (machines.file(0), machines.site.path().to_owned());
+    lose_a_revocation(&mut machines, &older);
+    machines.start_intakes();
+    machines.approve_publishers();
+    for (backup, is_kept) in [(older, false), (newer, true)] {
+        fs::write(site.join("publishers.jsonl"), &backup).unwrap();
+        machines.site.ok(&format!("publisher pull --admin {}", machines.site.admin(0)));
+        let mut files = fs::read_dir(&site).unwrap().map(|entry| entry.unwrap().path());
+        assert_eq!(files.any(|it| fs::read_to_string(it).is_ok_and(|text| text == backup)), is_kept);
+    }
+}
+
+#[test]
 fn tables_that_outlive_their_logs_are_held_even_in_a_network_that_was_once_restored() {
     let mut machines = Machines::start();
     let first = machines.file(0);
