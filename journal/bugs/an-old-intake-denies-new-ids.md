@@ -14,6 +14,9 @@ It hears nothing from the new ones either, so it could never have said `done`.
 Whoever takes another order gets nothing stale and loses no purge. The checker now allows that 404 only from an intake that is not yet upgraded, for a purge that an upgraded one acknowledged.
 In return, every intake must afterwards say `done` for a tenth of all purges from during the upgrade, where it was asked only about those from before.
 
+**Since closed.** Such a majority now [takes no token](a-bare-majority-took-a-revoked-token.md) until the rest are upgraded. One run of each order from 0.4.0 had no 404, among 649 and 774 receipts, and the checker allows none.
+It had also called it wrong that a new network denies a lost one's IDs, which the manual promises. It now demands that.
+
 ## nginx lost a third of its copies
 
 The same check had only built-in edges, so nothing showed that nginx keeps its disk cache under load. With an nginx added, 7 of 20 untouched copies were fetched again: exactly those tagged by `Cache-Groups`.

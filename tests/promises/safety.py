@@ -462,17 +462,17 @@ def right_page(history: History) -> Finding:
     return finding
 
 
-def is_asked_of_the_earlier_release(history: History, receipt: Receipt) -> bool:
-    """An intake that is left running beside upgraded ones neither hears them nor reads their IDs.
-
-    The upgrade's steps stop it first. Once upgraded it must know them, which `upgrade_keeps_purges` checks too.
-    """
-    if "upgrade" not in history.run.topics:
-        return False
-    restarts = {fault.nodes[0]: fault for fault in history.faults if fault.kind == "leave"}
-    purge = history.purges[receipt.purge]
-    taker, asked = restarts.get(purge.intake), restarts.get(receipt.intake)
-    return bool(taker and asked and taker.end < purge.end and receipt.at < asked.end)
+def is_of_a_lost_network(history: History, receipt: Receipt) -> bool:
+    """Whether every intake's disk was emptied at once between the purge and the reply. That begins a new network."""
+    saved = history.purges[receipt.purge].end
+    wipes = [
+        it for it in history.faults if it.kind == "wipe" and saved < it.earliest and it.start < receipt.at
+    ]
+    return any(
+        {node for it in wipes if it.earliest <= one.earliest <= it.latest for node in it.nodes}
+        >= {node["name"] for node in history.run.nodes if node["role"] == "intake"}
+        for one in wipes
+    )
 
 
 def right_reply(history: History) -> Finding:
@@ -484,8 +484,8 @@ def right_reply(history: History) -> Finding:
         finding.judge(purge.status in (*allowed, *refusals, NO_REPLY, 429, 503), purge)
     for each in history.all(Receipt):
         done = each.status == 200 and each.body["done"]
-        cannot_know = each.status == 404 and is_asked_of_the_earlier_release(history, each)
-        finding.judge(each.status in (200, 202, NO_REPLY, 429, 503) or cannot_know, each)
+        answers = (404,) if is_of_a_lost_network(history, each) else (200, 202)
+        finding.judge(each.status in (*answers, NO_REPLY, 429, 503), each)
         if done:
             finding.judge(each.body["servers"]["pending"] == 0, each)
     return finding

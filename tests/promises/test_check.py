@@ -402,20 +402,21 @@ class CheckerTest(unittest.TestCase):
             finding = trust_checks.revoked_edge_has_no_hits(story.history())
             self.assertEqual((finding.examined, finding.violations), (examined, []))
 
-    def test_only_an_intake_that_is_not_yet_upgraded_may_deny_an_upgraded_ones_purge(self) -> None:
+    def test_a_purge_is_denied_after_the_loss_of_every_disk_at_once_and_only_then(self) -> None:
         # Intake a acknowledges at 10.1 s, and b answers at 10.5 s.
-        for topics, taker, asked, violations in [
-            (["upgrade"], 5, 11, 0),
-            (["upgrade"], 5, 10.4, 1),
-            (["upgrade"], 10.2, 11, 1),
-            ([], 5, 11, 1),
+        for wiped_at, right in [
+            ([10.2, 10.2, 10.2], 404),
+            ([10.2, 10.2, 5], 200),
+            ([10.2, 10.3, 10.4], 200),
+            ([11, 11, 11], 200),
         ]:
-            with self.subTest(topics=topics, taker=taker, asked=asked):
-                story = Story().doctor("receipt", status=404)
-                story.events[0] = Run(0, 0, NODES, topics, ONE_WAY_S)
-                story.with_fault("leave", taker, taker, nodes=["a"])
-                story.with_fault("leave", asked, asked, nodes=["b"])
-                self.assertEqual(len(safety.right_reply(story.history()).violations), violations)
+            for status in (200, 404):
+                with self.subTest(wiped_at=wiped_at, status=status):
+                    story = Story().doctor("receipt", status=status)
+                    for intake, at in zip("abc", wiped_at, strict=True):
+                        story.with_fault("wipe", at, at, nodes=[intake])
+                    violations = safety.right_reply(story.history()).violations
+                    self.assertEqual(len(violations), int(status != right))
 
     def test_only_an_edges_own_wildly_slow_clock_excuses_it_and_only_for_the_time_lost(self) -> None:
         # The stale read comes 14.9 s after the acknowledgement.
