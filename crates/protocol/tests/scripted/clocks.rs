@@ -503,6 +503,12 @@ fn a_clock_that_gains_and_then_loses_in_one_split_softens_a_purge_by_no_more_tha
     assert!(!by.is_zero() && by <= secs(1), "{by:?}");
 }
 
+#[test]
+#[should_panic(expected = "a hard purge acts as a soft one")]
+fn known_issue_a_clock_that_gains_and_then_loses_softens_a_purge() {
+    assert!(softened_in_a_split(false, [1.1, 0.9], false).is_zero(), "a hard purge acts as a soft one");
+}
+
 /// The stream's own intake gives no reading after the purge.
 #[test]
 fn a_clock_that_errs_in_a_split_in_which_the_intake_stops_softens_no_purge() {

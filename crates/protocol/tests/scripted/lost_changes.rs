@@ -341,3 +341,42 @@ fn so_does_a_server_of_an_earlier_network_that_the_founders_hear() {
     net.run_until(secs(10), |net| net.state(0) == IntakeState::Accepting);
     assert_eq!(net.acknowledged_change(0, b"a"), REPORT);
 }
+
+/// Every intake reboots on a copy from before a change that an edge has. Returns whether any took tokens before the
+/// loss was reported.
+fn takes_tokens_on_rebooted_copies(to_edge_ms: Option<u64>) -> bool {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.checks_promises = false;
+    (0..3).for_each(|intake| net.set_delay(intake, edge, ms(to_edge_ms.unwrap_or(1))));
+    net.acknowledged_change(0, b"a");
+    net.run(secs(2));
+    let copies = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
+    let lost = net.acknowledged_change(0, b"b");
+    net.run(secs(2));
+    (0..3).for_each(|intake| net.crash(intake));
+    if to_edge_ms.is_none() {
+        net.isolate(&[edge]);
+    }
+    net.run(secs(20));
+    for (intake, copy) in copies.into_iter().enumerate() {
+        net[intake].host.disk = copy;
+        net.restart(intake);
+    }
+    (0..2000).any(|_| {
+        net.run(ms(5));
+        (0..3).any(|intake| net.takes_tokens(intake) && net.table(intake).version < lost)
+    })
+}
+
+#[test]
+fn intakes_that_have_all_rebooted_hear_the_edges_before_they_take_a_token() {
+    assert_eq!([1, 40, 150].map(|it| takes_tokens_on_rebooted_copies(Some(it))), [false; 3]);
+}
+
+/// The intakes hear and hold just what they would after a power cut.
+#[test]
+#[should_panic(expected = "a revoked token works")]
+fn known_issue_copies_on_rebooted_machines_take_a_revoked_token_with_no_edge_in_reach() {
+    assert!(!takes_tokens_on_rebooted_copies(None), "a revoked token works");
+}
