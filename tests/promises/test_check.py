@@ -406,9 +406,9 @@ class CheckerTest(unittest.TestCase):
         # Intake a acknowledges at 10.1 s, and b answers at 10.5 s.
         for wiped_at, right in [
             ([10.2, 10.2, 10.2], 404),
-            ([10.2, 10.2, 5], 200),
+            ([10.2, 10.2, 5.0], 200),
             ([10.2, 10.3, 10.4], 200),
-            ([11, 11, 11], 200),
+            ([11.0, 11.0, 11.0], 200),
         ]:
             for status in (200, 404):
                 with self.subTest(wiped_at=wiped_at, status=status):
