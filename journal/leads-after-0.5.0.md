@@ -5,27 +5,14 @@ Bugs that were shown are in the [known issues](../docs/known-issues.md).
 
 ## Seen, mostly once, with no script
 
-Purges that miss, or purge too much:
-
-- `BAN /` with `xkey: a` and `Connection: xkey` purges everything when the edge or Varnish relays it.
-- Partial tag patterns (`_17(,|$)`, `,product`, `/api/books/`) pass as whole tags. `PURGEKEYS` reads `X-Cache-Tags: post(1)` as `post1`.
-- `ab` misses `X-LiteSpeed-Tag: public:ab`, and `pageId_8` misses `TYPO3-Pid: 7, 8`.
-- A URL misses if it ends in a curly quote or, through the command, in a no-break space.
-- The edge relays `PURGE /a?x=1&#038;y=2` only up to the `#`.
-- A CSV with no heading, a quote, and `;` in each URL is split there. An unquoted `/Paris, France` loses its space.
-- With `www_alias` and only the bare host listed, `www.` stays old in Varnish and nginx.
-- Client SDKs alter keys, which then miss: a backslash in a tag (npm), `#` in a tag (npm and PyPI), a bare `%` beside an escape (PyPI).
-
 Wrong pages:
 
 - One gzip read at Varnish had an unknown body. The harness may be to blame.
 
 Lost data and false reports:
 
-- A power cut to both keepers of the history loses about 30 s of it. SQLite runs with `synchronous = NORMAL`.
 - nginx loses copies from the 40 s before a power cut. Plain nginx was not compared.
 - An upgrade from 0.4.0 with one of three intakes dead freezes the publishers, and so revocations.
-- The history reports gaps that are not there after an intake's clean replacement, or before an added one starts.
 - In the promises' phase `lose_every_disk`, two purges that were in flight at the wipe got 404, which failed `right-reply`. The checker may be to blame.
 - A receipt stayed at `covers: first` for over 200 s, after one intake's disk was replaced and the other two lost power.
 - One run of a burst with jitter, on a busy machine, reported a purge that some server never applied.

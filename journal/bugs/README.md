@@ -481,6 +481,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The edge made a 304 of a new private page](edge-makes-304-of-a-private-page.md)
 - [The first publishers file founded a second network, with its revoked tokens](the-first-file-founded-a-second-network.md)
 - [The health check passed in front of an unguarded cache](the-health-check-passed-in-front-of-an-unguarded-cache.md)
+- [The history and the audit record did not say what had happened](the-history-left-out-what-had-happened.md)
 - [The history lost records to clocks, stops and power cuts](the-history-lost-records-to-clocks-and-stops.md)
 - [The history named the wrong city once an index was reused](history-names-the-wrong-city.md)
 - [The history said `complete` while it lacked purges](history-says-complete-and-lacks-purges.md)
@@ -556,6 +557,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [`explain` missed the copies that a shield keeps for its children](explain-missed-childrens-copies.md)
 - [`explain` showed tags to a token that may not purge them](explain-showed-tags-outside-the-scope.md)
 - [`explain` swapped its two main verdicts](explain-swaps-its-verdicts.md)
+- [`explain` took a purge that it had not found for one that had not happened](explain-took-not-found-for-not-purged.md)
 - [`forget` failed, and took effect](forget-failed-and-took-effect.md)
 - [`intakes remove` was refused because of one silent second](a-removal-was-refused-for-one-silent-second.md)
 - [`larkspur forget` came too soon, or too late](forget-came-too-soon-or-too-late.md)

@@ -115,7 +115,7 @@ impl KeyList {
         self.with_label(AGAIN, seconds)
     }
 
-    /// For a request that was refused after it had entered the log, and so may take effect.
+    /// For a request that was refused while it was being saved, and so may take effect.
     pub fn unacknowledged(&self) -> Self {
         let mut bare = Self::with_capacity(self.bytes());
         bare.extend(self);

@@ -1,4 +1,4 @@
-//! One request that entered the log. These types are the format on disk, in postcard: only new variants may be added.
+//! One request that may take effect. These types are the format on disk, in postcard: only new variants may be added.
 
 use std::net::IpAddr;
 use std::time::SystemTime;

@@ -55,7 +55,7 @@ impl Recorder {
         self.shared.now_ms()
     }
 
-    /// Takes requests that have just been saved. It never waits for the disk.
+    /// Takes requests that have just been saved or refused. It never waits for the disk.
     pub fn record<'a>(&self, saved: impl IntoIterator<Item = (PurgeId, &'a RecordedRequest)>) {
         let (now_ms, mut queue, mut recent) = (self.now_ms(), self.shared.queue.lock(), self.recent.lock());
         for (id, request) in saved {
@@ -70,6 +70,13 @@ impl Recorder {
             drop((queue, recent));
             self.writer.unpark();
         }
+    }
+
+    /// Tells a refused request's record from any other of its time. No purge has such an ID, since none has no frames.
+    pub fn id_for_refusal(&self) -> PurgeId {
+        static LAST: AtomicU64 = AtomicU64::new(0);
+        let position = Position(LAST.fetch_add(1, Relaxed) + 1);
+        PurgeId { stream: self.shared.options.stream, position, ..PurgeId::default() }
     }
 
     /// Takes how far each stream is done, whenever that rises. The purges of `except` get no time from it.

@@ -302,8 +302,6 @@ impl Daemon {
         self.fleet_file.close().await;
         self.protocol.stop().await;
         try_join_all(self.delivering).await?;
-        // The recorder logs its own failures.
-        _ = self.recorder.end().await;
         anyhow::ensure!(!is_alone, roster::ALONE);
         tracing::info!("stopped");
         Ok(shown_index.map_or(IntakeExit::Stopped, IntakeExit::IndexShown))

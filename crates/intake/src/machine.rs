@@ -275,8 +275,9 @@ impl IntakeMachine {
     }
 
     /// Prepares to stop, and returns whether the servers that this intake feeds have turned to other intakes.
+    /// A request whose sender has hung up must be settled too, or the history would end without it.
     pub fn hand_over(&mut self, now: Time) -> bool {
-        self.intake.hand_over(now)
+        self.intake.hand_over(now) && self.unsettled.is_empty()
     }
 
     pub fn receipt(&self, now: Time, publisher: &str, id: PurgeId, is_soft: bool) -> Receipt {

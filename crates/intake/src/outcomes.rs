@@ -14,9 +14,26 @@ const BATCH: usize = 256;
 type SaveOutcome = Result<PurgeId, Refusal>;
 type Settled = (SaveOutcome, Box<SaveWaiter>);
 
+/// One part of a request. Nearly every request has only one.
+pub struct Submission {
+    pub request: RecordedRequest,
+    pub is_last: bool,
+}
+
 struct SaveWaiter {
-    request: Option<RecordedRequest>,
-    reply: oneshot::Sender<(SaveOutcome, Option<RecordedRequest>)>,
+    submission: Submission,
+    reply: oneshot::Sender<(SaveOutcome, RecordedRequest)>,
+}
+
+impl Submission {
+    /// What the history should say. A request that the protocol refuses may take effect, so it is there too.
+    fn record(&mut self, outcome: SaveOutcome, recorder: &Recorder) -> Option<(PurgeId, &RecordedRequest)> {
+        let Ok(id) = outcome else {
+            self.request.keys = self.request.keys.unacknowledged();
+            return Some((recorder.id_for_refusal(), &self.request));
+        };
+        self.is_last.then_some((id, &self.request))
+    }
 }
 
 /// One HTTP thread's queue of outcomes. Admission bounds its length.
@@ -34,30 +51,32 @@ impl SaveOutcomes {
             while receiver.recv_many(&mut batch, BATCH).await > 0 {
                 // The history is written here, because a request's handler is dropped if its client hangs up.
                 recorder.record(
-                    batch.iter().filter_map(|(outcome, waiter)| outcome.ok().zip(waiter.request.as_ref())),
+                    batch
+                        .iter_mut()
+                        .filter_map(|(outcome, waiter)| waiter.submission.record(*outcome, &recorder)),
                 );
                 for (outcome, waiter) in batch.drain(..) {
-                    _ = waiter.reply.send((outcome, waiter.request));
+                    _ = waiter.reply.send((outcome, waiter.submission.request));
                 }
             }
         };
         (Self(sender), deliver)
     }
 
-    /// The request is recorded if it is saved, and comes back with the outcome.
+    /// The request comes back with the outcome.
     pub fn ticket(
         &self,
-        request: Option<RecordedRequest>,
-    ) -> (SaveTicket, oneshot::Receiver<(SaveOutcome, Option<RecordedRequest>)>) {
+        submission: Submission,
+    ) -> (SaveTicket, oneshot::Receiver<(SaveOutcome, RecordedRequest)>) {
         let (reply, outcome) = oneshot::channel();
-        (SaveTicket(self.0.clone(), Box::new(SaveWaiter { request, reply })), outcome)
+        (SaveTicket(self.0.clone(), Box::new(SaveWaiter { submission, reply })), outcome)
     }
 }
 
 impl SaveTicket {
     /// The same for all of a publisher's requests.
     pub fn account(&self) -> u64 {
-        rustc_hash::FxBuildHasher.hash_one(self.1.request.as_ref().map(|request| &request.publisher))
+        rustc_hash::FxBuildHasher.hash_one(&self.1.submission.request.publisher)
     }
 
     pub fn settle(self, outcome: SaveOutcome) {

@@ -34,7 +34,7 @@ use crate::id::IdKey;
 use crate::machine::{IntakeCommand, IntakeMachine};
 use crate::metrics::IntakeMetrics;
 use crate::order::{Manner, PurgeOrder, Purges};
-use crate::outcomes::SaveOutcomes;
+use crate::outcomes::{SaveOutcomes, Submission};
 use crate::publishers::{TableFreshness, wait_until};
 use crate::waiters::Waiters;
 
@@ -216,21 +216,25 @@ impl Service {
         verdict: &RateDecision,
     ) -> Result<Acknowledged, ApiError> {
         let Manner { soft, again_after_s, .. } = manner;
-        let request = publisher.request(api, soft, text);
+        let mut request = publisher.request(api, soft, text);
         if let Some(seconds) = again_after_s {
             tokio::spawn(sleep(Duration::from_secs(seconds.into())).map(|()| drop(room)));
         }
         // Readings and aliases can multiply a request. A stream is applied in order, so the last ID speaks for all parts.
         while purges.len() > MAX_REQUEST_PURGES {
             let part = purges.split_off(MAX_REQUEST_PURGES.max(purges.len() - MAX_REQUEST_PURGES));
-            Box::pin(self.save(publisher, part, None, None, verdict)).await?;
+            let submission = Submission { request, is_last: false };
+            (_, request) = Box::pin(self.save(publisher, part, None, submission, verdict)).await?;
         }
         let (id, request) = match purges.is_empty() {
-            true => (PurgeId::default(), Some(request)),
-            false => self.save(publisher, purges, again_after_s, Some(request), verdict).await?,
+            true => (PurgeId::default(), request),
+            false => {
+                self.save(publisher, purges, again_after_s, Submission { request, is_last: true }, verdict)
+                    .await?
+            }
         };
         let key_bytes = if api == Api::Larkspur { BRIEF_KEY_BYTES } else { FEW_KEY_BYTES };
-        let understood = request.expect("it comes back").keys.understood(soft, key_bytes);
+        let understood = request.keys.understood(soft, key_bytes);
         let text = self.ids.issue(self.history.recorder.network(), &publisher.id, id);
         Ok(Acknowledged { id, text, understood })
     }
@@ -240,9 +244,9 @@ impl Service {
         publisher: &Caller,
         purges: Vec<Purge>,
         again_after_s: Option<u16>,
-        request: Option<RecordedRequest>,
+        submission: Submission,
         verdict: &RateDecision,
-    ) -> Result<(PurgeId, Option<RecordedRequest>), ApiError> {
+    ) -> Result<(PurgeId, RecordedRequest), ApiError> {
         let pass = match &verdict.turnstile {
             Some(turnstile) => Some(turnstile.enter().await),
             None => None,
@@ -252,7 +256,7 @@ impl Service {
             return Err(ApiError::PublisherChanged);
         }
         let (count, began) = (purges.len(), self.clock.now());
-        let (ticket, settled) = self.outcomes.ticket(request);
+        let (ticket, settled) = self.outcomes.ticket(submission);
         self.protocol
             .try_send(IntakeCommand::Submit { purges, again_after_s, ticket })
             .map_err(|_| Refusal::Overloaded)?;

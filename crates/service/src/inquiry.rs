@@ -7,7 +7,8 @@ use larkspur_keys::Tag;
 use larkspur_publishers::{Publishers, Site};
 use serde::{Deserialize, Serialize};
 
-const MAX_TAG_BYTES: usize = 4 << 10;
+/// All of a page's variants must fit in one answer.
+const MAX_TAG_BYTES: usize = 32 << 10;
 const MAX_VALUE_BYTES: usize = 200;
 
 /// The answer is an [`EdgeView`], or null from an edge that does not have the name.
@@ -103,12 +104,23 @@ impl CopyView {
         }
         view.tags.sort_unstable();
         view.tags.dedup();
-        let (count, mut bytes) = (view.tags.len(), 0);
-        view.tags.retain(|tag| {
+        view.cut_tags(MAX_TAG_BYTES);
+        view
+    }
+
+    pub fn cut_tags(&mut self, most_bytes: usize) {
+        let (count, mut bytes) = (self.tags.len(), 0);
+        self.tags.retain(|tag| {
             bytes += tag.len();
-            bytes <= MAX_TAG_BYTES
+            bytes <= most_bytes
         });
-        Self { omitted_tags: count - view.tags.len(), ..view }
+        self.omitted_tags += count - self.tags.len();
+    }
+}
+
+impl PageState {
+    pub fn copies(&self) -> &[CopyView] {
+        if let Self::Copies(copies) = self { copies } else { &[] }
     }
 }
 

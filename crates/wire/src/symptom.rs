@@ -47,7 +47,7 @@ impl Symptom {
 
     pub fn meaning(self) -> &'static str {
         match self {
-            Self::CacheDown => "the cache is down or frozen",
+            Self::CacheDown => "the cache is down or frozen, or its log says that it cannot open the gate",
             Self::CacheUnguarded => "the cache does not consult the gate, so purges do not reach it",
             Self::BoundMissed => "a publisher's own bound is being missed, so its reads go to the origin",
             Self::GateShort => "the gate is short of memory, so old copies are fetched again",

@@ -1,16 +1,20 @@
 //! Says why an edge serves a copy, or does not. The edge's gate gives the verdict, and the history the reason.
 
+use std::ops::Range;
+
 use jiff::Timestamp;
 use larkspur_service::inquiry::{CopyState, CopyView, PageState};
 
 use super::listing::timestamp;
 use super::messages::{CopyFinding, CopyVerdict, ListedPurge, Match, PurgeListing, Relation};
 
-/// `asked_ms` is when the edge answered. Unless the asker `sees_tags`, `history` has no purge by tag.
+const SHOWN_TAG_BYTES: usize = 4 << 10;
+
+/// The edge looked at some time in `asked_ms`. Unless the asker `sees_tags`, `history` has no purge by tag.
 pub fn diagnose(
     holding: PageState,
     history: &PurgeListing,
-    asked_ms: u64,
+    asked_ms: &Range<u64>,
     sees_tags: bool,
 ) -> Vec<CopyFinding> {
     let without_copy = |verdict, reason: &str, purge: Option<&ListedPurge>| {
@@ -40,7 +44,7 @@ pub fn diagnose(
                 near_miss(history, cover.map(|cover| cover.at)),
             );
             if let Some(ago) = purged_ms_ago {
-                let at = timestamp(asked_ms.saturating_sub(ago));
+                let at = timestamp(asked_ms.start.saturating_sub(ago));
                 reason += &format!(". Any copy that it serves was fetched or revalidated after {at}");
             }
             let near = near.filter(|(_, one)| one.relation != Relation::OtherTag);
@@ -60,14 +64,30 @@ const NOT_AS_SPELLED: &str =
 const UNGUARDED: &str = "its cache is down or does not consult the gate, so no purge is known to reach it";
 const UNCONFIRMED: &str = "it cannot confirm that it has every purge, so it asks the origin on every read";
 
-fn of_copy(copy: CopyView, history: &PurgeListing, asked_ms: u64, sees_tags: bool) -> CopyFinding {
-    let fetched_at = timestamp(asked_ms.saturating_sub(copy.fetched_ms_ago));
-    let covers =
-        |one: &Match| one.relation == Relation::Covers && (one.kind != "tag" || copy.tags.contains(&one.key));
-    // The history is searched after the slowest edge has answered, which can be seconds later.
+/// Whether the history has a purge that covers each copy, or with no copies the page.
+pub fn has_every_cover(history: &PurgeListing, copies: &[&CopyView]) -> bool {
+    newest(history, |one| one.relation == Relation::Covers).is_some()
+        && copies.iter().all(|copy| cover_of(copy, history).is_some())
+}
+
+fn cover_of<'a>(copy: &CopyView, history: &'a PurgeListing) -> Option<(&'a ListedPurge, &'a Match)> {
+    newest(history, |one| {
+        one.relation == Relation::Covers && (one.kind != "tag" || copy.tags.contains(&one.key))
+    })
+}
+
+fn of_copy(
+    mut copy: CopyView,
+    history: &PurgeListing,
+    asked_ms: &Range<u64>,
+    sees_tags: bool,
+) -> CopyFinding {
+    let [fetched_after, fetched_at] =
+        [asked_ms.start, asked_ms.end].map(|ms| timestamp(ms.saturating_sub(copy.fetched_ms_ago)));
+    // The history is searched after the slowest edge has answered, but a `done` with no time is from before any was asked.
     let was_done =
-        |purge: &ListedPurge| purge.done && purge.done_at.is_none_or(|at| at <= timestamp(asked_ms));
-    let cover = newest(history, covers);
+        |purge: &ListedPurge| purge.done && purge.done_at.is_none_or(|at| at <= timestamp(asked_ms.start));
+    let cover = cover_of(&copy, history);
     let by = cover.map(|(purge, one)| format!(" by {} ({})", purge.id, describe(one))).unwrap_or_default();
     let cover = cover.map(|(purge, _)| purge);
     let near = near_miss(history, cover.map(|cover| cover.at).max(Some(fetched_at)));
@@ -86,21 +106,26 @@ fn of_copy(copy: CopyView, history: &PurgeListing, asked_ms: u64, sees_tags: boo
         (CopyState::Expired, ..) => {
             (CopyVerdict::Expired, "the copy has expired, so the next read asks the origin".into(), None)
         }
-        (_, Some(purge), _) if !was_done(purge) && purge.at > fetched_at => (
-            CopyVerdict::PurgePending,
-            format!("the copy is covered{by}, which had not reached this edge when it was asked"),
-            cover,
-        ),
+        (_, Some(purge), _) if !was_done(purge) && purge.at > fetched_after => {
+            let state = match purge.acknowledged {
+                true => "may not have reached this edge when it was asked",
+                false => "got 503 and may never take effect; send it again",
+            };
+            (CopyVerdict::PurgePending, format!("the copy is covered{by}, which {state}"), cover)
+        }
         (.., Some((purge, one))) => {
             let earlier = cover.map(|cover| format!(". Before that, {}", refetched(&by, cover, &copy)));
             let reason = format!("it serves the copy. {}{}", missed(purge, one), earlier.unwrap_or_default());
             (CopyVerdict::NotPurged, reason, Some(purge))
         }
         (_, Some(purge), None) => (CopyVerdict::FetchedAfterPurge, refetched(&by, purge, &copy), cover),
+        (_, None, None) if !history.complete => (
+            CopyVerdict::Unknown,
+            "it serves the copy. No purge that was found covers it, but the search was not complete".into(),
+            None,
+        ),
         (_, None, None) => {
-            let caveat = if copy.omitted_tags > 0 || history.next.is_some() || !history.complete {
-                "No purge that was found covers it, but the search was not complete"
-            } else if !sees_tags {
+            let caveat = if !sees_tags {
                 "No purge that was found covers it, but purges by tag are outside this token's scope"
             } else {
                 "No purge in the history covers it"
@@ -108,6 +133,7 @@ fn of_copy(copy: CopyView, history: &PurgeListing, asked_ms: u64, sees_tags: boo
             (CopyVerdict::NotPurged, format!("it serves the copy. {caveat}"), None)
         }
     };
+    copy.cut_tags(SHOWN_TAG_BYTES);
     CopyFinding {
         verdict,
         reason,
@@ -165,7 +191,7 @@ mod tests {
         let history =
             json!({"purges": [purge], "kept_since": timestamp(0), "complete": true, "warnings": []});
         let history = serde_json::from_value(history).unwrap();
-        of_copy(serde_json::from_value(copy).unwrap(), &history, 5000, true).verdict
+        of_copy(serde_json::from_value(copy).unwrap(), &history, &(5000..5000), true).verdict
     }
 
     #[test]
@@ -173,5 +199,15 @@ mod tests {
         assert!(verdict(6000) == CopyVerdict::PurgePending);
         // The gate knows better than two wall clocks.
         assert!(verdict(4500) == CopyVerdict::FetchedAfterPurge);
+    }
+
+    #[test]
+    fn only_a_complete_search_denies_a_purge() {
+        for (complete, wanted) in [(true, CopyVerdict::NotPurged), (false, CopyVerdict::Unknown)] {
+            let history =
+                json!({"purges": [], "kept_since": timestamp(0), "complete": complete, "warnings": []});
+            let history = serde_json::from_value(history).unwrap();
+            assert!(of_copy(CopyView::default(), &history, &(5000..5000), true).verdict == wanted);
+        }
     }
 }

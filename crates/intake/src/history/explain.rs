@@ -1,19 +1,19 @@
 //! Asks edges what they hold of a page, and the history what was purged.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Purview, Query, SearchSubject};
+use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Purview, Query, Relation, SearchSubject};
 use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
 use larkspur_service::city_in_name;
-use larkspur_service::inquiry::{EdgeView, Inquiry, PageState, RequestedPage};
+use larkspur_service::inquiry::{CopyView, EdgeView, Inquiry, PageState, RequestedPage};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 
 use super::asking::History;
-use super::diagnosis::diagnose;
-use super::listing::parse_url;
-use super::messages::{EdgeReport, ExplainQuery, Explanation};
+use super::diagnosis::{diagnose, has_every_cover};
+use super::listing::{DoneSoFar, parse_url, timestamp};
+use super::messages::{EdgeReport, ExplainQuery, Explanation, PurgeListing};
 use crate::caller::Caller;
 use crate::failure::{ApiError, quote};
 use crate::meaning::{self, LiteralKind};
@@ -22,7 +22,10 @@ const EDGE_PATIENCE: Duration = Duration::from_secs(2);
 const EDGES_AT_ONCE: usize = 128;
 /// The most that are asked in one city, and in all when no city is named.
 const MAX_EDGES: usize = 512;
-const MAX_SUBJECT_TAG_BYTES: usize = 32 << 10;
+const MAX_SUBJECT_TAG_BYTES: usize = 128 << 10;
+/// Each page of the history is about a fifth of a second's work.
+const MAX_PAGES: usize = 25;
+const SEARCH_PATIENCE: Duration = Duration::from_secs(6);
 const MAX_PURGES: usize = 20;
 
 impl History {
@@ -52,9 +55,12 @@ impl History {
         let mut warnings = Vec::new();
         let edges = self.edges(&ticket, &mut warnings).await?;
         let inquiry = &inquiry;
+        // Only a purge that was done before the edges were asked has surely reached the copies that they show.
+        let progress = self.progress([false, true].map(|soft| (publisher.clone(), soft)).into()).await?;
         let ask = |(city, address)| async move {
+            let asked_ms = self.recorder.now_ms();
             let answer = self.inquire(address, inquiry).await;
-            (city, address, self.recorder.now_ms(), answer)
+            (city, address, asked_ms..self.recorder.now_ms(), answer)
         };
         let answers: Vec<_> = stream::iter(edges).map(ask).buffer_unordered(EDGES_AT_ONCE).collect().await;
 
@@ -73,10 +79,7 @@ impl History {
             }
             _ => {}
         }
-        if !views
-            .iter()
-            .any(|(.., view)| matches!(&view.holding, PageState::Copies(copies) if !copies.is_empty()))
-        {
+        if views.iter().all(|(.., view)| view.holding.copies().is_empty()) {
             warnings.extend(unexamined_readings(&ticket.url, &url));
         }
 
@@ -86,11 +89,12 @@ impl History {
         if !sees_tags {
             views.iter_mut().for_each(|(.., view)| hide_tags(view));
         }
-        let tags = carried_tags(views.iter().map(|(.., view)| view));
-        let subject = tags.iter().fold(SearchSubject::page(&url).with_near_misses(), SearchSubject::with_tag);
+        let copies = Vec::from_iter(views.iter().flat_map(|(.., view)| view.holding.copies()));
+        let (tags, has_all_tags) = carried_tags(&copies);
+        let subject = tags.iter().fold(SearchSubject::page(&url), SearchSubject::with_tag);
         let query = Query {
             publisher: Some(publisher.clone()),
-            subject: Some(subject),
+            subject: None,
             since_ms: 0,
             before: None,
             limit: MAX_PURGES,
@@ -98,17 +102,52 @@ impl History {
             tenure: asker.map_or(0, |asker| asker.tenure),
             purview,
         };
-        let history = self.page(self.search(&query).await?).await?;
+        let mut history = self.search_for_covers(query, subject, &copies, &progress).await?;
+        if !has_all_tags {
+            history.warn("the page has too many tags to look for, so purges of some may be missing".into());
+            history.purges.retain(|purge| purge.matches.iter().all(|one| one.relation != Relation::OtherTag));
+        }
         let report = |(city, address, asked_ms, EdgeView { name, holding })| EdgeReport {
             name,
             city,
             address: asker.is_none().then_some(address),
-            findings: diagnose(holding, &history, asked_ms, sees_tags),
+            findings: diagnose(holding, &history, &asked_ms, sees_tags),
         };
         let mut keys = KeyList::default();
         keys.push_url(&url);
         let url = keys.understood(false, usize::MAX).urls.concat();
         Ok(Explanation { url, publisher, edges: views.into_iter().map(report).collect(), warnings, history })
+    }
+
+    /// Reads the history back to the last purge of each copy, or else warns of where it stopped.
+    async fn search_for_covers(
+        &self,
+        mut query: Query,
+        subject: SearchSubject,
+        copies: &[&CopyView],
+        progress: &DoneSoFar,
+    ) -> Result<PurgeListing, ApiError> {
+        let began = Instant::now();
+        query.subject = Some(subject.clone().with_near_misses());
+        let outcome = self.search(&query).await?;
+        query.before = outcome.next;
+        let (mut listing, mut pages) = (self.page_as_of(outcome, progress), 1);
+        while let Some(reached) = query.before.filter(|_| !has_every_cover(&listing, copies)) {
+            if pages == MAX_PAGES || began.elapsed() > SEARCH_PATIENCE {
+                listing.warn(format!(
+                    "the search stopped at {}; look for earlier purges with `larkspur history`",
+                    timestamp(reached.at_ms)
+                ));
+                break;
+            }
+            if listing.purges.len() >= MAX_PURGES {
+                query.subject = Some(subject.clone());
+            }
+            let outcome = self.search(&query).await?;
+            (query.before, pages) = (outcome.next, pages + 1);
+            listing.extend(self.page_as_of(outcome, progress));
+        }
+        Ok(listing)
     }
 
     /// The inner `None` is from an edge of another name.
@@ -207,12 +246,9 @@ fn hide_tags(view: &mut EdgeView) {
     }
 }
 
-fn carried_tags<'a>(views: impl Iterator<Item = &'a EdgeView>) -> Vec<Tag> {
-    let copies = views.flat_map(|view| match &view.holding {
-        PageState::Copies(copies) => &copies[..],
-        _ => &[],
-    });
-    let mut tags: Vec<_> = copies.flat_map(|copy| &copy.tags).collect();
+/// Also tells whether those are all.
+fn carried_tags(copies: &[&CopyView]) -> (Vec<Tag>, bool) {
+    let mut tags: Vec<_> = copies.iter().flat_map(|copy| &copy.tags).collect();
     tags.sort_unstable();
     tags.dedup();
     let mut bytes = 0;
@@ -220,5 +256,6 @@ fn carried_tags<'a>(views: impl Iterator<Item = &'a EdgeView>) -> Vec<Tag> {
         bytes += tag.len();
         bytes <= MAX_SUBJECT_TAG_BYTES
     });
-    fitting.filter_map(|tag| Tag::parse(tag).ok()).collect()
+    let fitting = fitting.filter_map(|tag| Tag::parse(tag).ok()).collect();
+    (fitting, bytes <= MAX_SUBJECT_TAG_BYTES && copies.iter().all(|copy| copy.omitted_tags == 0))
 }

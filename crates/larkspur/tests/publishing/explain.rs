@@ -1,5 +1,7 @@
 //! "I purged it and still see it."
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::common::eventually;
@@ -100,7 +102,7 @@ fn a_near_miss_explains_a_copy_only_if_it_came_after_the_fetch() {
     assert_eq!(finding()["verdict"], "fetched_after_purge");
 
     // An edge's age of a copy reaches the intake a trip late.
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    std::thread::sleep(Duration::from_secs(1));
     let mistyped = purge(json!({"tags": ["story_7"]}));
     let finding = finding();
     assert_eq!((&finding["verdict"], &finding["purge"]), (&json!("not_purged"), &json!(mistyped)));
@@ -153,4 +155,66 @@ fn a_pages_tags_and_their_purges_are_shown_only_to_a_token_that_may_purge_tags()
         assert_eq!([text.contains("embargo"), text.contains(&purge)], [is_shown; 2], "{text}");
         assert_eq!(text.contains("purges by tag are outside"), !is_shown, "{text}");
     }
+}
+
+/// Reads `/hat` with these tags, and gives the explanation of that copy.
+fn read_and_explain(site: &Site, tags: &str) -> Value {
+    let edge = site.manifest.edges().last().unwrap();
+    site.get(&edge.http, &page("/hat").with("x-reply-surrogate-key", tags)).text().unwrap();
+    site.ask(1, 0, "/v1/explain", &[("url", "p0.example/hat"), ("edge", &edge.name)]).1
+}
+
+#[track_caller]
+fn assert_fetched_after(answer: &Value, purge: &str) {
+    let finding = &answer["edges"][0]["findings"][0];
+    assert_eq!(
+        [&finding["verdict"], &finding["purge"]],
+        ["fetched_after_purge", purge],
+        "{}",
+        finding["reason"]
+    );
+}
+
+#[test]
+fn the_purge_of_one_of_a_pages_many_tags_is_found() {
+    let site = Site::start();
+    let purge = site.purge_at(0, 0, "wait=applied", json!({"tags": ["product-17"]}));
+    let others = Vec::from_iter((0..600).map(|n| format!("category-{n}"))).join(" ");
+    assert_fetched_after(&read_and_explain(&site, &format!("{others} product-17")), &purge);
+}
+
+#[test]
+fn a_purge_is_found_beyond_the_historys_first_page() {
+    let site = Site::start();
+    let purge = site.purge_at(0, 0, "wait=applied", json!({"urls": ["p0.example/hat"]}));
+    for size in 0..50 {
+        site.purge_at(0, 0, "", json!({"urls": [format!("p0.example/hat?size={size}")]}));
+    }
+    assert_fetched_after(&read_and_explain(&site, "hats"), &purge);
+}
+
+#[test]
+fn a_purge_that_is_done_while_a_slow_edge_is_awaited_does_not_blame_the_origin() {
+    let site = Site::start();
+    // Its purges get no time of being done until the common bound has passed too.
+    site.set("p0 --staleness-bound-s 2");
+    let (slow, edge) = (site.manifest.edges().next().unwrap(), site.manifest.edges().last().unwrap());
+    site.get(&edge.http, &page("/hat")).text().unwrap();
+    let explain = || site.ask(1, 0, "/v1/explain", &[("url", "p0.example/hat")]).1;
+    eventually("every edge answers", || {
+        explain()["edges"].as_array().unwrap().len() == site.manifest.edges().count()
+    });
+    // Leases from before the bound was set must have ended.
+    std::thread::sleep(Duration::from_secs(11));
+    site.testbed
+        .fault(&json!({"fault": "pause", "where": slow.name, "for_ms": 600_000}).to_string())
+        .unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    std::thread::scope(|scope| {
+        let asking = scope.spawn(explain);
+        std::thread::sleep(Duration::from_millis(300));
+        site.purge_at(1, 0, "", json!({"urls": ["p0.example/hat"]}));
+        let answer = asking.join().unwrap();
+        assert!(!answer.to_string().contains("fetched_after_purge"), "{answer}");
+    });
 }

@@ -286,3 +286,24 @@ fn a_look_up_by_id_waits_for_intakes_that_are_far_away() {
     let (_, receipt) = site.ask(2, 0, &format!("/v1/purges/{id}"), &[]);
     assert!(receipt["understood"]["urls"].is_array(), "{receipt}");
 }
+
+#[test]
+fn a_purge_that_got_503_but_may_take_effect_is_listed_with_no_receipt() {
+    for again_after_s in [None, Some(30)] {
+        let site = Site::start();
+        let request = site.client.post(format!("{}/v1/purges", site.intake(0))).bearer_auth(site.token());
+        let request = request.json(&json!({"all": true, "again_after_s": again_after_s}));
+        let mut listed = Value::Null;
+        // An intake that has already noticed the pause refuses the purge outright, and rightly lists nothing.
+        eventually(|| {
+            (1..3).for_each(|intake| site.break_intake("pause", intake, 4_000));
+            let status = request.try_clone().unwrap().send().unwrap().status();
+            std::thread::sleep(Duration::from_secs(5));
+            let (_, listing) = site.ask(1, 0, "/v1/purges", &[("url", "p0.example/hat")]);
+            listed = listing["purges"][0].clone();
+            if status == 503 && listed["acknowledged"] == false { Ok(()) } else { Err(listing) }
+        });
+        assert!(listed["understood"]["all"] == true && listed["done"] == false, "{listed}");
+        assert_eq!(site.ask(0, 0, &format!("/v1/purges/{}", listed["id"].as_str().unwrap()), &[]).0, 404);
+    }
+}
