@@ -63,6 +63,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A cut copy of the file kept the whole one out](a-cut-copy-spoilt-the-whole-one.md)
 - [A cut-off edge served the former origin's page after `done`](cut-off-edge-asks-former-origin.md)
 - [A damaged request passed for a finished one](a-damaged-request-passed-for-a-finished-one.md)
+- [A second purge was lost if its frame was damaged in every log](a-request-that-rotted-everywhere-was-lost.md)
+- [A lease of 0.1.0 outlasted `done`](the-first-releases-leases-outlasted-done.md)
+- [One fork in 65,536 gave out the same IDs again](a-fork-gave-out-the-same-ids.md)
 - [A debt outlasted a mistaken rate](a-debt-outlasted-a-mistaken-rate.md)
 - [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
 - [A deleted gate was not made again](a-deleted-gate.md)
