@@ -6,7 +6,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
 - [A 304 that was not kept passed for the reader's own fetch](a-304-that-was-not-kept-passed-for-a-fetch.md)
-- [A 403 left a purged copy on the disk](a-403-left-a-purged-copy-on-the-disk.md)
+- [A 403 left a stale copy on the disk](a-403-left-a-stale-copy-on-the-disk.md)
 - [A Traffic Server reader who tired of waiting had no copy to fall back on](a-reader-who-tired-of-waiting-had-no-fallback.md)
 - [A Traffic Server that was down under its manager held every receipt](a-dead-cache-under-its-manager-held-every-receipt.md)
 - [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)

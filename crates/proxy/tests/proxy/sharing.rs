@@ -50,17 +50,17 @@ async fn one_readers_403_leaves_the_copy_that_stands_in_for_an_error() {
 }
 
 #[tokio::test]
-async fn a_403_ends_a_purged_copy_that_could_not_be_read_from_the_disk_just_then() {
+async fn a_403_ends_a_stale_copy_that_could_not_be_read_from_the_disk_just_then() {
     let folder = tempfile::tempdir().unwrap();
     let data = Some(folder.path().into());
     let rig = Rig::with(EdgeSettings { memory_mib: 16, disk_mib: 100, data, ..patient() }).await;
-    let (headers, page) = ("Cache-Control: max-age=3600, stale-if-error=3600", "x".repeat(1 << 20));
-    rig.miss("/", &format!("{headers}\nSurrogate-Key: t"), &page).await;
+    let (headers, page) =
+        ("Cache-Control: max-age=10, stale-while-revalidate=3600\nAge: 20", "x".repeat(1 << 20));
+    rig.miss("/", headers, &page).await;
     for other in 1..30 {
         until(|| rig.metric("disk_writes") == other).await;
         rig.miss(&format!("/{other}"), headers, &page[..900_000]).await;
     }
-    rig.purge(tag("t"), true);
     // So little memory leaves no room to read the record.
     rig.proxy.fit(usize::MAX);
     assert_eq!((rig.read("", "/", 403, "").await.0.status, rig.metric("disk_reads")), (403, 0));
