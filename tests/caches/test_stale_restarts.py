@@ -17,8 +17,8 @@ class Nginx(Site):
 
     cache = "nginx"
 
-    def choose(self, *more: str) -> None:
-        words = ["publisher", "set", "p0", "--serve-stale-s", str(CAP_S), *more]
+    def choose(self, *more: str, cap_s: int = CAP_S) -> None:
+        words = ["publisher", "set", "p0", "--serve-stale-s", str(cap_s), *more]
         subprocess.run([LARKSPUR, *words], cwd=self.folder, check=True, capture_output=True)
 
         def is_in_force() -> bool:
@@ -88,6 +88,18 @@ class Nginx(Site):
         self.start_agent()
         self.await_agent()
         self.assert_stale_until_done(self.purge_page(soft=False), "")
+
+    def test_a_cache_that_was_given_up_serves_nothing_stale_when_it_starts_again(self) -> None:
+        self.choose(cap_s=600)
+        name = json.loads(send(self.admin, "GET", "/status", {}).body)["enrolled_as"]
+        self.await_disk()
+        self.shut_down(signal.SIGKILL)
+        words = [LARKSPUR, "node", "give-up", name]
+        eventually(
+            "it is given up", lambda: subprocess.run(words, cwd=self.folder, capture_output=True, check=False).returncode == 0
+        )
+        self.start_cache()
+        self.assertEqual(self.get().status, 500)
 
 
 class TrafficServer(Nginx):

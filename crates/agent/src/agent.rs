@@ -383,7 +383,9 @@ impl Running {
                 "no majority of intakes has answered this server's goodbye, so changes of origin may wait for it. \
                  Start it again, or use `larkspur node give-up`"
             );
-        } else if let Some(folder) = &self.folder_in_memory {
+        } else if let Some(folder) = &self.folder_in_memory
+            && self.protocol.call(|machine, _| machine.core.owes_earlier_goodbyes()).await == Some(false)
+        {
             // One that stays only makes the next process repeat these goodbyes.
             _ = std::fs::remove_dir_all(folder);
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use larkspur_history::Recorder;
 use postcard::to_stdvec;
 use tokio::sync::Mutex;
@@ -41,6 +41,11 @@ impl Answerer {
             PeerQuestion::HasDiskFailed => to_stdvec(&self.disk_failure.get().is_some())?,
             PeerQuestion::SilentServers => {
                 to_stdvec(&self.peers.protocol.call(|it, now| it.core().silent_servers(now)).await.flatten())?
+            }
+            PeerQuestion::RecallServers(index) => {
+                let from =
+                    self.peers.statuses().await.ok().and_then(|it| Some(it.get(usize::from(index))?.address));
+                to_stdvec(&self.peers.recall_servers(from.context("no such intake is known")?).await)?
             }
             PeerQuestion::Search(query) => {
                 let _turn = self.searching.lock().await;

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use larkspur_history::{Query, Spot, Wanted};
 use larkspur_protocol::{PeerStatus, Roster};
 use larkspur_runtime::Protocol;
@@ -15,6 +16,8 @@ use crate::machine::IntakeMachine;
 
 /// For an intake that is thought to be down.
 pub const SHORT_PATIENCE: Duration = Duration::from_millis(700);
+/// For a list of thousands of servers from far away.
+const LIST_PATIENCE: Duration = Duration::from_secs(3);
 
 /// In postcard. A later release may add variants, which an earlier one answers with nothing.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +37,8 @@ pub enum PeerQuestion {
     HasDiskFailed,
     SilentServers,
     Holdings,
+    /// Has the intake add the silent servers of the one at this index to its list.
+    RecallServers(u8),
 }
 
 #[derive(Clone)]
@@ -60,6 +65,25 @@ impl OtherIntakes {
 
     pub fn is_up(&self, index: u8, intake: &PeerStatus) -> bool {
         index == self.own || intake.is_heard()
+    }
+
+    /// Adds another intake's silent servers to this one's list. Returns whether that one has answered.
+    pub async fn recall_servers(&self, from: SocketAddr) -> bool {
+        let Some(Some(servers)) = self.ask(from, &PeerQuestion::SilentServers, LIST_PATIENCE).await else {
+            return false;
+        };
+        self.protocol.call(|machine, now| machine.recall_servers(now, servers)).await.is_some()
+    }
+
+    /// Has every intake that is in touch list each server that any of them does. Returns whether all have answered.
+    pub async fn pool_servers(&self) -> Result<bool, ApiError> {
+        let intakes = (0..).zip(self.statuses().await?);
+        let others = intakes.filter(|(index, it)| *index != self.own && it.is_up());
+        let others = Vec::from_iter(others.map(|(_, it)| it.address));
+        let question = PeerQuestion::RecallServers(self.own);
+        let spread = others.iter().map(|&to| self.ask(to, &question, 2 * LIST_PATIENCE));
+        Ok(!join_all(others.iter().map(|&from| self.recall_servers(from))).await.contains(&false)
+            && join_all(spread).await.iter().all(|&answer| answer == Some(true)))
     }
 
     pub async fn ask<T: DeserializeOwned>(

@@ -51,6 +51,11 @@ impl Publishers {
         self.made_requests().find(|made| made.0 == request).map(|made| made.1)
     }
 
+    /// Whether [`Self::made_requests`] has all that were made after this version.
+    pub fn has_requests_after(&self, version: u64) -> bool {
+        self.provenance.has_requests_after(version)
+    }
+
     /// The recent requests, each with the version that it made, newest first.
     pub fn made_requests(&self) -> impl Iterator<Item = (u64, u64)> {
         self.provenance.requests.iter().rev().copied()

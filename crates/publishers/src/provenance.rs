@@ -54,6 +54,11 @@ impl TableProvenance {
         }
     }
 
+    /// Whether it has every request that was made after this version.
+    pub fn has_requests_after(&self, version: u64) -> bool {
+        self.requests.len() < REQUESTS_KEPT || self.requests[0].1 <= version
+    }
+
     /// Intakes skip versions to report that changes were lost. Before any edit, those may be an earlier table's.
     /// The approval of a restore covers only what the earlier table has lost.
     pub fn note_step(&mut self, from: u64, to: u64) {

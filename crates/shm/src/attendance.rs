@@ -74,7 +74,7 @@ pub struct Heartbeat(AtomicU64);
 
 impl Heartbeat {
     pub fn beat(&self) {
-        self.0.store(boot_time().as_nanos(), Relaxed);
+        self.0.store(boot_time().as_nanos(), Release);
     }
 
     fn is_running(&self) -> bool {
@@ -82,8 +82,12 @@ impl Heartbeat {
     }
 
     pub fn has_stopped(&self) -> bool {
-        let last = self.0.load(Relaxed);
-        last != 0 && last < (boot_time() - FROZEN_AFTER).as_nanos()
+        self.has_stopped_for(FROZEN_AFTER)
+    }
+
+    pub fn has_stopped_for(&self, time: Duration) -> bool {
+        let last = self.0.load(Acquire);
+        last != 0 && last < (boot_time() - time).as_nanos()
     }
 }
 

@@ -15,7 +15,7 @@ use larkspur_gate::raw::{Arena, Lineage, Tables, Tenancy, random};
 use larkspur_gate::rule::{self, Purged};
 use larkspur_keys::{Host, PublisherKeys};
 use larkspur_tier::Holdings;
-use larkspur_types::{Fingerprint, Time};
+use larkspur_types::{Fingerprint, LEASE_BORROWED_WITHIN, Time};
 use rustc_hash::FxBuildHasher;
 
 use crate::attendance::{CacheBeats, Fault, Heartbeat, SocketBeats, Sockets};
@@ -195,6 +195,16 @@ impl Region {
         Err(io::Error::other("it is not an agent's gate: delete it, or name another file"))
     }
 
+    /// An operator may have given up a server that was off for so long, and no receipt waits for its stale copies then.
+    /// Call it before each heartbeat, and before a new process uses the gate.
+    pub fn end_lease_if_long_off(&self) {
+        if self.header().heartbeat.has_stopped_for(LEASE_BORROWED_WITHIN)
+            && self.confirmed_until() <= boot_time()
+        {
+            self.tables.lapses().set_origin_lease(Time::ZERO, Time::ZERO);
+        }
+    }
+
     /// Only the agent `may_grow` it.
     pub fn open(path: &Path, may_grow: bool) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
@@ -205,7 +215,8 @@ impl Region {
         require(header.magic.load(Acquire) == MAGIC, "it is not the gate of an agent of this release")?;
         require(header.clock_id.load(Relaxed) == *CLOCK_ID, "it is from another boot or time namespace")?;
         require(file.metadata()?.len() >= end, "it has the wrong length")?;
-        Self::over(arena, FileId::of(&file.metadata()?)).ok_or_else(|| io::Error::other("it is damaged"))
+        let region = Self::over(arena, FileId::of(&file.metadata()?));
+        region.inspect(Self::end_lease_if_long_off).ok_or_else(|| io::Error::other("it is damaged"))
     }
 
     pub fn header(&self) -> &RegionHeader {

@@ -56,6 +56,7 @@ impl CacheSeat {
     /// Locks `path`, if that is still the region's file.
     pub fn take(&self, path: &Path, region: &Region) {
         let is_it = |file: &File| file.metadata().is_ok_and(|file| FileId::of(&file) == region.file);
+        region.end_lease_if_long_off();
         region.header().heartbeat.beat();
         let mut taken = self.taken();
         if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {

@@ -13,8 +13,8 @@ pub use drain::{Drain, DrainKind, Drains};
 pub use fair_share::water_level;
 pub use purge::{Fingerprint, Purge};
 pub use time::{
-    HARMLESS_FREEZE, LEAST_STALENESS_BOUND, RECONFIRMATION_WAIT, STALENESS_BOUND, Time, grace_term,
-    grace_wait, lease_term, lease_wait,
+    HARMLESS_FREEZE, LEASE_BORROWED_WITHIN, LEAST_STALENESS_BOUND, RECONFIRMATION_WAIT, STALENESS_BOUND,
+    Time, grace_term, grace_wait, lease_term, lease_wait,
 };
 pub use token_bucket::TokenBucket;
 pub use version::{

@@ -11,6 +11,8 @@ pub const STALENESS_BOUND: Duration = Duration::from_secs(10);
 /// When a built-in edge gives up its origin lease, as on a step of its wall clock, readers wait up to this long for the
 /// next confirmation before they get 503.
 pub const RECONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+/// A server goes on with its last process's origin lease only if it was off for less than this.
+pub const LEASE_BORROWED_WITHIN: Duration = Duration::from_secs(8);
 /// The lowest bound that a publisher may choose instead.
 pub const LEAST_STALENESS_BOUND: Duration = Duration::from_secs(2);
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use larkspur_types::LEASE_BORROWED_WITHIN;
 use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, lease_term};
 
 use super::node::BEAT;
@@ -70,8 +71,6 @@ pub const GOODBYE_RETRY: Duration = ms(200);
 pub const SLOW_GOODBYE_RETRY: Duration = secs(2);
 /// How long an intake passes on an operator's word.
 pub const WORD_REPEATED_FOR: Duration = secs(5);
-/// An edge borrows its last process's origin lease only if it starts within this time of that one's end.
-pub const LEASE_BORROWED_WITHIN: Duration = secs(8);
 /// An operator's word that servers are off is taken only after this long, when none of them can borrow a lease any more.
 pub const GIVE_UP_WAIT: Duration = secs(10);
 

@@ -13,3 +13,9 @@ mod turns;
 
 pub(crate) use asking::History;
 pub(crate) use listing::timestamp;
+
+impl History {
+    pub fn peers(&self) -> &crate::peers::OtherIntakes {
+        &self.peers
+    }
+}

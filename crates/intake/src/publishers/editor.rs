@@ -44,6 +44,8 @@ type Edited = Result<Arc<Publishers>, EditError>;
 struct QueuedChange {
     request: Arc<ChangeRequest>,
     came: Time,
+    /// The newest version when it came.
+    came_at: u64,
     outcome: oneshot::Sender<Edited>,
 }
 
@@ -89,7 +91,7 @@ impl TableEditor {
 
     pub async fn make(&self, request: Arc<ChangeRequest>, came: Time) -> Edited {
         let (outcome, settled) = oneshot::channel();
-        _ = self.queue.send(QueuedChange { request, came, outcome });
+        _ = self.queue.send(QueuedChange { request, came, came_at: self.table().version(), outcome });
         settled.await.unwrap_or(Err(EditError::Unavailable))
     }
 
@@ -107,6 +109,8 @@ impl TableEditor {
         let mut seen = FxHashSet::from_iter(table.made_requests().map(|made| made.0));
         settle(waiting, |it| seen.contains(&it.request.number), &Ok(Arc::clone(&table)));
         settle(waiting, |it| now - it.came > CHANGE_PATIENCE, &Err(EditError::Unavailable));
+        // Another intake may have made such a request so many requests ago that the table no longer shows it.
+        settle(waiting, |it| !table.has_requests_after(it.came_at), &Err(EditError::Unavailable));
         let requests = self.offer(&table, waiting, &mut seen).await?;
         let (change, outcomes) = on(&table, move |table| table.plan_all(&requests)).await?;
         for (number, outcome) in outcomes {
@@ -163,13 +167,13 @@ impl TableEditor {
             // The first change is made even if it is empty, since nodes wait for a first version.
             (!change.is_empty() || base.version() == 0).then(|| base.encode_checked(&change)).transpose()
         });
-        let mut is_latest = false;
+        let (came_at, mut is_latest) = (self.table().version(), false);
         loop {
             let (table, encode) = (self.table(), Arc::clone(&encode));
             if table.version_made_by(request).is_some() {
                 return Ok(table);
             }
-            if self.clock.now() - came > CHANGE_PATIENCE {
+            if self.clock.now() - came > CHANGE_PATIENCE || !table.has_requests_after(came_at) {
                 return Err(EditError::Unavailable);
             }
             let outcome = match on(&table, move |table| encode(table)).await? {

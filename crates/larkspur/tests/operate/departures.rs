@@ -7,7 +7,7 @@ use larkspur_harness::Signal;
 
 use crate::common::eventually;
 use crate::machines::{EDGE, Machines};
-use crate::reroutes::stop_edge;
+use crate::reroutes::{assert_reroute_waits, stop_edge};
 use crate::site::NODES;
 
 /// The edge takes its first readers once its origin lease is on a majority of disks.
@@ -147,4 +147,35 @@ fn a_drain_shows_as_soon_as_it_is_in_force() {
         machines.run(0, "node undrain lima-1");
         eventually("it takes readers again", || client.get(&url).send().unwrap().status() == 200);
     }
+}
+
+#[test]
+fn a_server_that_only_other_intakes_list_is_not_given_up_as_unlisted() {
+    let mut machines = start_intakes();
+    start_edge(&mut machines);
+    machines.signal(EDGE, Signal::STOP);
+    let site = &machines.site;
+    let add = format!("intakes add oslo={}:7400", site.ip(4));
+    site.write_oslos_config(&machines.run(0, &format!("{add} --no-wait")));
+    let _oslo = site.start("intake-oslo");
+    run_until_done(&machines, &machines.on(0, &add));
+    let token = machines.run(0, "operator add --role administrator");
+    run_until_done(&machines, &format!("node give-up --unlisted {}", site.remotely(4, &token)));
+    assert_reroute_waits(&machines);
+}
+
+#[test]
+fn a_stop_in_a_split_forgets_no_crashed_process_of_an_edge_with_no_data_folder() {
+    let mut machines = start_intakes();
+    let name = format!("{0}/{0}", NODES[EDGE]);
+    machines.site.edit(&format!("{name}.toml"), "\ndata = ", "\n# data = ");
+    start_edge(&mut machines);
+    machines.daemons.fill_with(|| None);
+    machines.daemons[EDGE] = Some(machines.site.start(&name));
+    machines.site.await_status(EDGE, |status| status["ready"] == false);
+    stop_edge(&mut machines, Signal::TERM);
+    machines.restart(&[0, 1, 2]);
+    start_edge(&mut machines);
+    assert_reroute_is_done(&machines);
+    stop_edge(&mut machines, Signal::TERM);
 }

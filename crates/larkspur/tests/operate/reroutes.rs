@@ -49,7 +49,7 @@ pub fn stop_edge(machines: &mut Machines, signal: Signal) {
 
 /// Changes an origin, and finds that only the edge holds that up.
 #[track_caller]
-fn assert_reroute_waits(machines: &Machines) {
+pub fn assert_reroute_waits(machines: &Machines) {
     machines.run(0, &format!("{REROUTE} --no-wait"));
     machines.site.await_status(0, |status| {
         let intake = &status["intake"];

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use larkspur_types::position::Progress;
-use larkspur_wire::{Departure, HolderId, OriginHolder, ServerName};
+use larkspur_wire::{ANY_TABLE, Departure, HolderId, OriginHolder, ServerName};
 
 use super::stored::EARLIER_RELEASE;
 
@@ -149,6 +149,16 @@ impl Holders {
 
     pub fn all(&self) -> impl Iterator<Item = OriginHolder> {
         self.from(HolderId::default())
+    }
+
+    /// As [`Self::all`], with the version that each holds up. An agent holds up none, unless it may lack `resumed_at`, and
+    /// so go by a grace that was lost.
+    pub fn holding_up(&self, resumed_at: Option<u64>) -> impl Iterator<Item = OriginHolder> {
+        self.entries.iter().filter(|(_, entry)| !entry.is_given_up).map(move |(&id, entry)| {
+            let is_behind = entry.table == ANY_TABLE && Some(entry.applied.table) < resumed_at;
+            let table = if is_behind { entry.applied.table } else { entry.table };
+            OriginHolder { table, ..entry.holder(id, self.step) }
+        })
     }
 
     /// What to store. A lease that was noted in the last `recent` steps is stored with `full` ones, which the next process

@@ -435,7 +435,8 @@ impl OriginLeases {
         let least =
             |least: u64, holder: OriginHolder| Some(least.min(holder.table)).filter(|&it| it > before);
         let may_rise = self.knows_all() && table_done > before;
-        let released = may_rise.then(|| self.holders.all().try_fold(table_done, least)).flatten();
+        let mut holders = self.holders.holding_up(self.restore_awaits());
+        let released = may_rise.then(move || holders.try_fold(table_done, least)).flatten();
         self.released.extend(released.map(|version| (self.index, version)));
         released.is_some()
     }
@@ -487,7 +488,7 @@ impl OriginLeases {
 
     /// Those that this intake waits for before it releases the version.
     pub fn lacking(&self, version: u64) -> impl Iterator<Item = OriginHolder> {
-        self.holders.all().filter(move |holder| holder.table < version)
+        self.holders.holding_up(self.restore_awaits()).filter(move |holder| holder.table < version)
     }
 
     /// Whether it has yet to read the leases of one of these intakes, and needs to.

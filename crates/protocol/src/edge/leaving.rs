@@ -56,6 +56,12 @@ impl Edge {
             && (self.started.is_none() || goodbyes.unheard(voters).next().is_none())
     }
 
+    /// Whether a majority has yet to hear of an earlier process's end, so that the next process must say it.
+    pub fn owes_earlier_goodbyes(&self) -> bool {
+        let unheard = self.past.goodbyes.unheard(self.node.cx.roster().voters());
+        unheard.flat_map(|goodbye| &goodbye.incarnations).any(|&it| it != self.node.cx.incarnation())
+    }
+
     /// Call it before the keys change. The former name's lease serves until the new name has one.
     pub(super) fn change_name(&mut self, new: EdgeId) {
         if new != self.keys().id {

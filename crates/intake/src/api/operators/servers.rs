@@ -97,9 +97,15 @@ pub async fn give_up(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Res
     }
     // Intakes of 0.5.0 could not read a new action.
     visit.note(AuditAction::ChangeIntakes, format!("asked to give up {whom}")).await?;
-    while visit.service.clock.now() < off_until {
-        intakes::pause(visit, deadline).await?;
+    if unlisted {
+        // By then a server that was cut off as the operator read the list counts as silent.
+        pause_until(visit, visit.came + GIVE_UP_WAIT / 2, deadline).await?;
+        // Each intake goes by its own list, and the operator may have read any.
+        while !visit.service.history.peers().pool_servers().await? {
+            intakes::pause(visit, deadline).await?;
+        }
     }
+    pause_until(visit, off_until, deadline).await?;
     tell_intakes(visit, words, deadline).await?;
     if unlisted {
         // Only now has this intake read the others' leases.
@@ -107,6 +113,13 @@ pub async fn give_up(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Res
         tell_intakes(visit, are_off(&ids), deadline).await?;
     }
     Ok(json_reply(StatusCode::OK, &json!({})))
+}
+
+async fn pause_until(visit: &OperatorRequest<'_>, time: Time, deadline: Time) -> Result<(), ApiError> {
+    while visit.service.clock.now() < time {
+        intakes::pause(visit, deadline).await?;
+    }
+    Ok(())
 }
 
 fn are_off(ids: &[(EdgeId, u64)]) -> Vec<OperatorsWord> {

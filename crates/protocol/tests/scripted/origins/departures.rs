@@ -171,3 +171,21 @@ fn a_step_of_the_clock_takes_only_its_size_off_the_lease() {
     net[edge].lose_at_most(Some(secs(3660)));
     assert!(!net.has_origin_lease(edge));
 }
+
+#[test]
+fn a_listed_agent_is_waited_for_after_a_loss_and_for_no_later_change() {
+    let (mut net, [agent, _]) = network(3);
+    net[agent].uses_origins = false;
+    cut_off_with_a_lease_from(&mut net, agent, &[]);
+    let version = net.table(0).version + 1;
+    (0..3).for_each(|it| net.with_intake(it, |intake, now, _| intake.notice_table(now, version)));
+    assert_eq!(net.acknowledged_change(0, b"b"), version);
+    net.run(secs(20));
+    assert!(is_heeded(&mut net, OperatorsWord::UnlistedAreOff));
+    net.run_while(secs(20), |net| net.routes_done() < version);
+    assert_eq!(net[0].intake().unwrap().misrouting(version), ["north"]);
+    net.heal();
+    net.run_until(secs(5), |net| net.routes_done() >= version);
+    net.isolate(&[agent]);
+    assert_change_is_done_within(&mut net, 0, secs(12));
+}
