@@ -18,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::IntakeSettings;
 use crate::failure::ApiError;
+use crate::head::RequestHead;
 use crate::publishers::messages::LOCAL_TOKEN_FILE;
 use crate::publishers::{TableEditor, Watcher};
 use crate::roster::RosterRules;
@@ -39,6 +40,7 @@ pub struct OperatorDesk {
     pub listing: tokio::sync::Mutex<()>,
     local_token: TokenHash,
     own_address: IpAddr,
+    plain_operators: bool,
     waiting: Arc<Semaphore>,
     /// When the current hour began, and what each publisher has used in it.
     own: Mutex<(Time, FxHashMap<String, OwnUse>)>,
@@ -73,13 +75,23 @@ impl OperatorDesk {
             listing: ().into(),
             local_token,
             own_address: config.role.listen.ip(),
+            plain_operators: config.role.plain_operators,
             waiting: Semaphore::new(MAX_WAITING).into(),
             own: Mutex::default(),
         })
     }
 
     pub fn is_local(&self, token: &TokenHash, peer: IpAddr) -> bool {
-        *token == self.local_token && (peer.to_canonical().is_loopback() || peer == self.own_address)
+        *token == self.local_token && self.is_own_machine(peer)
+    }
+
+    fn is_own_machine(&self, peer: IpAddr) -> bool {
+        peer.to_canonical().is_loopback() || peer == self.own_address
+    }
+
+    /// Only TLS keeps those who see an operator's request from sending it again, or others with its token.
+    pub fn takes_operators_from(&self, head: &RequestHead) -> bool {
+        head.is_tls || self.plain_operators || self.is_own_machine(head.peer)
     }
 
     /// Reserves room in the queue for `operations`, of which `tokens` make tokens. `publisher` is the account to

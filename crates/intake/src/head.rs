@@ -10,6 +10,7 @@ pub struct RequestHead {
     pub target: Vec<u8>,
     pub headers: HeaderMap,
     pub peer: IpAddr,
+    pub is_tls: bool,
 }
 
 impl RequestHead {

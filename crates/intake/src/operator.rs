@@ -11,6 +11,9 @@ use crate::failure::ApiError;
 use crate::head::RequestHead;
 use crate::service::Service;
 
+const NEEDS_TLS: &str = "an operator's token needs HTTPS from another machine, and this one may now have been seen. If \
+                         the network is private, set `plain_operators = true` under [intake]";
+
 impl Service {
     /// `None` if the token is no operator's. One whose role is less than `least` is refused.
     pub fn operator(
@@ -23,6 +26,7 @@ impl Service {
             return Ok(Some(OperatorToken { token: (*hash).into(), role: OperatorRole::Administrator }));
         }
         match self.publishers()?.operator(hash) {
+            Some(_) if !self.desk.takes_operators_from(head) => Err(ApiError::Forbidden(NEEDS_TLS.into())),
             Some(operator) if has_expired(&operator.token) => Err(ApiError::ExpiredToken),
             Some(operator) if operator.role < least => Err(ApiError::Forbidden(least.is_needed())),
             found => Ok(found.cloned()),

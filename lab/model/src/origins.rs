@@ -43,6 +43,8 @@ pub enum Rule {
     NewNetworkReleasesAnew,
     /// The wait for unknown leases goes by the longest term that an earlier network may have had.
     WaitOutlastsFormerTerm,
+    /// An intake drops a lease of its file only if a majority of others that know all lack it.
+    ReviewReadsMajority,
 }
 
 #[derive(Clone, Debug)]
@@ -82,6 +84,8 @@ pub enum Action {
     Restart(usize, Disk),
     /// The first reads all of the second's holders.
     Copy(usize, usize),
+    /// It drops a lease that its present process has not noted.
+    DropRecalled(usize),
     /// Only a wait for unknown leases that begins before the ask ends before this lease does.
     BeginWait(usize),
     EndWait(usize),
@@ -265,6 +269,13 @@ impl Model for Bounds {
             let is_barred = world.is_table_done || !self.has(Rule::ReleasedAfterConfirmations);
             let knows_all = self.knows_all(intake);
             allow(Action::Release(index), is_voter && knows_all && is_barred && !intake.has_holder);
+            let lacking =
+                world.intakes.map(|it| it.roster == intake.roster && self.knows_all(&it) && !it.has_holder);
+            let has_ended = self.are_enough(Rule::ReviewReadsMajority, intake.roster, &lacking);
+            allow(
+                Action::DropRecalled(index),
+                knows_all && intake.has_holder && !world.noted[index] && has_ended,
+            );
             let has_next = intake.roster + 1 < self.rosters.len();
             allow(Action::Switch(index), has_next && self.is_in_force(world, intake.roster));
         }
@@ -291,6 +302,7 @@ impl Model for Bounds {
                 intake.has_holder |= source.has_holder;
                 intake.passes[other] = Some(source.knowledge);
             }
+            Action::DropRecalled(index) => next.intakes[index].has_holder = false,
             Action::BeginWait(index) => next.intakes[index].is_waiting = true,
             Action::EndWait(index) => {
                 let Intake { roster, knowledge, .. } = &mut next.intakes[index];

@@ -46,7 +46,7 @@ pub fn capacity(limits: &IntakeLimits) -> Arc<ConnectionBudget> {
 
 pub async fn serve(
     service: Arc<Service>,
-    AcceptedConnection { mut stream, peer, session, .. }: AcceptedConnection,
+    AcceptedConnection { mut stream, peer, is_tls, session, .. }: AcceptedConnection,
 ) {
     let _counted = service.metrics.count_connection();
     let scanner = (!session.is_http2).then(|| Arc::new(Mutex::new(Scanner::new(service.clock.now()))));
@@ -57,7 +57,8 @@ pub async fn serve(
             Some(scanner) => scanner.lock().begin(incoming.size_hint().exact()),
             None => TappedRequest { arrived: service.clock.now(), target: as_http1(&mut parts) },
         };
-        let head = RequestHead { method: parts.method, target, headers: parts.headers, peer: peer.ip() };
+        let head =
+            RequestHead { method: parts.method, target, headers: parts.headers, peer: peer.ip(), is_tls };
         answer(Arc::clone(&service), scanner.clone(), head, incoming, arrived)
     };
     let ending = match scanner.clone() {

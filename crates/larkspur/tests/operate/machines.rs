@@ -146,7 +146,7 @@ impl Machines {
     }
 }
 
-fn serve_pages(page: Arc<AtomicU32>) -> String {
+pub fn serve_pages(page: Arc<AtomicU32>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {

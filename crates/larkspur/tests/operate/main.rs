@@ -8,6 +8,7 @@ mod departures;
 mod history;
 mod intake_key;
 mod intakes;
+mod interleaved;
 mod known_issues;
 mod machines;
 #[path = "../../../protocol/tests/network/mod.rs"]

@@ -78,3 +78,39 @@ fn of_many_requests_at_once_at_every_intake_each_is_made_once_and_none_that_was_
         Vec::from_iter((0..150).filter(|&it| statuses[it] == 200).map(|it| format!("c{it:03}")))
     );
 }
+
+#[test]
+fn an_operators_token_needs_tls_from_another_machine_unless_the_config_allows_it() {
+    // The intake ends with the namespace of processes.
+    const SCRIPT: &str = r#"
+        PATH=$PATH:/usr/sbin
+        ip link set lo up && ip address add 192.0.2.1/32 dev lo || exit
+        "$0" intake --config intake-london.toml &
+        list() { "$0" publisher list --token-file token --intake "http://$1:7402"; }
+        until list 127.0.0.1; do sleep 0.1; done
+        list 192.0.2.1"#;
+    for is_allowed in [false, true] {
+        let site = crate::site::Site::empty();
+        site.ok("init --dir . --one-disk-trial --intake london=127.0.0.1");
+        site.edit("intake-london.toml", "127.0.0.1:7402", "0.0.0.0:7402");
+        if is_allowed {
+            site.edit("intake-london.toml", "[intake]\n", "[intake]\nplain_operators = true\n");
+        }
+        site.remotely(0, &site.ok("operator add --role read-only"));
+        let mut command = std::process::Command::new("timeout");
+        command.args([
+            "-sKILL",
+            "90",
+            "unshare",
+            "-rnp",
+            "--kill-child",
+            "sh",
+            "-c",
+            SCRIPT,
+            crate::common::LARKSPUR,
+        ]);
+        let said = command.current_dir(site.path()).output().unwrap();
+        let is_refused = String::from_utf8_lossy(&said.stderr).contains("needs HTTPS");
+        assert_eq!((said.status.success(), is_refused), (is_allowed, !is_allowed), "{said:?}");
+    }
+}

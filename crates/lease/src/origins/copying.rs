@@ -78,6 +78,12 @@ impl Copying {
         self.passes.get(&index).is_some_and(|pass| pass.lanes.is_empty())
     }
 
+    /// Whether it has read a majority that knew every lease.
+    pub fn has_read_most(&self, voters: Voters) -> bool {
+        let read = self.passes.iter().filter(|(_, it)| it.lanes.is_empty() && it.source.1.is_whole(voters));
+        voters.are_most(read.map(|(&index, _)| index))
+    }
+
     /// Whether the finished passes and this intake's `own` knowledge include every lease that a majority has noted.
     pub fn suffices(&self, voters: Voters, own: (u8, Knowledge), trusts_files: bool) -> bool {
         let finished = self.passes.iter().filter(|(_, pass)| pass.lanes.is_empty());

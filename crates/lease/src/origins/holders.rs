@@ -17,6 +17,8 @@ struct NotedLease {
     table: u64,
     /// The step at which the lease has surely run out.
     ends: u64,
+    /// The same by all but the file, which counts no time while the intake was off.
+    ends_by_others: u64,
     /// The step at which this process last noted it.
     noted: Option<u64>,
     /// The steps that the next process would wait for it, at the least, and what the file being written says.
@@ -25,7 +27,7 @@ struct NotedLease {
     /// The step at which this process last heard that it has a lease, and what it has applied since. Neither is stored.
     raised: u64,
     applied: Progress,
-    /// By an operator. It is then neither waited for, copied nor stored, until its process is heard again.
+    /// By an operator. It is then neither waited for nor copied, until its process is heard again.
     is_given_up: bool,
 }
 
@@ -50,11 +52,29 @@ impl Holders {
         self.raise(holder);
     }
 
+    /// Takes an entry of the file.
+    pub fn recall(&mut self, holder: OriginHolder) {
+        let entry = self.raise(holder);
+        entry.is_given_up = holder.steps == 0;
+        // No majority has noted an earlier release's edges.
+        if holder.address != EARLIER_RELEASE {
+            entry.ends_by_others = 0;
+        }
+    }
+
+    /// Stops waiting on the file's word. Call it only once the copies would do for an intake with no file.
+    pub fn drop_recalled(&mut self) {
+        let awaited = self.entries.values_mut().filter(|entry| entry.departure().is_none());
+        awaited.for_each(|entry| entry.ends = entry.ends_by_others);
+        self.entries.retain(|_, entry| entry.ends > self.step);
+    }
+
     fn raise(&mut self, OriginHolder { id, address, table, steps }: OriginHolder) -> &mut NotedLease {
         let new = NotedLease {
             address,
             table,
             ends: 0,
+            ends_by_others: 0,
             noted: None,
             stored: 0,
             writing: 0,
@@ -64,6 +84,7 @@ impl Holders {
         };
         let entry = self.entries.entry(id).or_insert(new);
         entry.raised = self.step;
+        entry.ends_by_others = entry.ends_by_others.max(self.step + u64::from(steps));
         (entry.table, entry.ends) = (entry.table.max(table), entry.ends.max(self.step + u64::from(steps)));
         entry
     }
@@ -163,6 +184,8 @@ impl Holders {
 
     /// What to store. A lease that was noted in the last `recent` steps is stored with `full` ones, which the next process
     /// counts from its own start. So renewals need no write.
+    ///
+    /// One that is given up comes a second time with no steps, which means nothing to 0.5.0.
     pub fn begin_write(&mut self, recent: u64, full: u32) -> Vec<OriginHolder> {
         let step = self.step;
         let store = |(&id, entry): (&HolderId, &mut NotedLease)| {
@@ -172,9 +195,9 @@ impl Holders {
             }
             entry.writing = if entry.is_given_up { 0 } else { holder.steps };
             entry.stored = entry.stored.min(entry.writing);
-            (!entry.is_given_up).then_some(holder)
+            std::iter::once(holder).chain(entry.is_given_up.then_some(OriginHolder { steps: 0, ..holder }))
         };
-        self.entries.iter_mut().filter_map(store).collect()
+        self.entries.iter_mut().flat_map(store).collect()
     }
 
     pub fn end_write(&mut self) {

@@ -66,6 +66,8 @@ pub struct OriginLeases {
     /// present voters, earlier ones may still grant such leases.
     unknown_since: Option<u64>,
     copying: Option<Copying>,
+    /// A copy that nothing waits for. It shows which of the file's leases ended while this intake was off.
+    review: Option<Copying>,
     /// What an operator has vouched for since it began to copy.
     trusts_files: bool,
     trusts_list: bool,
@@ -122,6 +124,7 @@ impl OriginLeases {
             restore_noticed: Time::ZERO,
             unknown_since: None,
             copying: None,
+            review: None,
             trusts_files: false,
             trusts_list: false,
             heard: BTreeMap::new(),
@@ -155,8 +158,9 @@ impl OriginLeases {
         (self.network, self.voters, self.knowledge, self.done) = (network, voters, knowledge, done);
         (self.written, self.last_write) = (writes, self.last_write.max(writes));
         let least_steps = if self.predates_leases { self.full_steps() } else { 0 };
+        self.review = (!stored.holders.is_empty()).then(Copying::default);
         for holder in stored.holders {
-            self.holders.merge(OriginHolder { steps: holder.steps.max(least_steps), ..holder });
+            self.holders.recall(OriginHolder { steps: holder.steps.max(least_steps), ..holder });
         }
     }
 
@@ -229,6 +233,7 @@ impl OriginLeases {
         (self.knowledge, self.copying, self.rounds) = (knowledge, None, Rounds::default());
         (self.unknown_since, self.copies_until) = (None, self.holders.step + COPYING_STEPS);
         (self.trusts_files, self.trusts_list) = (false, false);
+        self.review = self.review.take().map(|_| Copying::default());
         self.unanswered.clear();
         self.released.clear();
         self.graces_released.clear();
@@ -337,7 +342,8 @@ impl OriginLeases {
         }
         self.heard.insert(index, now);
         self.known_by.extend(knowledge.is_whole(voters).then_some((index, now)));
-        if let Some(copying) = self.copying.as_mut().filter(|_| index != self.index) {
+        let copying = if self.knows_all() { &mut self.review } else { &mut self.copying };
+        if let Some(copying) = copying.as_mut().filter(|_| index != self.index) {
             copying.meet(index, (incarnation, knowledge), &mut self.rng);
         }
         match topic {
@@ -347,7 +353,8 @@ impl OriginLeases {
                 self.send(now, index, copying::page(&self.holders, pass, first))
             }
             OriginTopic::Page { pass, first, holders, next } => {
-                if self.copying.as_mut().is_some_and(|copying| copying.take_page(index, pass, first, next)) {
+                let mut copies = self.copying.iter_mut().chain(&mut self.review);
+                if copies.any(|copying| copying.take_page(index, pass, first, next)) {
                     holders.into_iter().for_each(|holder| self.holders.merge(holder));
                 }
             }
@@ -409,6 +416,16 @@ impl OriginLeases {
                 || self.unknown_steps() == 0
             {
                 self.know_all();
+            }
+        }
+        if self.knows_all()
+            && self.restore_awaits().is_none()
+            && let Some(review) = &mut self.review
+        {
+            topics.extend(review.take_fetches(now));
+            if review.has_read_most(self.voters) {
+                self.holders.drop_recalled();
+                (self.review, self.has_news_for_disk) = (None, true);
             }
         }
         if self.release(outlook.table_done) || self.next_progress <= now {

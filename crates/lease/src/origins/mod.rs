@@ -9,6 +9,7 @@
 //!    Another process says that goodbye only with proof that the holder has ended.
 //! 3. An intake releases nothing until it knows every lease that its index has noted. It proves its file, or copies the
 //!    others', or else waits until they have run out or an operator vouches that it lists every server.
+//!    It drops a lease of its file only once it has read a majority of others that know all and lack it.
 //!
 //! Any two majorities meet, so a version that a majority has released is *done*: no edge asks an origin by an earlier one.
 //!

@@ -232,3 +232,31 @@ fn a_file_that_was_never_pulled_is_not_taken_with_a_missing_operator_left_in_pla
         assert_eq!(network.intake.revoked_tokens(), [TokenHash::of(b"leaves")]);
     }
 }
+
+#[test]
+fn a_table_says_when_it_may_have_forgotten_a_request() {
+    let mut network = Network::with(&["a"]);
+    let (came_at, request) = (network.intake.version(), network.request());
+    network.run(&[crate::set_bound("a", 3)]).unwrap();
+    for later in 1..=70u64 {
+        let other =
+            |it| ChangeRequest { number: later << 32 | it, is_remembered: true, ..Default::default() }.into();
+        let change = network.intake.plan_all(&Vec::from_iter((0..1000).map(other))).0.unwrap();
+        network.intake.apply(network.intake.version() + 1, &change.public, &change.secret).unwrap();
+        network.reload();
+        let table = &network.intake;
+        assert!(table.version_made_by(request).is_some() || !table.has_requests_after(came_at));
+        assert!(table.has_requests_after(table.version().saturating_sub(60)));
+    }
+    assert_eq!(network.intake.version_made_by(request), None);
+}
+
+#[test]
+#[should_panic(expected = "a repeat would be made again")]
+fn known_issue_a_backup_lacks_the_keys_of_requests() {
+    let mut network = Network::with(&["a"]);
+    let request = network.request();
+    [3, 4].into_iter().for_each(|seconds| network.run(&[crate::set_bound("a", seconds)]).unwrap());
+    let restored = Network::founded_on(&network.pull()).intake;
+    assert!(restored.version_made_by(request).is_some(), "a repeat would be made again");
+}

@@ -44,6 +44,7 @@ pub struct AcceptedConnection {
     pub peer: SocketAddr,
     /// The address that the peer connected to.
     pub local: SocketAddr,
+    pub is_tls: bool,
     pub session: Session,
 }
 
@@ -103,7 +104,7 @@ pub async fn serve_by_address<H, F, B>(
         limits,
         capacity,
         shutdown,
-        move |AcceptedConnection { mut stream, peer, local, session }| {
+        move |AcceptedConnection { mut stream, peer, local, session, .. }| {
             let handler = handler.clone();
             async move {
                 let serving = session.serve(&mut stream, |request| handler(request, peer, local));
@@ -158,8 +159,9 @@ pub async fn accept<R, F>(
         let (run, tls, closing) = (Arc::clone(&run), tls.clone(), shutdown.child_token());
         let activity = ConnectionActivity::new(limits, Arc::clone(&capacity), peer, tls.is_some());
         tasks.spawn(async move {
+            let is_tls = tls.is_some();
             if let Some((stream, session)) = Box::pin(open(socket, tls, activity, closing)).await {
-                run(AcceptedConnection { stream, peer, local, session }).await;
+                run(AcceptedConnection { stream, peer, local, is_tls, session }).await;
             }
         });
     }

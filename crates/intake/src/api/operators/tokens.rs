@@ -26,7 +26,7 @@ pub async fn list_operators(visit: &OperatorRequest<'_>) -> Result<ApiReply, Api
 }
 
 fn listed(tokens: impl Iterator<Item = ShownToken>) -> ApiReply {
-    json_reply(StatusCode::OK, &json!({"tokens": Vec::from_iter(tokens)}))
+    json_reply(StatusCode::OK, &json!({"tokens": Vec::from_iter(tokens), "now_ms": agreed_ms()}))
 }
 
 /// For a publisher, or else for an operator.

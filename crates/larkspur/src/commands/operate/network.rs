@@ -73,6 +73,11 @@ impl EditOptions {
         in_file(&publishers_file::read(&self.operator.file())?.publishers)
     }
 
+    /// The time that the intakes agree on, as this list of tokens gives it. Those of 0.5.0 give none.
+    pub fn intakes_time_ms(&self, list: &str) -> Result<Option<u64>> {
+        Ok(self.intakes()?.get::<Value>(list, &())?.and_then(|reply| reply["now_ms"].as_u64()))
+    }
+
     pub fn change(&self, operation: Operation) -> Result<ExitCode> {
         self.conclude(&self.apply(operation)?, json!({}))
     }

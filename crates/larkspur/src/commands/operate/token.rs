@@ -77,7 +77,8 @@ impl TokenAction {
             Self::Add { publisher: id, common, kinds, prefixes } => {
                 let wanted =
                     NewToken { kinds: kinds.map(FromIterator::from_iter), prefixes, ..NewToken::default() };
-                common.add(network, "token", wanted, |token| Operation::AddToken { id, token })
+                let list = format!("/v1/publishers/{id}/tokens");
+                common.add(network, "token", &list, wanted, |token| Operation::AddToken { id, token })
             }
             Self::Revoke { token } => {
                 network.change(Operation::RevokeToken { id: None, token_id: id_of(&token) })
@@ -98,7 +99,13 @@ impl OperatorAction {
         match self {
             Self::Add { role, common } => {
                 let add = |token| Operation::AddOperator(OperatorToken { token, role });
-                common.add(network, "operator", NewToken { role: Some(role), ..NewToken::default() }, add)
+                common.add(
+                    network,
+                    "operator",
+                    "/v1/operators",
+                    NewToken { role: Some(role), ..NewToken::default() },
+                    add,
+                )
             }
             Self::Revoke { token } => network.change(Operation::RevokeOperator { token_id: id_of(&token) }),
             Self::List => {
@@ -113,11 +120,18 @@ impl TokenArgs {
         self,
         network: &EditOptions,
         command: &str,
+        list: &str,
         wanted: NewToken,
         operation: impl FnOnce(Token) -> Operation,
     ) -> Result<ExitCode> {
         let wanted = NewToken { label: self.label, expires_in_s: self.expires_in_s, ..wanted };
-        let (text, token) = wanted.clone().make(UNIX_EPOCH.elapsed()?.as_millis() as u64)?;
+        let (mut text, mut token) = wanted.clone().make(UNIX_EPOCH.elapsed()?.as_millis() as u64)?;
+        // The intakes' clocks will judge the expiry, and this machine's may be wrong.
+        if token.expires_at_ms.is_some()
+            && let Some(now_ms) = network.intakes_time_ms(list)?
+        {
+            (text, token) = wanted.clone().make(now_ms)?;
+        }
         let operation = operation(token);
         // Sending the hash makes one token however often it is tried. Only an intake knows whether the sender may.
         let (text, made) = match (network.apply(operation.clone()), operation) {

@@ -189,3 +189,30 @@ fn a_listed_agent_is_waited_for_after_a_loss_and_for_no_later_change() {
     net.isolate(&[agent]);
     assert_change_is_done_within(&mut net, 0, secs(12));
 }
+
+#[test]
+fn a_give_up_that_one_intake_missed_outlasts_a_power_cut() {
+    let (mut net, [edge, _]) = network(3);
+    let id = (edge_keys(edge).id, net[edge].config.incarnation);
+    net.run(secs(1));
+    [edge, 2].into_iter().for_each(|node| net.crash(node));
+    net.run(secs(6));
+    assert!(is_heeded(&mut net, OperatorsWord::AreOff(vec![id])));
+    (0..2).for_each(|intake| net.crash(intake));
+    (0..3).for_each(|intake| net.restart(intake));
+    net.run(secs(12));
+    assert_change_is_done_within(&mut net, 0, secs(10));
+}
+
+#[test]
+fn an_intake_that_was_off_for_long_brings_back_no_lease_that_has_ended() {
+    let (mut net, [stopped, dead]) = network(3);
+    net.run(secs(1));
+    [dead, 2].into_iter().for_each(|node| net.crash(node));
+    net.leave(stopped);
+    net.run(secs(80 * 60));
+    net.restart(2);
+    net.run(secs(12));
+    net.crash(1);
+    assert_change_is_done_within(&mut net, 0, secs(12));
+}
