@@ -55,10 +55,8 @@ pub fn push_files(mut operator: Operator) {
 /// Each revocation replaces the packet key under everything else.
 pub fn change_servers(mut operator: Operator) {
     operator.take_rounds(|operator| {
-        operator.ask("POST servers", json!({"prefix": "spare"}));
-        let record = operator.ask("GET audit?limit=1000", "").json();
-        let joined = record["entries"].as_array().unwrap().iter().find(|it| it["action"] == "join_edge");
-        let name = joined.unwrap()["detail"].as_str().unwrap();
+        let joined = operator.ask("POST servers", json!({"prefix": "spare"})).json();
+        let name = joined["secrets"]["name"].as_str().unwrap();
         operator.change("POST changes", json!({"operations": [{"revoke_edges": {"names": [name]}}]}));
         assert!(operator.ask("GET table", "").text.contains(name));
     });
