@@ -96,7 +96,8 @@ class Nginx(Site):
         self.shut_down(signal.SIGKILL)
         words = [LARKSPUR, "node", "give-up", name]
         eventually(
-            "it is given up", lambda: subprocess.run(words, cwd=self.folder, capture_output=True, check=False).returncode == 0
+            "it is given up",
+            lambda: subprocess.run(words, cwd=self.folder, capture_output=True, check=False).returncode == 0,
         )
         self.start_cache()
         self.assertEqual(self.get().status, 500)

@@ -104,8 +104,13 @@ impl BoundNode {
             seams,
             bulk: None,
         };
-        let reloader = Reloader { file: secrets_file, keys: keys.clone(), error: watch::Sender::default() };
         let publishers = LivePublishers::default();
+        let reloader = Reloader {
+            publishers: publishers.clone(),
+            file: secrets_file,
+            keys: keys.clone(),
+            error: watch::Sender::default(),
+        };
         let rekeying = rekeying::RekeyerParts {
             address: config.address,
             memory,

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::files::FileWatch;
-use crate::{KeysInForce, NodeKeys};
+use crate::{KeysInForce, LivePublishers, NodeKeys};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const BUSY: &str = "the protocol thread is busy";
@@ -17,6 +17,7 @@ const BUSY: &str = "the protocol thread is busy";
 pub(crate) struct Reloader {
     pub file: FileWatch,
     pub keys: watch::Sender<KeysInForce>,
+    pub publishers: LivePublishers,
     /// Why the file is not in force.
     pub error: watch::Sender<Option<String>>,
 }
@@ -55,13 +56,24 @@ impl Reloader {
         );
         // A server that a rekey has missed has no key in common with its new file, and no working key to lose.
         if after.accepted().all(|key| key != before.0) {
-            let age_ms = protocol.call(|machine, now| machine.report(now).node().confirmation_age_ms);
             ensure!(
-                age_ms.await.context(BUSY)?.is_none_or(|ms| Duration::from_millis(ms) > STALENESS_BOUND),
+                is_unconfirmed(protocol).await?,
                 "{} follows from another intake key than the one under which this server is confirmed",
                 path.display()
             );
         }
+        let [was_drained, is_drained] = [&old, &new].map(|keys| {
+            keys.enrolled_as
+                .as_ref()
+                .is_some_and(|name| self.publishers.current().drains.servers.contains(name))
+        });
+        // A server whose keys no longer work could never hear of the new drain.
+        ensure!(
+            is_drained || !was_drained || self.keys.borrow().is_revoked || is_unconfirmed(protocol).await?,
+            "this server is drained, and the name in {} is not: run `larkspur node drain --unlisted {}`",
+            path.display(),
+            new.enrolled_as.as_deref().unwrap_or_default()
+        );
         if let Some(keys) = new.credentials.edge().cloned() {
             let replace = move |machine: &mut M, _| machine.set_edge_keys(keys);
             protocol.call(replace).await.context(BUSY)?;
@@ -72,4 +84,9 @@ impl Reloader {
         });
         Ok(())
     }
+}
+
+async fn is_unconfirmed<M: Machine>(protocol: &Protocol<M>) -> Result<bool> {
+    let age_ms = protocol.call(|machine, now| machine.report(now).node().confirmation_age_ms);
+    Ok(age_ms.await.context(BUSY)?.is_none_or(|ms| Duration::from_millis(ms) > STALENESS_BOUND))
 }

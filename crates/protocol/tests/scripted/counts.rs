@@ -96,6 +96,15 @@ fn a_new_process_counts_the_servers_that_only_the_other_intakes_have_heard() {
     net.with_intake(0, |intake, _, _| intake.succeed(succession));
     net.run_until(secs(2), |net| net[0].intake().unwrap().receipt(net[0].now(), id, None, 0).done);
     assert_eq!((servers(&net, 0), receipt(&mut net, 0, id).applied), (2, 3));
+
+    // A publisher's own bound can make a purge done before it is done for all.
+    let later = purge(&mut net, 1);
+    let early = net.with_intake(0, |intake, now, _| {
+        let mut done = intake.done_for_readers(now, None, 0);
+        done.fill(larkspur_types::position::Position(u64::MAX));
+        intake.receipt_by(now, later, &done, 0)
+    });
+    assert_eq!((early.done, early.pending, early.applied + early.barred), (true, 0, 3));
 }
 
 #[test]

@@ -502,56 +502,65 @@ fn two_quick_crashes_and_an_addition_while_an_intake_is_down_hold_up_no_change_o
 
 /// An intake is added and another removed, while intakes crash, reboot and are cut off, and one gets an old disk.
 /// A change must then wait for the edge that was paused before all that, and for nothing else.
+fn waits_for_nobody(&seed: &u64) -> bool {
+    let (mut random, intakes) = (fastrand::Rng::with_seed(seed), 3 + seed as usize % 3);
+    let (mut net, [edge, _]) = network(intakes);
+    net.checks_promises = false;
+    let mut old_disk = Some(net[1].host.disk.clone());
+    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    net.heal();
+    net[edge].is_paused = true;
+    let addition = RosterChange::Add { city: "oslo".into(), address: address(net.ids().end) };
+    net.with_intake(0, |intake, now, _| intake.change_roster(now, addition)).unwrap();
+    net.run(secs(1));
+    let (mut nodes, joins_at) = (Vec::from_iter(0..intakes), random.u8(..12));
+    for step in 0..40 {
+        nodes.extend((step == joins_at).then(|| net.add_newcomer(intakes as u8, "oslo", 2)));
+        let node = nodes[random.usize(..nodes.len())];
+        match random.u8(..12) {
+            0 => net.crash(node),
+            1..6 => net.restart_process(node),
+            6..8 => net.restart(node),
+            8 => net.isolate(&[node]),
+            9 if node == 1 && old_disk.is_some() => {
+                net.crash(node);
+                net[node].host.disk = old_disk.take().unwrap();
+                net.restart(node);
+            }
+            _ => net.heal(),
+        }
+        if step > joins_at && net[2].intake().is_some() {
+            let removal = RosterChange::Remove { city: "intake-0".into() };
+            _ = net.with_intake(2, |intake, now, _| intake.change_roster(now, removal));
+        }
+        net.run(ms(random.choice([0, 30, 40, 100, 300, 1000, 3000]).unwrap()));
+    }
+    net.heal();
+    for node in nodes {
+        if net[node].intake().is_none() {
+            net.restart_process(node);
+        }
+    }
+    net.run(secs(20));
+    let version = net.acknowledged_change(2, b"b");
+    net.run_while(secs(12), |net| net.routes_done() < version);
+    net[edge].is_paused = false;
+    net.time_until(secs(12), |net| net.routes_done() >= version).is_none()
+}
+
 #[test]
 fn changes_of_voters_under_faults_forget_no_lease_and_cost_no_wait() {
-    let waits = |&seed: &u64| {
-        let (mut random, intakes) = (fastrand::Rng::with_seed(seed), 3 + seed as usize % 3);
-        let (mut net, [edge, _]) = network(intakes);
-        net.checks_promises = false;
-        let mut old_disk = Some(net[1].host.disk.clone());
-        cut_off_with_a_lease_from(&mut net, edge, &[2]);
-        net.heal();
-        net[edge].is_paused = true;
-        let addition = RosterChange::Add { city: "oslo".into(), address: address(net.ids().end) };
-        net.with_intake(0, |intake, now, _| intake.change_roster(now, addition)).unwrap();
-        net.run(secs(1));
-        let (mut nodes, joins_at) = (Vec::from_iter(0..intakes), random.u8(..12));
-        for step in 0..40 {
-            nodes.extend((step == joins_at).then(|| net.add_newcomer(intakes as u8, "oslo", 2)));
-            let node = nodes[random.usize(..nodes.len())];
-            match random.u8(..12) {
-                0 => net.crash(node),
-                1..6 => net.restart_process(node),
-                6..8 => net.restart(node),
-                8 => net.isolate(&[node]),
-                9 if node == 1 && old_disk.is_some() => {
-                    net.crash(node);
-                    net[node].host.disk = old_disk.take().unwrap();
-                    net.restart(node);
-                }
-                _ => net.heal(),
-            }
-            if step > joins_at && net[2].intake().is_some() {
-                let removal = RosterChange::Remove { city: "intake-0".into() };
-                _ = net.with_intake(2, |intake, now, _| intake.change_roster(now, removal));
-            }
-            net.run(ms(random.choice([0, 30, 40, 100, 300, 1000, 3000]).unwrap()));
-        }
-        net.heal();
-        for node in nodes {
-            if net[node].intake().is_none() {
-                net.restart_process(node);
-            }
-        }
-        net.run(secs(20));
-        let version = net.acknowledged_change(2, b"b");
-        net.run_while(secs(12), |net| net.routes_done() < version);
-        net[edge].is_paused = false;
-        net.time_until(secs(12), |net| net.routes_done() >= version).is_none()
-    };
     // Each of the later seeds aims a fault at the moment of a change.
     let seeds = (0..10).chain([24, 34, 78, 104, 114, 126, 179, 220, 591]);
-    assert_eq!(Vec::from_iter(seeds.filter(waits)), [0; 0]);
+    assert_eq!(Vec::from_iter(seeds.filter(waits_for_nobody)), [0; 0]);
+}
+
+/// A few seeds reboot half of the voters that remain before they have stored the removal.
+#[test]
+#[should_panic(expected = "a change of origin waits for nobody")]
+fn known_issue_a_reboot_across_a_removal_costs_the_whole_wait() {
+    let seed = [405, 414].into_iter().chain(400..1000).find(waits_for_nobody);
+    assert_eq!(seed, None, "a change of origin waits for nobody");
 }
 
 #[test]

@@ -229,3 +229,25 @@ fn a_change_of_hosts_does_not_look_up_every_host_that_was_ever_dropped() {
     let looking_up = least(&|| assert!(dropped.iter().all(|host| table.by_host(host).is_none())));
     assert!(changing * 3 < looking_up, "{changing:?} against {looking_up:?}");
 }
+
+#[test]
+#[should_panic(expected = "a bystander's copies are dropped")]
+fn known_issue_a_host_that_falls_to_a_wildcard_drops_every_copy_under_that() {
+    let mut network = Network::with(&["a", "b"]);
+    network.run(&[set_hosts("a", &["*.shop.example"]), set_hosts("b", &["b.shop.example"])]).unwrap();
+    let generation = |table: &Publishers| table.by_host("other.shop.example").unwrap().generation;
+    let before = generation(&network.edge);
+    network.run(&[set_hosts("b", &["b.example"])]).unwrap();
+    assert_eq!(generation(&network.edge), before, "a bystander's copies are dropped");
+}
+
+/// A server of 0.5.0 goes by the wildcard's generation alone, and may have the host's copies from the wildcard's last turn.
+#[test]
+fn a_snapshot_renews_the_wildcard_that_a_host_has_fallen_back_to() {
+    let mut network = Network::with(&["a", "b"]);
+    network.run(&[set_hosts("a", &["*.shop.example"])]).unwrap();
+    let first_turn = network.intake.version();
+    ["b.shop.example", "b.example"].into_iter().for_each(|it| network.run(&[set_hosts("b", &[it])]).unwrap());
+    network.reload();
+    assert!(network.intake.listed("*.shop.example").unwrap().generation > first_turn);
+}

@@ -214,18 +214,34 @@ fn a_revocation_that_is_added_to_a_backup_takes_a_child_that_works_for_another_p
     Network::founded_on(&revoking(&Network::with_moved_cousin().pull(), "other")).assert_cousin_is_gone();
 }
 
-#[test]
-fn a_token_that_was_detached_after_a_renaming_outlives_its_maker_in_a_push_and_a_restore() {
+/// Renames a publisher, detaches a token from its maker, and then pushes each of these lists of tokens.
+fn detach_after_renaming(later: &[&[(&str, &str)]]) -> Network {
     let mut network = Network::with(&["b"]);
     let family = [("a", ""), ("child", "a")];
     network.run(&[Operation::Add(record(&family))]).unwrap();
-    for tokens in [&family[..], &[("a", ""), ("child", "")], &[("child", "")]] {
+    for tokens in [&family[..], &[("a", ""), ("child", "")]].iter().chain(later) {
         let renamed = Publisher { id: "c".into(), ..record(tokens) };
         let line = serde_json::to_string(&renamed).unwrap();
         let text = network.pull().to_text();
         let old = text.lines().find(|it| it.contains(r#""hosts":["a.example"]"#)).unwrap();
         network.push(&PublishersFile::parse(text.replace(old, &line).as_bytes()).unwrap(), false).unwrap();
     }
+    network
+}
+
+#[test]
+#[should_panic(expected = "a detached token is revoked too")]
+fn known_issue_a_revocation_by_hand_in_a_backup_takes_a_detached_token() {
+    let line = |tokens| serde_json::to_string(&Publisher { id: "c".into(), ..record(tokens) }).unwrap();
+    let text = detach_after_renaming(&[]).pull().to_text();
+    let text = text.replace(&line(&[("a", ""), ("child", "")]), &line(&[("child", "")]));
+    let network = Network::founded_on(&revoking(&PublishersFile::parse(text.as_bytes()).unwrap(), "a"));
+    assert_eq!(network.revoked(), "a", "a detached token is revoked too");
+}
+
+#[test]
+fn a_token_that_was_detached_after_a_renaming_outlives_its_maker_in_a_push_and_a_restore() {
+    let network = detach_after_renaming(&[&[("child", "")]]);
     for network in [Network::founded_on(&network.pull()), network] {
         assert_eq!(network.revoked(), "a");
         assert!(network.intake.by_token(b"child").is_some());

@@ -52,6 +52,9 @@ pub async fn change(
     } else {
         (RosterChange::Remove { city: city.into() }, format!("asked to remove {city:?}"))
     };
+    // This intake may have yet to hear of a change that another has answered.
+    visit.require_majority()?;
+    visit.service.desk.editor.latest().await?;
     let is_done = |it: &PeerStatus| {
         it.city.to_lowercase() == city.to_lowercase()
             && matches!(it.standing, Standing::Joining | Standing::Voting) == adds

@@ -6,8 +6,10 @@ use anyhow::{Context, Result};
 use larkspur_client::publishers::Method;
 use larkspur_intake::publishers::messages::Changed;
 use larkspur_protocol::{ServerState, ServerStatus};
+use larkspur_publishers::Operation;
 use larkspur_service::city_in_name;
 use larkspur_service::servers::{MAX_LISTED, ServerPage, ServerQuery};
+use larkspur_types::{Drain, DrainKind};
 use serde_json::json;
 
 use super::asker::Operator;
@@ -60,6 +62,9 @@ pub struct DrainArgs {
     /// Every server of this city, also those that start later
     #[arg(long)]
     city: Option<String>,
+    /// Take a name that no intake has heard, such as the one in a server's new keys. Nothing can then catch a misspelling
+    #[arg(long, conflicts_with = "city")]
+    unlisted: bool,
     /// How long to wait until the change is in force everywhere. After that, exit 1
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout_s: u32,
@@ -69,10 +74,20 @@ pub struct DrainArgs {
 
 impl DrainArgs {
     pub fn send(self, method: Method) -> Result<ExitCode> {
-        let Self { name, city, timeout_s, operator } = self;
+        let Self { name, city, unlisted, timeout_s, operator } = self;
         let kind = if name.is_some() { "servers" } else { "cities" };
-        let target = format!("/v1/drains/{kind}/{}?", city_in_name(&name.or(city).unwrap_or_default()));
-        let changed = operator.intakes()?.ask(method, &target, Vec::new(), timeout_s)?;
+        let (name, intakes) = (name.or(city).unwrap_or_default(), operator.intakes()?);
+        let changed = if unlisted {
+            let drain = Drain { kind: DrainKind::Server, name, draining: method == Method::PUT };
+            intakes.change(vec![Operation::Drain(drain)], timeout_s)?
+        } else {
+            intakes.ask(
+                method,
+                &format!("/v1/drains/{kind}/{}?", city_in_name(&name)),
+                Vec::new(),
+                timeout_s,
+            )?
+        };
         let changed: Changed = changed.with_context(|| operator.no_intake())?;
         operator.print_json(&changed)?;
         eprintln!("{}", changed.error.as_deref().unwrap_or("That is in force everywhere."));

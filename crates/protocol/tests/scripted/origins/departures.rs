@@ -176,7 +176,9 @@ fn a_step_of_the_clock_takes_only_its_size_off_the_lease() {
 fn a_listed_agent_is_waited_for_after_a_loss_and_for_no_later_change() {
     let (mut net, [agent, _]) = network(3);
     net[agent].uses_origins = false;
-    cut_off_with_a_lease_from(&mut net, agent, &[]);
+    net.restart(agent);
+    net.run(secs(3));
+    net.isolate(&[agent]);
     let version = net.table(0).version + 1;
     (0..3).for_each(|it| net.with_intake(it, |intake, now, _| intake.notice_table(now, version)));
     assert_eq!(net.acknowledged_change(0, b"b"), version);
