@@ -9,6 +9,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A 403 left a stale copy on the disk](a-403-left-a-stale-copy-on-the-disk.md)
 - [A Traffic Server reader who tired of waiting had no copy to fall back on](a-reader-who-tired-of-waiting-had-no-fallback.md)
 - [A Traffic Server that was down under its manager held every receipt](a-dead-cache-under-its-manager-held-every-receipt.md)
+- [Origin leases that had ended came back](ended-leases-came-back.md)
+- [A cache that was given up served a purged page when it started again](given-up-cache-served-stale.md)
+- [New keys put a drained server back in service](new-keys-ended-a-drain.md)
+- [Three ways to have a request made twice](requests-that-could-be-made-twice.md)
+- [A token's expiry went by the command's clock](token-dated-by-the-commands-clock.md)
+- [A give-up of unlisted servers took listed ones too](unlisted-give-up-took-listed-servers.md)
 - [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)
 - [A URL that was added after `try_shield` did not purge the shield](add-url-after-try-shield.md)
 - [A Varnish child lost its grace when the origin was down](a-varnish-child-lost-its-grace.md)
