@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
@@ -20,12 +21,12 @@ pub struct CacheFile {
 
 impl CacheFile {
     /// With its head.
-    unsafe fn open(&self) -> Option<(File, Vec<u8>)> {
+    unsafe fn open(&self) -> io::Result<(File, Vec<u8>)> {
         let path = OsStr::from_bytes(unsafe { self.path.bytes() });
-        let (file, mut length) = (File::options().read(true).write(true).open(path).ok()?, [0; 2]);
-        file.read_exact_at(&mut length, self.length_at).ok()?;
+        let (file, mut length) = (File::options().read(true).write(true).open(path)?, [0; 2]);
+        file.read_exact_at(&mut length, self.length_at)?;
         let mut head = vec![0; u16::from_ne_bytes(length).into()];
-        file.read_exact_at(&mut head, 0).is_ok().then_some((file, head))
+        file.read_exact_at(&mut head, 0).map(|()| (file, head))
     }
 }
 
@@ -50,7 +51,7 @@ pub unsafe extern "C" fn larkspur_is_superseded(
 /// False if it does not fit, or cannot be written. A file that no longer has this inode is left alone.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_rewrite_note(file: CacheFile, inode: u64, note: CNote) -> bool {
-    unsafe { file.open() }.is_some_and(|(file, head)| {
+    unsafe { file.open() }.is_ok_and(|(file, head)| {
         file.metadata()
             .is_ok_and(|it| it.ino() != inode || write(&file, &head, unsafe { note.get() }).is_some())
     })
@@ -59,8 +60,25 @@ pub unsafe extern "C" fn larkspur_rewrite_note(file: CacheFile, inode: u64, note
 /// Leaves the note its room but no stamp, so that the copy reads as purged. False if that cannot be written.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_condemn(file: CacheFile) -> bool {
-    unsafe { file.open() }.is_none_or(|(file, head)| {
-        let blank = FileNote::read(&head).map(|note| FileNote { room: note.room, ..FileNote::default() });
-        blank.is_none_or(|blank| write(&file, &head, blank).is_some())
-    })
+    let (file, head) = match unsafe { file.open() } {
+        Ok(opened) => opened,
+        Err(error) => return error.kind() == ErrorKind::NotFound,
+    };
+    let blank = FileNote::read(&head).map(|note| FileNote { room: note.room, ..FileNote::default() });
+    blank.is_none_or(|blank| write(&file, &head, blank).is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Not even root can open a folder to write, so one stands for a file that a worker has no descriptor left for.
+    #[test]
+    fn a_file_that_cannot_be_opened_is_not_condemned_unless_it_has_gone() {
+        let folder = env!("CARGO_MANIFEST_DIR");
+        for (path, expected) in [(folder.into(), false), (format!("{folder}/absent"), true)] {
+            let file = CacheFile { path: Text::of(path.as_bytes()), length_at: 0 };
+            assert_eq!(unsafe { larkspur_condemn(file) }, expected, "{path}");
+        }
+    }
 }
