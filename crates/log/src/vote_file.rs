@@ -50,17 +50,22 @@ impl VoteFile {
 
     /// Call it with the data folder locked. Returns the last process's record too, if this boot has one.
     pub fn open(data: &Path, owner: VoteOwner) -> io::Result<(Self, Option<VoteRecord>)> {
-        let (path, boot) = (Self::path_for(data)?, xxh3_64(&fs::read(BOOT_ID)?));
+        let path = Self::path_for(data)?;
+        // A record that this process does not keep up must not be left for a later one.
+        Self::take_over(path.clone(), owner).inspect_err(|_| _ = fs::remove_file(&path))
+    }
+
+    fn take_over(path: PathBuf, owner: VoteOwner) -> io::Result<(Self, Option<VoteRecord>)> {
+        let boot = xxh3_64(&fs::read(BOOT_ID)?);
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
         let file = options.open(&path)?;
-        // Any user can create a file here. One that this process does not keep up must not be left for a later one.
+        // Any user can create a file here.
         if file.metadata()?.uid() != geteuid().as_raw() {
-            _ = fs::remove_file(&path);
             return Err(io::Error::other(format!("{} was another user's", path.display())));
         }
         // It tells a start on another folder that this process may cast further votes.
-        file.lock_shared().inspect_err(|_| _ = fs::remove_file(&path))?;
+        file.lock_shared()?;
         let is_own = |whose: Option<_>| whose.is_none_or(|it| it == (owner.keys, owner.index));
         let own = read(&file, boot).and_then(|(record, whose)| is_own(whose).then_some(record));
         let votes = Self { path, file, boot, owner };
@@ -68,7 +73,7 @@ impl VoteFile {
         let records = others.into_iter().chain(own);
         let newest = records.max_by_key(|record| record.rank(owner.index));
         votes.write(newest.as_ref())?;
-        paths.iter().try_for_each(fs::remove_file).inspect_err(|_| votes.withdraw())?;
+        paths.iter().try_for_each(fs::remove_file)?;
         Ok((votes, newest))
     }
 
@@ -80,7 +85,7 @@ impl VoteFile {
                 && entry.path() != self.path
                 && entry.metadata().is_ok_and(|it| it.is_file() && it.uid() == geteuid().as_raw())
         };
-        let entries = fs::read_dir(SHARED_MEMORY).inspect_err(|_| self.withdraw())?;
+        let entries = fs::read_dir(SHARED_MEMORY)?;
         Ok(entries.flatten().filter(is_candidate).filter_map(move |entry| {
             let file = File::open(entry.path()).ok()?;
             read(&file, self.boot)
@@ -157,6 +162,15 @@ mod tests {
         file.write(Some(&record)).unwrap();
         assert_eq!(found(own.path(), owner), None);
         [own, other].iter().for_each(|it| fs::remove_file(VoteFile::path_for(it.path()).unwrap()).unwrap());
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_opened_is_not_left_for_a_later_process() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = VoteFile::path_for(folder.path()).unwrap();
+        std::os::unix::fs::symlink(folder.path(), &path).unwrap();
+        assert!(VoteFile::open(folder.path(), owner_of(folder.path())).is_err());
+        assert_eq!(fs::remove_file(path).map_err(|error| error.kind()), Err(io::ErrorKind::NotFound));
     }
 
     #[test]
