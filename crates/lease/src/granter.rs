@@ -140,8 +140,8 @@ impl Granter {
         // An edge that asks two intakes is dropped and enrolled here again and again, and must not lag for that.
         let heard = Some(process.newest().came).filter(|&came| process.lapsed_until <= came);
         self.holders.hear(&asker, heard.unwrap_or(Time::ZERO), progress, Time::ZERO);
-        debug_assert!(arrival.came < as_of, "a lease is dated after its confirmation began");
-        debug_assert!(self.holders.holds(&asker), "receipts would not wait for a leaseholder");
+        assert!(arrival.came < as_of, "a lease is dated after its confirmation began");
+        assert!(self.holders.holds(&asker), "receipts would not wait for a leaseholder");
         Some(arrival.sent)
     }
 

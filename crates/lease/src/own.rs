@@ -54,8 +54,8 @@ impl Lease {
 
     /// Keeps a grant that is dated `as_of` until [`Self::adopt`] finds its demand met.
     pub fn offer(&mut self, now: Time, as_of: Time, demand: Progress, branches: u32) {
-        debug_assert!(as_of <= now, "a lease is dated in the future");
-        if as_of > self.dated {
+        // One that is dated in the future would outlast the receipts that wait for it.
+        if self.dated < as_of && as_of <= now {
             self.pending.retain(|pending| now - pending.as_of < lease_term(STALENESS_BOUND));
             // They stay spread from the oldest on, so that a node that is behind adopts one after another.
             if self.pending.len() == MAX_PENDING {
@@ -114,6 +114,13 @@ mod tests {
         assert_eq!(lease.adopt(holding(4), 0), None);
         assert_eq!(lease.adopt(holding(5), 0), Some(at(100)));
         assert!(!lease.is_valid(at(120)));
+    }
+
+    #[test]
+    fn an_offer_that_is_dated_in_the_future_is_never_adopted() {
+        let mut lease = Lease::default();
+        lease.offer(at(100), at(101), through(5), 0);
+        assert_eq!(lease.adopt(holding(5), 0), None);
     }
 
     #[test]

@@ -20,6 +20,8 @@ impl TokenLease {
     /// Returns whether `as_of` rose.
     pub fn renew(&mut self, now: Time, demand: Option<(Time, u64)>, installed: u64) -> bool {
         let before = self.as_of;
+        // One that began in the future would outlast the revocations that wait for it.
+        let demand = demand.filter(|&(as_of, _)| as_of <= now);
         for (as_of, version) in self.unmet.take().into_iter().chain(demand) {
             if version <= installed {
                 self.as_of = self.as_of.max(as_of);
@@ -27,7 +29,18 @@ impl TokenLease {
                 self.unmet.get_or_insert((as_of, version));
             }
         }
-        debug_assert!(self.as_of <= now, "a lease for tokens begins in the future");
         self.as_of > before
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_never_begins_in_the_future() {
+        let (mut lease, [now, later]) = (TokenLease::default(), [1, 2].map(Time::from_nanos));
+        assert!(!lease.renew(now, Some((later, 1)), 1));
+        assert!(lease.renew(now, Some((now, 1)), 1));
     }
 }

@@ -170,8 +170,8 @@ impl Framer {
 
     fn seal(&mut self, now: Time, skipped: u64, follows: Option<Link>, purges: &[u8]) {
         let stamp_us = self.clock(now).micros;
-        debug_assert_eq!(self.next.epoch(), self.opening.epoch(), "a frame lies outside its epoch");
-        debug_assert!(
+        assert_eq!(self.next.epoch(), self.opening.epoch(), "a frame lies outside its epoch");
+        assert!(
             skipped == 0 || purges.is_empty() || self.next == self.opening,
             "a frame with publishers' purges covers other positions"
         );
@@ -181,11 +181,7 @@ impl Framer {
         self.links.push_back(frame.borrowed().tip().link);
         self.sealed.push(frame);
         (self.next, self.last_sealed) = (self.next.next(), now);
-        debug_assert_eq!(
-            self.links.len() as u64,
-            self.next.0 - self.saved.0,
-            "positions are not consecutive"
-        );
+        assert_eq!(self.links.len() as u64, self.next.0 - self.saved.0, "positions are not consecutive");
     }
 
     pub fn take_sealed(&mut self) -> impl Iterator<Item = Frame> {

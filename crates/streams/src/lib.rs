@@ -109,9 +109,7 @@ impl Streams {
 
     /// Whether every stream is proven, without a gap, as far as these positions.
     pub fn covers(&self, positions: &Positions) -> bool {
-        debug_assert!(positions.len() <= self.count(), "a demand names an unknown stream");
-        let mut pairs = self.streams.iter().zip(positions.iter());
-        pairs.all(|(stream, &position)| stream.proof.proven().prefix() >= position)
+        self.prefixes().covers(positions)
     }
 
     /// `None` if the frame is not new, or is false.

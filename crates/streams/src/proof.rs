@@ -325,7 +325,7 @@ impl Proof {
         now: Time,
         AppliedRun { after, follows, tip, .. }: AppliedRun,
     ) -> Reception {
-        debug_assert!(tip.position <= self.vouched, "a later vouch could name a frame inside the run");
+        assert!(tip.position <= self.vouched, "a later vouch could name a frame inside the run");
         self.doubt(Doubted { after, follows, came: now, is_sweep: false }, tip, true, true)
     }
 

@@ -400,3 +400,9 @@ fn after_a_stamp_from_the_future_no_frame_passes_for_prompt_until_the_next_readi
     vouch_at(NOW + split, &mut edge, &true_frames(1)[0]);
     assert!(!edge.awaits_clock(NOW + split, ahead_by(0)));
 }
+
+#[test]
+fn a_demand_for_frames_of_an_unknown_stream_is_not_met() {
+    let demand = |position| Positions::from_iter([Position(0), Position(position)]);
+    assert_eq!([0, 1].map(|position| new_node().covers(&demand(position))), [true, false]);
+}

@@ -285,7 +285,7 @@ impl Replica {
         let entries: Vec<_> =
             self.history.between(self.installed, self.released).into_iter().cloned().collect();
         let revision = entries.last()?.revision;
-        debug_assert!(
+        assert!(
             revision > self.installed && revision.version <= self.released,
             "an update is old or unreleased"
         );

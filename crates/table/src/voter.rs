@@ -156,7 +156,7 @@ impl Voter {
     fn update<T>(&mut self, now: Time, replica: &mut Replica, rule: impl FnOnce(&mut Registers) -> T) -> T {
         let before = self.registers;
         let result = rule(&mut self.registers);
-        debug_assert!(self.registers.covers(&before), "a register fell");
+        assert!(self.registers.covers(&before), "a register fell");
         if self.registers.committed != before.committed {
             let chosen = self.accepted.take().filter(|(entry, _)| entry.revision == self.registers.committed);
             replica.history.extend(chosen.into_iter().map(|(entry, _)| entry).collect());
@@ -259,7 +259,7 @@ impl Voter {
     /// What has changed and must be written.
     pub fn take_batch(&mut self, replica: &Replica, done: u64, network: NetworkId) -> Option<TableBatch> {
         let accepted = self.accepted.as_ref().map(|(entry, _)| entry);
-        debug_assert_eq!(
+        assert_eq!(
             accepted.map(|entry| entry.revision),
             self.registers.accepted.map(|proposal| proposal.revision),
             "a vote names content that is not held"

@@ -133,9 +133,6 @@ impl Intake {
         let progress = self.granter.progress(node.progress());
         self.receipts.installed = node.table.installed();
         self.receipts.tick(now, progress, quorum, &node.clocks);
-        debug_assert!(
-            quorum.synced().covers(&self.receipts.settled().positions),
-            "an unsynced frame is settled"
-        );
+        assert!(quorum.synced().covers(&self.receipts.settled().positions), "an unsynced frame is settled");
     }
 }

@@ -526,7 +526,7 @@ impl Quorum {
         if self.phase != Phase::Recovered {
             return false;
         }
-        debug_assert!(self.synced_fences[self.own].epoch >= self.epoch, "a recovered epoch is not on disk");
+        assert!(self.synced_fences[self.own].epoch >= self.epoch, "a recovered epoch is not on disk");
         if self.is_sweeping {
             let has_sweep = |synced: &Positions| synced[self.own] >= Position::new(self.epoch, 0);
             let latest = self.peers.iter().filter_map(|peer| Some(&peer.latest.as_ref()?.0));
