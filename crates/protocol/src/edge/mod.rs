@@ -262,7 +262,7 @@ impl Edge {
         } else if let Some(as_of) = self.node.adopt_confirmation() {
             (self.start, self.past.latest) = (Start::Settled, self.network());
             self.landmark.confirm(now, as_of, &self.node.streams);
-            debug_assert_eq!(self.node.new_frames().len(), 0, "a lease covers frames that are not applied");
+            assert_eq!(self.node.new_frames().len(), 0, "a lease covers frames that are not applied");
             host.confirm(as_of);
         }
     }
