@@ -21,6 +21,8 @@ pub enum Rule {
     /// No earlier doubt is covered once the edge has skipped a setting.
     SkipEndsGrace,
     RebootEndsGrace,
+    /// A swept copy is never served stale, since the sweep may stand in for a hard purge.
+    SweepEndsGrace,
     /// An unconfirmed edge counts from when its origin lease was overdue, at the latest.
     DatedByOriginLease,
     /// A receipt also waits for each former setting, until no edge can go by it.
@@ -33,6 +35,7 @@ pub enum Rule {
 pub struct Bounds {
     pub changes: usize,
     pub ticks: u8,
+    pub has_sweeps: bool,
     pub without: Option<Rule>,
 }
 
@@ -43,6 +46,8 @@ pub enum Action {
     Change(u8),
     SavePurge,
     ApplyPurge,
+    /// The edge passes the purge's position by a sweep, which is soft.
+    ApplySweep,
     Learn(usize),
     Ask,
     Confirm,
@@ -80,6 +85,7 @@ pub struct World {
     is_done: bool,
     edge_version: usize,
     purged_since: Option<u8>,
+    is_swept: bool,
     lease_end: Option<u8>,
     renewed: u8,
     /// Its tick, the version and the purge that its answer demands, and whether the edge has learned a setting since.
@@ -94,11 +100,12 @@ impl World {
 
     fn serves(&self, bounds: &Bounds) -> bool {
         let Some(lease_end) = self.lease_end else { return false };
-        let purged = self.purged_since.filter(|_| self.purge_matches());
+        let purged = self.purged_since.filter(|_| self.is_swept || self.purge_matches());
         let overdue = if bounds.has(Rule::DatedByOriginLease) { self.renewed + OVERDUE } else { u8::MAX };
         let silent = (self.tick >= lease_end).then_some(lease_end.min(overdue));
         let Some(since) = purged.into_iter().chain(silent).min() else { return true };
-        let covers = |cap: &Cap| cap.is_confirmed && (purged.is_none() || cap.covers_purge && self.is_soft);
+        let has_grace = if self.is_swept { !bounds.has(Rule::SweepEndsGrace) } else { self.is_soft };
+        let covers = |cap: &Cap| cap.is_confirmed && (purged.is_none() || cap.covers_purge && has_grace);
         self.caps.iter().any(|cap| covers(cap) && self.tick < since + cap.ticks)
     }
 
@@ -185,6 +192,7 @@ impl Model for Bounds {
             (Action::Tick, world.tick < self.ticks),
             (Action::SavePurge, world.purge.is_none() && !is_another_owners),
             (Action::ApplyPurge, world.purge.is_some() && world.purged_since.is_none()),
+            (Action::ApplySweep, self.has_sweeps && world.purge.is_some() && world.purged_since.is_none()),
             (Action::Ask, true),
             (Action::Confirm, world.ask.is_some_and(is_met)),
             (Action::RenewOriginLease, Some(world.tick) < world.lease_end),
@@ -200,7 +208,8 @@ impl Model for Bounds {
             Action::Tick => next.tick += 1,
             Action::Change(ticks) => next.versions.push((ticks, saved)),
             Action::SavePurge => next.purge = Some((newest, saved)),
-            Action::ApplyPurge => {
+            Action::ApplyPurge | Action::ApplySweep => {
+                next.is_swept = action == Action::ApplySweep;
                 let lease_end = world.lease_end.filter(|_| self.has(Rule::DatedByLapse));
                 next.purged_since = Some(lease_end.unwrap_or(u8::MAX).min(world.tick));
             }
@@ -220,7 +229,7 @@ impl Model for Bounds {
             }
             Action::RenewOriginLease => next.renewed = world.tick,
             Action::Reboot => {
-                (next.purged_since, next.lease_end, next.ask) = (None, None, None);
+                (next.purged_since, next.is_swept, next.lease_end, next.ask) = (None, false, None, None);
                 next.set_cap(!self.has(Rule::RebootEndsGrace), self);
             }
         }

@@ -16,6 +16,7 @@ pub const OLD_TABLE_IS_UNUSED: &str =
 pub const LOSS_IS_REPORTED: &str =
     "no version is made in silence by an intake that has been shown a lost one";
 pub const REPORT_IS_TRUE: &str = "no loss is reported unless there was one";
+pub const CAN_GO_ON: &str = "all intakes together can make a change, and a sound majority can confirm";
 /// Guards against a search that is safe because it is stuck.
 pub const ALL_HAS_HAPPENED: &str = "the edge is confirmed after every fault and change";
 
@@ -289,6 +290,18 @@ impl Bounds {
         (intake.is_recovered, intake.is_proven, intake.is_outdated) = (true, false, false);
         Some(())
     }
+
+    /// A majority is sound if none of it has an empty disk, or has been shown a version that all of it lacks.
+    fn can_go_on(&self, world: &World) -> bool {
+        let world = self.next_state(world, Action::Birth).unwrap_or_else(|| world.clone());
+        MAJORITIES.into_iter().all(|by| {
+            let is_sound = world.of(by).all(|it| !it.is_outdated && it.rumoured <= world.newest(by).version);
+            let world = &mut world.clone();
+            let heard = by.iter().try_for_each(|&intake| self.hear(world, intake, by));
+            let confirms = heard.and_then(|()| self.confirm(world, by)).is_some();
+            if by == EVERYONE { confirms && self.change(world, by).is_some() } else { confirms || !is_sound }
+        })
+    }
 }
 
 impl Edge {
@@ -360,6 +373,7 @@ impl Model for Bounds {
             }),
             Property::always(LOSS_IS_REPORTED, |_, world: &World| world.broken != Some(LOSS_IS_REPORTED)),
             Property::always(REPORT_IS_TRUE, |_, world: &World| world.broken != Some(REPORT_IS_TRUE)),
+            Property::always(CAN_GO_ON, Self::can_go_on),
             Property::sometimes(ALL_HAS_HAPPENED, |bounds: &Self, world: &World| {
                 world.is_edge_confirmed
                     && (world.faults, world.versions) == (bounds.most_faults, bounds.versions)

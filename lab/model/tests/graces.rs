@@ -3,13 +3,23 @@
 use larkspur_model::graces::{Bounds, DONE_IS_TRUE, Rule};
 use stateright::{Checker, HasDiscoveries, Model};
 
-const BOUNDS: Bounds = Bounds { changes: 2, ticks: 3, without: None };
+const BOUNDS: Bounds = Bounds { changes: 2, ticks: 3, has_sweeps: false, without: None };
 
 #[test]
 fn two_changes_among_three_settings() {
     let checker = BOUNDS.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     checker.assert_properties();
     println!("{} states", checker.unique_state_count());
+}
+
+#[test]
+fn a_sweep_may_stand_in_for_the_purge_only_if_it_ends_the_grace() {
+    let search = |without| {
+        let checker = Bounds { changes: 1, has_sweeps: true, without, ..BOUNDS }.checker();
+        checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join()
+    };
+    search(None).assert_properties();
+    search(Some(Rule::SweepEndsGrace)).assert_any_discovery(DONE_IS_TRUE);
 }
 
 #[test]
