@@ -1,5 +1,5 @@
 //! A receipt finishes within its publisher's bound, whichever servers are dead or cut off. While the bound or
-//! the host's owner changes, it may take the default one. After a change of origin it may wait for origin leases too.
+//! the host's owner changes, it may take the default one. Until a change of origin is done, it may wait for origin leases too.
 
 use super::bounded_staleness::BOUND_US;
 use super::{Evidence, Verdict};
@@ -16,9 +16,12 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         let own_due_us = plan.schedule.witnessed_by_us(acknowledged_us, own_us);
         let bound_us = tenures.steady_bound_us(site, from_us, own_due_us).unwrap_or(BOUND_US);
         let due_us = plan.schedule.witnessed_by_us(acknowledged_us, bound_us);
-        if !plan.schedule.faults.is_empty()
-            && plan.table.reroutes(site).any(|it| plan.table.changes[it].at_us < due_us)
-        {
+        let may_be_awaited = |change: usize| {
+            let done_us =
+                record.changes.iter().find(|it| it.change == change).and_then(|it| it.routes_done_us);
+            plan.table.changes[change].at_us < due_us && done_us.is_none_or(|done_us| from_us < done_us)
+        };
+        if !plan.schedule.faults.is_empty() && plan.table.reroutes(site).any(may_be_awaited) {
             continue;
         }
         if due_us < plan.end_us

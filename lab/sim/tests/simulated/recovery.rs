@@ -63,7 +63,10 @@ fn every_intake_loses_power_and_four_return() {
 /// No intake can tell a new network from a restored one, whose edges may still have leases of the default bound.
 #[test]
 fn a_new_networks_first_receipts_are_true_under_a_short_bound() {
-    Trial::lasting(6).may_be_restored().bounds_s(&[2, 2, 2]).run().is_safe().passes(&["receipt"]);
+    let run = Trial::lasting(6).may_be_restored().bounds_s(&[2, 2, 2]).run();
+    for receipt in &run.is_safe().passes(&["receipt"]).outcome.record.receipts {
+        assert!(receipt.done_us.is_some_and(|done_us| done_us <= 10_000_000), "{receipt:?}");
+    }
 }
 
 #[test]

@@ -102,6 +102,8 @@ fn rival_changes_are_in_force_in_time(trial: Trial, at_s: impl Fn(u32) -> f64) {
     }
     let run = trial.run();
     let p95_ms = run.is_safe().report.latency.change_in_force_ms.p95.0;
+    // No expected failure excuses this.
+    assert!(p95_ms < 4000.0, "changes are far slower than is known: {p95_ms} ms at p95");
     assert!(p95_ms < 1000.0, "changes took {p95_ms} ms at p95\n{}", run.report);
 }
 
