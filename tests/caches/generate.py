@@ -145,9 +145,7 @@ class Case:
         self.site = self.config.start(stack, place, self.shield)
 
     def draw_url(self) -> Url:
-        strangers = [f"{self.hosts[1].upper()}:80", "127.0.0.1"]
-        # A shield would ask that publisher's own origin.
-        strangers += [] if self.shield else ["p0.example"]
+        strangers = [f"{self.hosts[1].upper()}:80", "127.0.0.1", "p0.example"]
         host = self.rng.choice(self.hosts * 4 + strangers)
         url = Url(host, self.rng.choice(PATHS), self.rng.choice(QUERIES))
         return (

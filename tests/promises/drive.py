@@ -135,6 +135,8 @@ async def drive_upgrade(args: argparse.Namespace, origin: Origin) -> None:
             upgrades, start = upgrade.Upgrades(deployment, workload.clients), workload.now()
             await getattr(upgrades, args.upgrade)()
             if await end_phase(f"upgrade {args.upgrade}", start, workload):
+                # No copy may be checked a second time.
+                await workload.read_everywhere(workload.sleepers, "sleeper")
                 await upgrade.recall(workload.clients, start, upgrades.segments, upgrades.had_history)
                 table = TableLoad(workload, args.binary, deployment.folder, origin_url)
                 await start_topics(args.topics, workload, table)

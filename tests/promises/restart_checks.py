@@ -61,7 +61,7 @@ def must_have_kept(history: History, held: Read, read: Read) -> bool:
 
 def copies_kept(history: History) -> Finding:
     """Unpurged copies that nobody read meanwhile are hits after an agent's restart, or a start in a split."""
-    finding = Finding()
+    finding, checked = Finding(), set[tuple[str, str]]()
     # Intakes that are upgraded in turn go on as a bare majority, which has each copy checked once.
     is_swept = any(
         phase.name in ("upgrade intakes_first", "upgrade edges_first") for phase in history.all(Phase)
@@ -69,8 +69,13 @@ def copies_kept(history: History) -> Finding:
     for read in history.answered:
         if read.purpose == "sleeper" and "unconfirmed" not in read.cache_status:
             held = next(history.reads_before(read), None)
-            if held and must_have_kept(history, held, read):
-                finding.judge(read.hit or (is_swept and read.body_fetch == held.body_fetch), read, held)
+            was_checked = is_swept and (read.edge, read.url) in checked
+            if held and (was_checked or must_have_kept(history, held, read)):
+                # A swept copy is fetched whole, so only the reply's reason shows that it was still there.
+                is_first_check = "soft-purged" in read.cache_status and not was_checked
+                finding.judge(read.hit or (is_swept and is_first_check), read, held)
+                if not read.hit:
+                    checked.add((read.edge, read.url))
     return allowing(0.001, finding)
 
 

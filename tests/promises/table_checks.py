@@ -93,7 +93,8 @@ def in_force(history: History) -> Finding:
         command = history.commands["add", read.url.partition(".")[0]][0]
         # After a power cut the table takes no change until the missing intakes return.
         if "missing intakes return" in command.output and any(
-            fault.kind == "power_cut" and fault.start <= command.sent for fault in history.faults
+            fault.kind == "unverified" and fault.start <= command.sent <= fault.latest
+            for fault in history.faults
         ):
             continue
         start, end = command.sent, command.sent + 1
