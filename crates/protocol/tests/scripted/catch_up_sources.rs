@@ -236,9 +236,9 @@ fn edges_that_share_a_link_with_a_deep_queue_do_not_fill_it() {
     }
 }
 
-/// Eight feeders' copies take 45% of the link, and the rest carries the backlog in 13.3 s.
-#[test]
-fn catch_up_takes_what_the_push_leaves_of_a_link_and_does_not_delay_it() {
+/// Eight feeders' copies take 45% of the link, and the rest carries the backlog in 13.3 s. The push must be in time for these
+/// seconds after the heal, and catch-up over by their end.
+fn catch_up_beside_the_push(seconds: std::ops::Range<usize>) {
     for queue in [secs(2), ms(20)] {
         let (mut net, edges) = region(4, 3, ms(1));
         net.checks_promises = false;
@@ -251,20 +251,41 @@ fn catch_up_takes_what_the_push_leaves_of_a_link_and_does_not_delay_it() {
         net.heal();
         share_link(&mut net, 19.0, queue);
         let (mut tickets, mut late) = (Vec::new(), 0);
-        for step in 0..18 * 30 {
+        for step in 0..seconds.end * 30 {
             tickets.push(net.submit(step % 3, 100));
             net.run(ms(33));
-            // The first two seconds go to the pulls and first requests of all feeders at once.
-            let due = step.checked_sub(3).filter(|&sent| sent >= 2 * 30).map(|sent| tickets[sent]);
+            let due =
+                step.checked_sub(3).filter(|&sent| sent >= seconds.start * 30).map(|sent| tickets[sent]);
             late += edges.iter().filter(|&&edge| due.is_some_and(|it| net.lacks(edge, it))).count();
         }
         assert!(
-            late * 100 <= (tickets.len() - 63) * edges.len(),
+            late * 100 <= (seconds.len() * 30 - 3) * edges.len(),
             "{late} are late behind {queue:?} of queue"
         );
-        assert!(edges.iter().all(|&edge| net.is_serving(edge)), "behind {queue:?} of queue");
+        assert!(
+            edges.iter().all(|&edge| net.is_serving(edge)),
+            "some still catch up behind {queue:?} of queue"
+        );
         assert!(edges.iter().all(|&edge| net[edge].host.last_resorts().is_empty()));
     }
+}
+
+#[test]
+fn catch_up_takes_what_the_push_leaves_of_a_link_and_does_not_delay_it() {
+    catch_up_beside_the_push(2..18);
+}
+
+/// The first two seconds go to the pulls and first requests of all feeders at once.
+#[test]
+#[should_panic(expected = "are late behind")]
+fn known_issue_the_push_is_late_as_catch_up_begins_to_fill_a_link() {
+    catch_up_beside_the_push(0..18);
+}
+
+#[test]
+#[should_panic(expected = "some still catch up")]
+fn known_issue_the_copies_of_the_push_prolong_catch_up_on_a_full_link() {
+    catch_up_beside_the_push(2..14);
 }
 
 /// The push and its copies alone overfill the link, so hardly a piece arrives to show the queue.

@@ -217,6 +217,37 @@ fn the_death_of_a_transit_city_delays_nothing() {
 }
 
 #[test]
+fn no_citys_death_cuts_another_off_from_the_push() {
+    for dead in 1..8 {
+        let World { mut net, .. } = World::new(2);
+        net.run_with_purges(ms(500), 0, ms(2));
+        net.crash(dead);
+        net.drop_if(|packet| packet.kind() == kind::PULL);
+        let purges = net.run_with_purges(ms(150), 0, ms(2));
+        for head in (1..8).filter(|&head| head != dead) {
+            assert!(purges[..25].iter().all(|&purge| !net.lacks(head, purge)), "{head} needs {dead}");
+        }
+    }
+}
+
+/// Without a toll every city would take the intake, which is the fastest. It has places for each of the two ways.
+#[test]
+fn among_equally_near_cities_no_parent_feeds_many_more_than_it_has_places_for() {
+    let (mut net, places) =
+        (Net::starting(1, Tuning::default()), usize::from(Tuning::default().wide_fan_out));
+    let heads = Vec::from_iter((0..60).map(|city| net.add_edge(&format!("city-{city}"))));
+    net.run(secs(8));
+    net.run_with_purges(secs(4), 0, ms(10));
+    let parents = Vec::from_iter(heads.iter().flat_map(|&head| net.status(head).parents));
+    let children =
+        Vec::from_iter((0..=60).map(|node| parents.iter().filter(|&&it| it == address(node)).count()));
+    assert!(
+        parents.len() >= heads.len() && children.iter().all(|&count| count <= 3 * places),
+        "{children:?}"
+    );
+}
+
+#[test]
 fn a_lone_parent_that_falls_silent_is_stood_in_for_at_once_and_soon_replaced() {
     let mut world = World::new(1);
     let World { hub, bypass, .. } = world;

@@ -116,6 +116,21 @@ async fn a_page_that_is_always_refused_is_soon_asked_for_only_a_few_times_a_seco
     }
 }
 
+/// A busy machine can make any one try slow enough, so there are many.
+#[tokio::test]
+#[should_panic(expected = "are not spaced out")]
+async fn known_issue_the_first_requests_for_a_page_that_gets_503_come_at_over_twenty_a_second() {
+    for _ in 0..300 {
+        let rig = Rig::unconfirmed(EdgeSettings::default()).await;
+        rig.miss("/", FRESH, "page").await;
+        let (began, mut asked) = (Instant::now(), 0);
+        for _ in 0..6 {
+            asked += usize::from(rig.read("", "/", 503, "").await.1.is_some());
+        }
+        assert!(asked < 6 || began.elapsed().as_millis() >= 200, "six requests are not spaced out");
+    }
+}
+
 /// Until a reply comes, nothing tells a few slow pages from a silent origin.
 #[tokio::test]
 async fn readers_of_a_few_unanswered_pages_wait_for_the_timeout_and_no_longer() {
