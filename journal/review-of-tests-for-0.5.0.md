@@ -198,3 +198,24 @@ Nothing was found in the knowledge of origin leases, the names of branches, or p
 |---|---|
 | `purge_takes_its_host_…` | Its client's connection runs on another thread, so the intake's refusal could end the stream before the empty body was sent. A pause of 200 ms there gave the same error. The client now allows for it |
 | `a_confirmed_revocation_holds_…` | **Not found.** An intake's port had refused a connection, with nothing logged. It passed 200 runs at loads of 100 to 330. The port is bound before the intake can be ready, and in that test only a signal closes it without an error. So a signal from outside is likely, but not shown. A failing test now says how each daemon had ended |
+
+## What was put back after the release
+
+| What had been lost | Outcome |
+|---|---|
+| Another publisher's host through a shield (5) | Back in `generate.py`. Seeds 1 to 240 pass. |
+| `receipt-time` after a change of origin (6) | It skips receipts only until the change is done. It does not bound that wait, which the set cases do. |
+| `in-force` after a power cut (7) | The excuse ends when the missing intakes are back. No timed run has tried it. |
+| The pinned seeds with `leave` (8) | They also run with `kill`, and pass. |
+| Liveness in the model of networks (9) | Back, and it holds in all three searches. |
+| A new network's first receipts (11) | They must be done by 10 s, and are. |
+| `copies-kept` in upgrades | It failed every copy in an upgrade from 0.4.0, since it wanted a 304 and a swept copy now sends no validator. It now wants `soft-purged`, which shows that the copy was there, and a hit on a second read. |
+| A limit on changes beside choked links | 4 s, which no expected failure excuses. Twelve seeds gave 0.6 to 1.8 s at p95. |
+| 14 s for catch-up beside the push, and its first 2 s (2) | Both still fail, and are expected failures beside the present test. |
+| The 503 in `a_quick_origin_gets_twenty_…` | It still fails, and is an expected failure. It tries up to 300 times, so that a busy machine does not hide it. |
+| Fan-out, and a city's death | Each has a script in `routes.rs`. Among 60 cities the intake feeds 11, and no city over 8. Fan-out is a price, so the limit is 18. |
+| Sweeps in the model of graces | Added. It breaks unless a sweep ends the grace. |
+| An old disk with two changes of voters, in the model of origin leases | Tried, and not kept. With a voter replaced, the search had not ended after 200 s. With two removed, `done` is false once the only voter returns on an old disk, which is a majority of bad disks. |
+
+Not tried: rows 4, 10 and 12, the five packets, the 13 s, the budgets of checkpoints, the gate and commits, the cookie of a 304, and Traffic Server's two tests.
+The outside checker still infers sweeps, allows an old intake's 404, and lets refusals alone satisfy `revoked-edge-has-no-hits`.
