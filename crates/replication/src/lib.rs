@@ -522,8 +522,8 @@ impl Replication {
     pub fn handle_synced(&mut self, now: Time, discarded: &Positions) {
         self.quorum.is_stuck = false;
         let (marks, synced) = self.writer.handle_synced(discarded);
-        debug_assert!(synced.covers(self.quorum.synced()), "a vote was taken back");
-        debug_assert!(
+        assert!(synced.covers(self.quorum.synced()), "a vote was taken back");
+        assert!(
             marks.0.iter().zip(self.quorum.synced_fences()).all(|(new, old)| new.epoch >= old.epoch),
             "a fence fell"
         );
