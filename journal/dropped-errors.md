@@ -36,7 +36,7 @@ Both were shown by a unit test, and neither on real processes.
 | Rule | In a release build |
 |---|---|
 | No lease is dated in the future, for caches or for tokens. No demand for an unknown stream is met. | The lease is not taken. Each has a test. |
-| A grant is dated before its confirmation, and its holder is awaited. A lease covers only applied frames. A run lies below the vouch. Only synced frames are settled. Frames are consecutive, in their epoch, and cover no others. A recovered epoch is on disk. No register falls, a vote's content is held, and an update is new and released. | The process stops, which is a crash like any other. Tests had always run with these checks. |
+| A grant is dated before its confirmation, and its holder is awaited. A lease covers only applied frames. A run lies below the vouch. Only synced frames are settled. Frames are consecutive, in their epoch, and cover no others. A recovered epoch is on disk. No vote, fence or register falls, a vote's content is held, and an update is new and released. | The process stops, which is a crash like any other. Tests had always run with these checks. |
 | No version is released while leases are unknown. No lease goes back in time. Joined requests do not clash. | The code beside each already sees to it. |
 | A token's maker exists. | The token is left out, and so does not work. |
 | Those of pacing, routes, encodings and the order of queues | They stay debug assertions. None decides a lease, a vote or a receipt. |

@@ -71,8 +71,7 @@ def copies_kept(history: History) -> Finding:
             held = next(history.reads_before(read), None)
             was_checked = is_swept and (read.edge, read.url) in checked
             if held and (was_checked or must_have_kept(history, held, read)):
-                # A swept copy is fetched whole, so only the reply's reason shows that it was still there.
-                is_first_check = "soft-purged" in read.cache_status and not was_checked
+                is_first_check = read.body_fetch == held.body_fetch and not was_checked
                 finding.judge(read.hit or (is_swept and is_first_check), read, held)
                 if not read.hit:
                     checked.add((read.edge, read.url))

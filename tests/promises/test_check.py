@@ -379,7 +379,7 @@ class CheckerTest(unittest.TestCase):
         # The two sweeps excuse two of the far edge's three checks.
         for step, edge in enumerate(["far", "near", "far", "far"], 1):
             story.read(f"again {step}", edge, HOME, 208 + step / 10, checked)
-            story.doctor(f"again {step}", body_fetch=story.named["again 1"].fetch)
+            story.doctor(f"again {step}", body_fetch=story.named["fetched far"].fetch)
         self.assertEqual(len(safety.no_over_purge(story.history()).violations), 1)
 
     def test_mixed_faults_excuse_a_sweep_only_if_a_restarted_intake_may_have_lacked_a_majority(self) -> None:
@@ -395,6 +395,26 @@ class CheckerTest(unittest.TestCase):
             story.read("fetched", "far", HOME, 148, "fwd=uri-miss; stored")
             story.read("swept", "far", HOME, at, "fwd=stale; detail=soft-purged; stored")
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
+    def test_a_frozen_table_is_excused_only_until_the_missing_intakes_are_back(self) -> None:
+        for back, violations in [(80, 0), (70, 1)]:
+            story = Story().doctor("added", status=421).doctor("add", output="missing intakes return")
+            story.events += [Fault("power_cut", 61, 61, 61, 61), Fault("unverified", 61, 61, back, back)]
+            self.assertEqual(len(table_checks.in_force(story.history()).violations), violations)
+
+    def test_an_upgrade_may_have_a_copy_checked_once_and_may_not_drop_it(self) -> None:
+        for outcomes, keeps_body, violations in [
+            (["fwd=stale", "hit"], True, 0),
+            (["fwd=stale", "fwd=stale"], True, 1),
+            (["fwd=stale", "hit"], False, 1),
+        ]:
+            story = Story()
+            story.events.append(Phase("upgrade edges_first", 100, 130, 1, []))
+            for name, at, outcome in zip(["kept", "kept again"], [140, 141], outcomes, strict=True):
+                story.read(name, "near", LOGO, at, outcome, "sleeper")
+                if keeps_body:
+                    story.doctor(name, body_fetch=story.named["asleep"].body_fetch)
+            self.assertEqual(len(restart_checks.copies_kept(story.history()).violations), violations)
 
     def test_a_revoked_edges_refusal_is_evidence_and_its_silence_is_not(self) -> None:
         for status, examined in [(503, 1), (NO_REPLY, 0)]:
