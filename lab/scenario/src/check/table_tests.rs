@@ -188,12 +188,12 @@ fn receipts_under_a_bound_finish_within_it_during_a_split() {
 
 #[test]
 fn a_change_of_origin_excuses_a_late_receipt_only_until_it_is_done() {
-    for (done_s, verdict) in [(Some(18.0), (1, 1)), (Some(25.0), (0, 0)), (None, (0, 0))] {
+    for (done_s, violations) in [(Some(18.0), Some(1)), (Some(25.0), None), (None, None)] {
         let mut story = changing(2, &[("change='set_origin'", 5.0, 6.0)], &[SPLIT]);
         story.record.changes[0].routes_done_us = done_s.map(us);
         let request = story.purge(INTAKE, 20.0).request;
         story.record.receipts.push(Receipt { request, done_us: Some(us(26.0)) });
-        assert_eq!(story.verdict("receipt-time"), verdict, "{done_s:?}");
+        assert_eq!(story.report().checks.get("receipt-time").map(|it| it.violations), violations);
     }
 }
 
