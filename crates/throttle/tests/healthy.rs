@@ -291,3 +291,14 @@ fn an_origin_with_slow_pages_gets_them_all_soon_after_an_overload() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "sound requests are refused")]
+fn known_issue_stray_errors_tie_a_section_to_one_that_mostly_fails() {
+    assert_loses_at_most(0.05, 120, |request, rng| {
+        request.traits.section = rng.u64(..2);
+        if rng.f64() < if request.traits.section == 0 { 0.9 } else { 0.01 } {
+            request.reply = FAILED;
+        }
+    });
+}
