@@ -28,11 +28,10 @@ After a fork in which the table changed too, Varnish, nginx and Traffic Server a
 
 **Tests.** `the_loss_of_most_disks_costs_a_sweep_and_empties_no_cache`, `an_edge_that_has_lost_its_place_in_one_stream_reads_what_it_missed_of_the_others`, `a_sweep_costs_a_revalidation_and_no_body`, and two former expected failures whose names end in `_keeps_its_copies`. The model of disks fails without `OutdatedMajoritySweeps`.
 
+**On real processes.** The script for one old disk passes. The script for two lost disks cannot set itself up, since such a loss now waits for `publisher approve` and `node give-up --unlisted`. With those two commands added, 0 of 20 copies were fetched in full, against 20 of 20 before the fix.
+
 **What also helped** was to keep a server that has missed nothing from losing its place: [its landmark](a-landmark-that-no-intake-had.md), [the logs' reach](a-new-disk-discarded-what-it-had-copied.md) and [a slow peer](a-reboot-among-slow-peers-swept.md).
 Seed 154 of `origins-in-chaos.toml` once lost a cache too. It passes on 0.5.0 as well as now, so its cause stays unknown.
-
-**Tests.** Two expected failures, `…_starts_ahead_of_a_majority_with_an_old_disk_empties_its_cache` and `…_two_lost_disks_of_three_empty_a_cache_that_has_every_purge`.
-`an_edge_that_is_ahead_of_a_majority_with_an_old_disk_pays_nothing_more_at_its_next_restart` bounds the harm.
 
 ## Proposals that were only weighed
 
@@ -40,7 +39,7 @@ None of these was built.
 
 | Proposal | Objection |
 |---|---|
-| Sweep if a day's backlog takes over 30 s to read | A server that was away for under 26 hours would then lose every copy, which it now keeps |
+| Sweep if a day's backlog takes over 30 s to read | Hard purges that the logs still hold would then act as soft ones |
 | Save a checkpoint before the first lease | It would save a new server's first 5 s of copies, and a hung disk would hold up its start |
 | Stamp copies with positions, to spare those fetched after their purge across a reboot | It changes every cache's stamps, to spare copies from between two checkpoints |
 | Draw a branch's name again if its short form is known | In a fork the other name is the very thing that was forgotten. A wider name changes the form of IDs |
