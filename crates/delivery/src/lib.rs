@@ -15,4 +15,4 @@ pub mod courier;
 mod multicast;
 
 pub use backpressure::{Meter, PushCapacity};
-pub use multicast::{DueAsk, Membership, Multicast, Overlay, Role, forward, send_to_intake};
+pub use multicast::{Detour, DueAsk, Membership, Multicast, Overlay, Role, forward, send_to_intake};

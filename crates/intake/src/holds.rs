@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use larkspur_protocol::Intake;
+use larkspur_protocol::{Intake, StoredHolds};
 use larkspur_service::files;
 
 use crate::peers::OtherIntakes;
@@ -26,18 +26,18 @@ pub fn recall(path: &Path, intake: &mut Intake) -> Result<()> {
 
 /// Writes the file whenever a hold begins or ends.
 pub async fn keep(path: PathBuf, peers: OtherIntakes) {
-    let (mut saved, mut has_warned) = ((!path.exists()).then(Vec::new), false);
+    let (mut saved, mut has_warned) = ((!path.exists()).then(StoredHolds::default), false);
     loop {
         tokio::time::sleep(INTERVAL).await;
         let Some(holds) = peers.protocol.call(|machine, _| machine.core().holds()).await else { continue };
-        let holders = Some(Vec::from_iter(holds.iter().map(|word| (word.edge, word.nonce.incarnation))));
-        if holders == saved {
+        if saved.as_ref().is_some_and(|saved| saved.is_like(&holds)) {
             continue;
         }
         let file = path.clone();
-        let write = move || files::replace(&file, &serde_json::to_vec(&holds)?, files::PRIVATE);
+        let write =
+            move || files::replace(&file, &serde_json::to_vec(&holds)?, files::PRIVATE).map(|()| holds);
         match tokio::task::spawn_blocking(write).await.unwrap_or_else(|error| Err(error.into())) {
-            Ok(()) => (saved, has_warned) = (holders, false),
+            Ok(holds) => (saved, has_warned) = (Some(holds), false),
             Err(error) if !std::mem::replace(&mut has_warned, true) => {
                 tracing::warn!(
                     error = format!("{error:#}"),

@@ -50,4 +50,4 @@ pub use receipts::{Receipts, Terms};
 pub use steward::Steward;
 pub use succession::Succession;
 pub use tokens::TokenLease;
-pub use unguarded::Unguarded;
+pub use unguarded::{StoredHolds, Unguarded};

@@ -3,7 +3,7 @@
 //!
 //! Such an agent is a leaseholder that applies nothing, so no intake calls a purge settled. Every intake hears its asks
 //! too, and meanwhile does not count on leases running out. Once it is silent, each intake repeats its last word to the
-//! others, since one may have missed that or lost it.
+//! others, since one may have missed that or lost it. One that knows the hold to have ended says so in answer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,6 +12,7 @@ use larkspur_base::timing::ABOUT_INTERVAL;
 use larkspur_credentials::EdgeId;
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::{Nonce, Sighting};
+use serde::{Deserialize, Serialize};
 
 use crate::granter::EdgeProcess;
 
@@ -31,11 +32,31 @@ struct Hold {
     is_succeeded: bool,
 }
 
+/// What an intake keeps across a restart.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoredHolds {
+    /// Of each server whose cache holds receipts.
+    pub last_words: Vec<Sighting>,
+    /// An absent intake may return with a hold that these have ended.
+    pub ends: Vec<(EdgeId, Nonce)>,
+}
+
+impl StoredHolds {
+    /// Whether no hold has begun or ended between the two.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let process = |word: &Sighting| (word.edge, word.nonce.incarnation);
+        self.ends == other.ends
+            && self.last_words.iter().map(process).eq(other.last_words.iter().map(process))
+    }
+}
+
 #[derive(Default)]
 pub struct Unguarded {
     holds: BTreeMap<(EdgeId, u64), Hold>,
     /// The last words of holds that have ended, which a repeat must not bring back.
     ended: BTreeMap<EdgeId, VecDeque<Nonce>>,
+    /// Those of them that another intake has just shown itself to lack.
+    answers: BTreeMap<EdgeId, Nonce>,
     next_repeat: Time,
 }
 
@@ -71,11 +92,41 @@ impl Unguarded {
         ended.truncate(MAX_ENDED);
     }
 
-    /// Whether this report, or a later word of its process, has been taken already.
-    pub fn has_heard(&self, &Sighting { edge, nonce, .. }: &Sighting) -> bool {
-        let held = self.holds.get(&(edge, nonce.incarnation)).map(|hold| &hold.last_word.nonce);
-        let mut known = self.ended.get(&edge).into_iter().flatten().chain(held);
-        known.any(|last| last.incarnation == nonce.incarnation && last.sent >= nonce.sent)
+    /// The word that ended the hold which this one began, if that is known.
+    fn end_of(&self, edge: EdgeId, word: Nonce) -> Option<Nonce> {
+        let mut ends = self.ended.get(&edge)?.iter().copied();
+        ends.find(|last| last.incarnation == word.incarnation && last.sent >= word.sent)
+    }
+
+    /// Takes an end from another intake, or from an earlier process. Returns false if a later word is known.
+    pub fn hear_end(&mut self, edge: EdgeId, last: Nonce) -> bool {
+        let hold = self.holds.get(&(edge, last.incarnation));
+        let is_news =
+            hold.is_none_or(|it| it.last_word.nonce.sent <= last.sent) && self.end_of(edge, last).is_none();
+        if is_news {
+            self.end(edge, last);
+        }
+        is_news
+    }
+
+    /// Each server's oldest comes first.
+    pub fn ends(&self) -> impl Iterator<Item = (EdgeId, Nonce)> {
+        self.ended.iter().flat_map(|(&edge, ends)| ends.iter().rev().map(move |&last| (edge, last)))
+    }
+
+    /// Takes a report that another intake passes on. Returns false if it, or a later word of its process, is known.
+    pub fn hear_repeat(&mut self, &Sighting { edge, nonce, .. }: &Sighting) -> bool {
+        if let Some(hold) = self.holds.get(&(edge, nonce.incarnation)) {
+            return hold.last_word.nonce.sent < nonce.sent;
+        }
+        let end = self.end_of(edge, nonce);
+        self.answers.extend(end.map(|last| (edge, last)));
+        end.is_none()
+    }
+
+    /// The ends that the other intakes are to hear now.
+    pub fn take_answers(&mut self) -> impl Iterator<Item = (EdgeId, Nonce)> + use<> {
+        std::mem::take(&mut self.answers).into_iter()
     }
 
     pub fn holds(&self, asker: EdgeProcess) -> bool {

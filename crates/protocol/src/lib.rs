@@ -76,11 +76,11 @@ pub use larkspur_base::{
 };
 pub use larkspur_catch_up::{CatchUpReport, SpoolJob};
 pub use larkspur_credentials::{Credentials, EdgeId, EdgeKeys, IntakeKeys, Mac, MacKey};
-pub use larkspur_delivery::Role;
+pub use larkspur_delivery::{Detour, Role};
 pub use larkspur_frame::signature::{Signature, Signer};
 pub use larkspur_frame::trailer::{Link, Tip};
 pub use larkspur_frame::{Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload};
-pub use larkspur_lease::{ClockDisagreement, StoredOriginLeases, Succession, Terms};
+pub use larkspur_lease::{ClockDisagreement, StoredHolds, StoredOriginLeases, Succession, Terms};
 pub use larkspur_replication::{
     Batch, MAX_REQUEST_PURGES, Marks, Mileages, NetworkMarks, PeerStatus, PurgeId, Read, Refusal, Stored,
     VoteRecord,

@@ -75,6 +75,8 @@ pub enum FleetNews {
     Glimpses(Box<Progress>, u16, Vec<Glimpse>),
     /// The sender does not know this process, so whoever answers it should call for a full ask.
     Stranger(Alias),
+    /// This word of a process ended its cache's hold on receipts. It travels alone, since release 0.5.0 cannot read it.
+    HoldEnded(EdgeId, Nonce),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -99,7 +101,7 @@ impl Sightings {
                 it.progress.positions.len() == intakes && it.about.city.name.len() <= MAX_CITY_NAME_BYTES
             }
             FleetNews::Glimpses(progress, ..) => progress.positions.len() == intakes,
-            FleetNews::Stranger(_) => true,
+            FleetNews::Stranger(_) | FleetNews::HoldEnded(..) => true,
         })
     }
 }

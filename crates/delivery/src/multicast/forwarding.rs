@@ -1,5 +1,7 @@
 //! Gets a message to an intake that does not answer directly, by going up its stream's route.
 
+use std::net::SocketAddr;
+
 use larkspur_base::Network;
 use larkspur_base::timing::PATIENT_ROUND_TRIP;
 use larkspur_types::Time;
@@ -44,5 +46,32 @@ pub fn forward(
             outbox.send_with_tail(next, &Body::Forward { intake, hops_left }, message, network);
         }
         _ => network.send(&[address], message),
+    }
+}
+
+/// Lets a thread that has no overlay reach an intake which does not answer directly.
+pub struct Detour {
+    intake: SocketAddr,
+    next: SocketAddr,
+    /// An encoded [`Body::Forward`], which takes the message as its tail.
+    head: Vec<u8>,
+}
+
+impl Detour {
+    /// `None` if the intake answers, or no route leads to it.
+    pub fn to(now: Time, overlay: &Overlay, index: u8, outbox: &mut Outbox) -> Option<Self> {
+        let intake = overlay.intake_address(index);
+        let next = overlay
+            .upstream(now, index)
+            .filter(|&next| next != intake && overlay.source(now, intake).is_none())?;
+        let body = Body::Forward { intake: index, hops_left: MAX_TRANSIT_CITIES as u8 - 1 };
+        Some(Self { intake, next, head: outbox.encode(&body, &[]).to_vec() })
+    }
+
+    /// Does nothing unless the message is for its intake.
+    pub fn send(&self, to: &[SocketAddr], message: &[u8], network: &mut impl Network) {
+        if to.contains(&self.intake) {
+            network.send(&[self.next], &[&self.head, message].concat());
+        }
     }
 }

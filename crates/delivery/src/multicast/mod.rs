@@ -27,7 +27,7 @@ use larkspur_types::span::{Span, SpanSet};
 use larkspur_wire::{Body, CityId, Context, Digest, GossipAsk, OverlaySite, Pull};
 
 pub use city::Membership;
-pub use forwarding::{forward, send_to_intake};
+pub use forwarding::{Detour, forward, send_to_intake};
 pub use overlay::{DueAsk, Overlay};
 use responder::Responder;
 pub use role::Role;

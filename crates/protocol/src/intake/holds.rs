@@ -1,23 +1,44 @@
 //! Keeps [an unguarded cache's hold](larkspur_lease::Unguarded) on receipts while its agent is silent.
 
+use larkspur_base::Network;
+use larkspur_credentials::EdgeId;
+use larkspur_lease::StoredHolds;
 use larkspur_types::Time;
 use larkspur_types::position::Progress;
-use larkspur_wire::{FleetNews, Sighting};
+use larkspur_wire::{Body, FleetNews, Nonce, Sighting, Sightings};
 
 use super::Intake;
 
 impl Intake {
-    /// The last word of each server whose cache holds receipts. The host keeps them for [`Self::recall_holds`], since
-    /// all intakes may restart together.
-    pub fn holds(&self) -> Vec<Sighting> {
-        self.unguarded.last_words().cloned().collect()
+    /// The host keeps them for [`Self::recall_holds`], since all intakes may restart together.
+    pub fn holds(&self) -> StoredHolds {
+        StoredHolds {
+            last_words: self.unguarded.last_words().cloned().collect(),
+            ends: self.unguarded.ends().collect(),
+        }
     }
 
     /// Call it before the first poll.
-    pub fn recall_holds(&mut self, last_words: Vec<Sighting>) {
+    pub fn recall_holds(&mut self, StoredHolds { last_words, ends }: StoredHolds) {
+        ends.into_iter().for_each(|(edge, last)| self.hear_end_of_hold(edge, last));
         let progress = Progress::zero(self.done().len());
         for word in last_words {
             self.unguarded.hold(Time::ZERO, Sighting { progress: progress.clone(), ..word });
+        }
+    }
+
+    pub(super) fn hear_end_of_hold(&mut self, edge: EdgeId, last: Nonce) {
+        if self.unguarded.hear_end(edge, last) {
+            self.fleet.end_hold(edge, last.incarnation);
+        }
+    }
+
+    /// Answers the intakes that have repeated a hold which has ended.
+    pub(super) fn share_ends_of_holds(&mut self, now: Time, network: &mut impl Network) {
+        let news =
+            self.unguarded.take_answers().map(|(edge, last)| FleetNews::HoldEnded(edge, last)).collect();
+        for sightings in Sightings::pack(news, self.fleet.sound_servers, self.branches) {
+            self.tell_intakes(now, &Body::Sightings(sightings), network);
         }
     }
 

@@ -309,6 +309,7 @@ impl Intake {
                         .for_each(|glimpse| self.hear_glimpse(now, glimpse, &progress, &checked))
                 }
                 FleetNews::Stranger(alias) => self.aliases.want(alias),
+                FleetNews::HoldEnded(edge, last) => self.hear_end_of_hold(edge, last),
             }
         }
     }
@@ -317,7 +318,7 @@ impl Intake {
         if sighting.network == self.node.network() && !self.node.cx.revoked.contains(&sighting.edge) {
             let asker = EdgeProcess { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
             let is_unguarded = sighting.about.is_unguarded(sighting.edge);
-            if is_unguarded && self.unguarded.has_heard(&sighting) {
+            if is_unguarded && !self.unguarded.hear_repeat(&sighting) {
                 return;
             }
             let progress =
@@ -424,6 +425,7 @@ impl Intake {
 
     /// So every intake can count all servers. One that still waits for an edge which has turned here learns that too.
     pub(super) fn share_sightings(&mut self, now: Time, network: &mut impl Network) {
+        self.share_ends_of_holds(now, network);
         for sightings in
             Sightings::pack(std::mem::take(&mut self.unshared), self.fleet.sound_servers, self.branches)
         {
@@ -431,7 +433,7 @@ impl Intake {
         }
     }
 
-    fn tell_intakes(&mut self, now: Time, body: &Body, network: &mut impl Network) {
+    pub(super) fn tell_intakes(&mut self, now: Time, body: &Body, network: &mut impl Network) {
         for intake in self.overlay.other_intakes() {
             send_to_intake(now, &self.overlay, intake, body, &[], &mut self.node.cx.outbox, network);
         }

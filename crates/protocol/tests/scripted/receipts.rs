@@ -411,6 +411,36 @@ fn a_silent_agents_hold_reaches_intakes_that_missed_it_or_have_restarted() {
 }
 
 #[test]
+fn an_intake_that_was_away_when_a_hold_ended_does_not_bring_it_back() {
+    let restart = |net: &mut Net, intake: NodeId, holds| {
+        net.restart(intake);
+        net.with_intake(intake, |intake, _, _| intake.recall_holds(holds));
+        net.run(secs(10));
+    };
+    for others_restart in [false, true] {
+        let mut net = Net::new(3);
+        let edge = add_unguarded_cache(&mut net);
+        net.run(secs(2));
+        let outdated = net[0].intake().unwrap().holds();
+        net.crash(0);
+        net[edge].edge_mut().unwrap().set_symptoms([]);
+        net.run(secs(3));
+        net.crash(edge);
+        for intake in (1..3).filter(|_| others_restart) {
+            let holds = net[intake].intake().unwrap().holds();
+            restart(&mut net, intake, holds);
+        }
+        restart(&mut net, 0, outdated);
+        let purge = saved_purge(&mut net);
+        net.run(secs(2));
+        for intake in 0..3 {
+            let receipt = net.with_intake(intake, |intake, now, _| intake.receipt(now, purge, None, 0));
+            assert!(receipt.done && receipt.unguarded == 0, "at {intake}, {others_restart}");
+        }
+    }
+}
+
+#[test]
 fn it_outlasts_a_restart_of_its_agent_and_late_asks_of_the_former_process() {
     let mut net = Net::new(3);
     let edge = add_unguarded_cache(&mut net);
