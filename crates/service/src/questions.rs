@@ -30,6 +30,11 @@ impl Questions {
         self.keys.borrow().node.credentials.clone()
     }
 
+    /// Questions and answers for these intakes go through other cities too.
+    pub fn set_detours(&self, detours: Vec<larkspur_protocol::Detour>) {
+        self.calls.set_detours(detours);
+    }
+
     /// Sets what answers the intakes. By custom, an empty answer means that it has none.
     pub fn answer_with<F>(&self, handler: impl Fn(Vec<u8>) -> F + Send + Sync + 'static)
     where

@@ -42,8 +42,7 @@ pub struct HistoryKeeper {
 struct PeerHoldings {
     roster: Roster,
     others: HashMap<u8, Other>,
-    /// Since when each has been silent to the protocol, while this one had a majority. The protocol takes a detour round
-    /// a cut link, and the history's questions do not.
+    /// Since when each has been silent to the protocol, while this one had a majority.
     silent_since: HashMap<u8, Instant>,
 }
 
@@ -218,11 +217,11 @@ impl HistoryKeeper {
     async fn run(self: Arc<Self>) {
         let mut running = HashMap::new();
         loop {
-            let look = self
-                .peers
-                .protocol
-                .call(|machine, now| (machine.core().roster().clone(), machine.core().status(now)));
-            if let Some((roster, status)) = look.await {
+            let look = self.peers.protocol.call(|machine, now| {
+                (machine.core().roster().clone(), machine.core().status(now), machine.core().detours(now))
+            });
+            if let Some((roster, status, detours)) = look.await {
+                self.peers.questions.set_detours(detours);
                 if roster.has(self.peers.own) {
                     self.recorder.outlive_removal();
                 }

@@ -226,18 +226,19 @@ fn a_new_publisher_with_a_former_ones_id_sees_only_its_own_purges() {
 }
 
 #[test]
-fn another_intake_stands_in_for_a_keeper_whose_link_is_cut() {
+fn another_intake_stands_in_for_a_keeper_that_is_cut_off() {
     let site = Site::start();
-    let sides = Vec::from_iter(site.manifest.intakes().take(2).map(|intake| [&intake.name]));
-    site.testbed
-        .fault(&json!({"fault": "partition", "sides": sides, "for_ms": 600_000}).to_string())
-        .unwrap();
+    let sides = json!([[site.manifest.intakes().nth(1).unwrap().name], ["rest"]]);
+    let cut = Instant::now();
+    site.testbed.fault(&json!({"fault": "partition", "sides": sides, "for_ms": 30_000}).to_string()).unwrap();
     eventually(|| {
         let (_, listing) = site.ask(0, 0, "/v1/purges", &[("since", "1h")]);
         (listing["complete"] == false).then_some(()).ok_or(listing)
     });
     let id = site.purge_at(0, 0, "", json!({"tags": ["kept"]}));
-    // The keeper cannot ask the intake that took it.
+    // The keeper never hears from the intake that took it.
+    std::thread::sleep(Duration::from_secs(27).saturating_sub(cut.elapsed()));
+    site.break_intake("kill", 0, 600_000);
     eventually(|| {
         let (_, listing) = site.ask(1, 0, "/v1/purges", &[("id", &id)]);
         (ids(&listing) == [&*id]).then_some(()).ok_or(listing)
@@ -245,28 +246,30 @@ fn another_intake_stands_in_for_a_keeper_whose_link_is_cut() {
 }
 
 #[test]
-fn an_empty_intake_is_refilling_for_as_long_as_the_link_to_its_keeper_is_cut() {
+fn an_empty_intake_is_refilled_round_a_cut_link() {
     let site = Site::start();
     let intakes = Vec::from_iter(site.manifest.intakes());
-    let status = || Command::new(LARKSPUR).args(["status", &intakes[0].admin]).output().unwrap();
-    let await_refill =
-        || eventually(|| status().status.success().then_some(()).ok_or(json!("it is not refilled")));
-    await_refill();
-    let sides = [[&intakes[0].name], [&intakes[1].name]];
-    let cut = Instant::now();
-    site.testbed.fault(&json!({"fault": "partition", "sides": sides, "for_ms": 30_000}).to_string()).unwrap();
+    let is_well =
+        || Command::new(LARKSPUR).args(["status", &intakes[0].admin]).output().unwrap().status.success();
+    eventually(|| is_well().then_some(()).ok_or(json!("it has not started")));
+    let sides = json!([[intakes[0].name], [intakes[1].name, intakes[2].name]]);
+    site.testbed
+        .fault(&json!({"fault": "partition", "sides": sides, "for_ms": 600_000}).to_string())
+        .unwrap();
+    std::thread::sleep(Duration::from_secs(5));
+    let id = site.purge_at(0, 0, "", json!({"tags": ["kept"]}));
+    // The time in which a record is promised to be copied.
+    std::thread::sleep(Duration::from_secs(10));
     site.break_intake("wipe", 0, 1_000);
-    eventually(|| (!status().status.success()).then_some(()).ok_or(json!("the wipe has not begun")));
-    // Well past the time for which it waits for an intake that is down.
-    while cut.elapsed() < Duration::from_secs(22) {
-        let has_succeeded = status().status.success();
-        assert!(
-            !has_succeeded || cut.elapsed().as_secs() >= 30,
-            "status exits 0 before the keeper has answered"
-        );
-        std::thread::sleep(Duration::from_millis(100));
-    }
-    await_refill();
+    eventually(|| (!is_well()).then_some(()).ok_or(json!("the wipe has not begun")));
+    eventually(|| is_well().then_some(()).ok_or(json!("it is not refilled")));
+    // Once the status says so, the other keeper may go.
+    site.break_intake("kill", 1, 600_000);
+    eventually(|| (site.ask(1, 0, "/v1/purges", &[]).0 == 0).then_some(()).ok_or(json!("the keeper runs")));
+    eventually(|| {
+        let (_, listing) = site.ask(0, 0, "/v1/purges", &[("id", &id)]);
+        (ids(&listing) == [&*id]).then_some(()).ok_or(listing)
+    });
 }
 
 #[test]

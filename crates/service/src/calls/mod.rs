@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use larkspur_protocol::Network;
+use larkspur_protocol::{Detour, Network};
 use larkspur_runtime::BulkThread;
 use larkspur_types::Time;
 use parking_lot::Mutex;
@@ -32,6 +32,7 @@ pub struct Calls(Arc<CallsShared>);
 struct CallsShared {
     address: SocketAddr,
     switchboard: Mutex<Switchboard>,
+    detours: Mutex<Vec<Detour>>,
     handler: OnceLock<CallHandler>,
     /// Where the handler runs.
     runtime: Handle,
@@ -40,12 +41,22 @@ struct CallsShared {
     started: Instant,
 }
 
+struct WithDetours<'a, N>(&'a mut N, &'a [Detour]);
+
+impl<N: Network> Network for WithDetours<'_, N> {
+    fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
+        self.0.send(to, message);
+        self.1.iter().for_each(|detour| detour.send(to, message, self.0));
+    }
+}
+
 impl Calls {
     /// Call it inside a Tokio runtime.
     pub(crate) fn new(address: SocketAddr, thread: BulkThread) -> Self {
         Self(Arc::new(CallsShared {
             address,
             switchboard: Mutex::new(Switchboard::new(address)),
+            detours: Mutex::default(),
             handler: OnceLock::new(),
             runtime: Handle::current(),
             thread,
@@ -88,7 +99,11 @@ impl Calls {
     /// Returns how soon to call again.
     pub(crate) fn send_due(&self, network: &mut impl Network) -> Duration {
         let now = self.now();
-        self.0.switchboard.lock().poll(now, network) - now
+        self.0.switchboard.lock().poll(now, &mut WithDetours(network, &self.0.detours.lock())) - now
+    }
+
+    pub(crate) fn set_detours(&self, detours: Vec<Detour>) {
+        *self.0.detours.lock() = detours;
     }
 
     /// `None` once `to` has sent nothing new for as long as `patience`.
