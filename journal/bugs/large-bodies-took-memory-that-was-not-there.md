@@ -13,3 +13,5 @@
 **Cost.** An edge that is at its limit keeps up to 7% of it free. In a burst there, some large bodies are passed on and not stored.
 
 **Test.** `bodies_from_the_origin_and_the_disk_together_…` in `crates/proxy/src/cache/headroom.rs`, and that ignored one in `crates/larkspur/tests/disk/memory.rs`.
+
+**After the fix.** Of 192 MiB, the peak was 194 in a run that was ended after 700 s, and 204 in a whole run. That is within the manual's 15%, but fails the ignored test's new limit of 5%. The last 12 MiB are not traced. No run had a hard cap.

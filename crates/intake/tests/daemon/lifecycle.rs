@@ -46,9 +46,12 @@ fn a_streams_clock_runs_on_through_a_slow_start() {
     intake.stop();
     let before = clock(&intake);
 
+    // The stopped intake's threads live on in this process, and must not finish a write into the next one's folder.
+    let history = intake.folder.path().join("history");
+    std::fs::rename(&history, history.with_extension("old")).unwrap();
+    std::fs::create_dir(&history).unwrap();
     // It reads this file after the log, and a pipe keeps it waiting as a slow disk would.
-    let slow = intake.folder.path().join("history/origin-leases");
-    _ = std::fs::remove_file(&slow);
+    let slow = history.join("origin-leases");
     assert!(std::process::Command::new("mkfifo").arg(&slow).status().unwrap().success());
     std::thread::spawn(move || {
         let _pipe = std::fs::File::options().write(true).open(&slow).unwrap();

@@ -10,6 +10,7 @@
 //! Besides, it grants leases only while it is recovered and holds one itself, from a majority's answers.
 
 mod departures;
+mod detours;
 mod holds;
 mod leases;
 mod network;

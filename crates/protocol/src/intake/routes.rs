@@ -2,24 +2,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_base::Network;
-use larkspur_delivery::{Detour, Overlay, send_to_intake};
+use larkspur_delivery::{Overlay, send_to_intake};
 use larkspur_replication::IntakeRoutes;
 use larkspur_types::Time;
 use larkspur_wire::{Body, Outbox};
-
-use super::Intake;
-
-impl Intake {
-    /// For the questions that intakes ask each other outside the protocol.
-    pub fn detours(&self, now: Time) -> Vec<Detour> {
-        let mut outbox = Outbox::new(self.node.cx.config().address);
-        outbox.network = self.node.network();
-        self.overlay
-            .other_intakes()
-            .filter_map(|index| Detour::to(now, &self.overlay, index, &mut outbox))
-            .collect()
-    }
-}
 
 /// All that replication is shown of the overlay.
 pub(super) struct OverlayRoutes<'a>(pub &'a Overlay);
