@@ -203,6 +203,7 @@ Nothing was found in the knowledge of origin leases, the names of branches, or p
 
 | What had been lost | Outcome |
 |---|---|
+| The token before the alarm, on folders that are put back (4) | A new test tries it from the first moment, with no edge left, and passes. |
 | Another publisher's host through a shield (5) | Back in `generate.py`. Seeds 1 to 240 pass. |
 | `receipt-time` after a change of origin (6) | It skips receipts only until the change is done. It does not bound that wait, which the set cases do. |
 | `in-force` after a power cut (7) | The excuse ends when the missing intakes are back. No timed run has tried it. |
@@ -217,5 +218,5 @@ Nothing was found in the knowledge of origin leases, the names of branches, or p
 | Sweeps in the model of graces | Added. It breaks unless a sweep ends the grace. |
 | An old disk with two changes of voters, in the model of origin leases | Tried, and not kept. With a voter replaced, the search had not ended after 200 s. With two removed, `done` is false once the only voter returns on an old disk, which is a majority of bad disks. |
 
-Not tried: rows 4, 10 and 12, the five packets, the 13 s, the budgets of checkpoints, the gate and commits, the cookie of a 304, and Traffic Server's two tests.
+Not tried: rows 10 and 12, the five packets, the 13 s, the budgets of checkpoints, the gate and commits, the cookie of a 304, and Traffic Server's two tests.
 The outside checker still infers sweeps, and lets refusals alone satisfy `revoked-edge-has-no-hits`.

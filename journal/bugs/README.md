@@ -189,6 +189,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A read that outlasted a restore left an old page as a hit](a-read-outlasted-a-restore.md)
 - [A reboot among slow peers had every copy fetched again](a-reboot-among-slow-peers-swept.md)
 - [A receipt stayed at `first` though the second purge had come](a-receipt-stayed-at-first.md)
+- [A record of votes that could not be opened was left behind](an-unopened-record-of-votes-was-left.md)
 - [A redirect's tag missed a target that Traffic Server had already](a-redirects-tag-missed-its-cached-target.md)
 - [A refresh in `vcl_hit` looped behind a shield](a-refresh-in-vcl-hit-looped-behind-a-shield.md)
 - [A refused file of another network revoked an edge](foreign-file-revoked-an-edge.md)
@@ -345,6 +346,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An nginx child stored half a page as whole](nginx-child-stores-half-a-page.md)
 - [An nginx child's uncached location was cached by its shield, or by `@origin`](an-uncached-location-was-cached-after-all.md)
 - [An nginx child's uncached reads filled its Varnish shield](uncached-reads-filled-a-varnish-shield.md)
+- [An nginx copy whose file could not be opened counted as condemned](an-unopened-file-counted-as-condemned.md)
 - [An nginx shield labelled what it had made for one reader as a shared copy](an-nginx-shield-vouched-for-a-tailored-page.md)
 - [An nginx shield mixed the variants that its built-in child keeps apart](a-shield-mixed-implied-variants.md)
 - [An old folder was noticed only the first time](an-old-folder-was-noticed-only-once.md)

@@ -109,8 +109,8 @@ fn on_new_machines_with_no_edge_such_a_file_passes_for_a_new_networks_and_its_ow
     assert_eq!(machines.tokens.each_ref().map(|token| machines.site.purge(0, token)), [401, 200]);
 }
 
-#[test]
-fn folders_that_are_all_put_back_from_copies_are_held_once_an_edge_has_shown_the_loss() {
+/// The intakes are stopped, and their folders are copies from before a revocation.
+fn with_every_folder_put_back() -> Machines {
     let mut machines = Machines::start();
     let (file, site) = (machines.file(0), machines.site.path().to_owned());
     let data = |intake: usize, name| site.join(NODES[intake]).join(name);
@@ -122,6 +122,21 @@ fn folders_that_are_all_put_back_from_copies_are_held_once_an_edge_has_shown_the
     }
     lose_a_revocation(&mut machines, &file);
     (0..EDGE).for_each(|intake| fs::rename(data(intake, "copy"), data(intake, "data")).unwrap());
+    machines
+}
+
+/// The intakes' records of votes tell them that every folder is old.
+#[test]
+fn folders_that_are_all_put_back_never_take_a_revoked_token_though_no_edge_is_left() {
+    let mut machines = with_every_folder_put_back();
+    machines.daemons[EDGE] = None;
+    machines.start_intakes();
+    try_the_revoked_token_until_it_is_held(&machines);
+}
+
+#[test]
+fn folders_that_are_all_put_back_from_copies_are_held_once_an_edge_has_shown_the_loss() {
+    let mut machines = with_every_folder_put_back();
     machines.start_intakes();
     await_the_alarm(&machines, "CHANGES LOST");
     repeat_the_revocation_and_approve(&machines);
