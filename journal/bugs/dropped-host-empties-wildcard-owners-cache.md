@@ -14,3 +14,6 @@ The built-in edge, Varnish, nginx and Traffic Server each fetch all 20 whole, th
 **Control.** If the host that is given up is `blog.other.test`, none of the 80 is fetched (three runs).
 
 **Likely cause.** `Publishers::note_if_unlisted` in `crates/publishers/src/table.rs` deliberately renews the whole wildcard's generation, so that old copies of the returned name stay gone. A generation for that name alone might do, since `unlisted` has its version.
+
+**Why it is left.** No fix was built. By the code, a server of 0.5.0 goes by the wildcard's generation in a snapshot, and would serve the returned name's old copies if that stayed.
+`known_issue_a_host_that_falls_to_a_wildcard_…` shows the bug, and `a_snapshot_renews_the_wildcard_…` holds what a fix must keep.

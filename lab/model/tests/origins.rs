@@ -60,7 +60,7 @@ fn each_rule_is_needed() {
     use Rule::*;
     let cases = [
         (THREE, &[MajorityNotes, MajorityReleases, NotedOnDisk, ReleasedAfterConfirmations][..]),
-        (THREE, &[AdoptedWhileConfirmed, RestartVoidsAnswer]),
+        (THREE, &[AdoptedWhileConfirmed, RestartVoidsAnswer, ReviewReadsMajority]),
         (ONE_OLD_DISK, &[FileMayBeOld, FilesOfEveryone]),
         (OLD_DISK_AND_ONE_REMOVED, &[RemovalVoidsFiles]),
         (RESTORED, &[NewNetworkReleasesAnew, WaitOutlastsFormerTerm]),

@@ -10,6 +10,7 @@ use larkspur_types::{Drain, DrainKind, Time};
 use serde::Deserialize;
 use serde_json::json;
 
+use super::in_force::POLL_INTERVAL;
 use super::intakes;
 use super::visit::{OperatorRequest, changed_reply};
 use crate::api::common::{ApiReply, json_reply};
@@ -162,10 +163,20 @@ pub async fn list_drains(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiErr
 pub async fn drain(visit: &OperatorRequest<'_>, kind: DrainKind, name: &str) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::Administrator)?;
     let (table, wanted) = (visit.table().await?, name.to_lowercase());
-    let listed = find(visit, &ServerQuery::default(), usize::MAX).await?.servers;
-    let listed = listed.into_iter().map(|it| if kind == DrainKind::Server { it.name } else { it.city });
-    let drained = table.drains.iter().filter(|it| it.kind == kind).map(|it| it.name);
-    let known = drained.chain(listed).find(|name| name.to_lowercase() == wanted);
+    let known = loop {
+        let hears_all =
+            visit.service.protocol.call(|machine, now| machine.core().silent_servers(now).is_some()).await;
+        let listed = find(visit, &ServerQuery::default(), usize::MAX).await?.servers;
+        let listed = listed.into_iter().map(|it| if kind == DrainKind::Server { it.name } else { it.city });
+        let drained = table.drains.iter().filter(|it| it.kind == kind).map(|it| it.name);
+        let known = drained.chain(listed).find(|name| name.to_lowercase() == wanted);
+        // An intake that has just started or been cut off would take a server's name for a misspelling.
+        if known.is_some() || hears_all.ok_or(ApiError::BUSY)? {
+            break known;
+        }
+        visit.require_majority()?;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
     let drain =
         |name| vec![Operation::Drain(Drain { kind, name, draining: visit.head.method == Method::PUT })];
     let number = visit.request_number(&drain(name.into()));
