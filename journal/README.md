@@ -29,6 +29,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [leases-in-rounds](leases-in-rounds.md) | One feeder polls its city, and repeats only what was lost. | **Partly**, by [short-asks](short-asks.md): who polls, and what an ask holds. |
 | [short-asks](short-asks.md) | Ask for a lease in 15 bytes, and give each 48 edges their own couriers. | |
 | [waiting-for-the-dead](waiting-for-the-dead.md) | End the wait for a crashed process on proof, and offer `wait=connected`. Short leases lost. | |
+| [waits-that-remain](waits-that-remain.md) | Trace the late receipts and long waits that seeds still show. | |
 | [origin-leases](origin-leases.md) | Rest `done` on an hour's lease for origins, in place of a register of every server. | |
 | [no-clock-of-its-own](no-clock-of-its-own.md) | An intake ends a wait only on other nodes' clocks, and only a stream's own clock ages its frames. | |
 | [two-dates](two-dates.md) | Clocks choose between dropping and checking a copy, and never decide that it is served. | Partly by [no-clock-of-its-own](no-clock-of-its-own.md): how the estimate moves. |

@@ -7,8 +7,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
 - [A 304 that was not kept passed for the reader's own fetch](a-304-that-was-not-kept-passed-for-a-fetch.md)
 - [A 403 left a stale copy on the disk](a-403-left-a-stale-copy-on-the-disk.md)
+- [An intake that lagged refused sound requests](a-lagging-intake-refused-sound-requests.md)
 - [A Traffic Server reader who tired of waiting had no copy to fall back on](a-reader-who-tired-of-waiting-had-no-fallback.md)
 - [A Traffic Server that was down under its manager held every receipt](a-dead-cache-under-its-manager-held-every-receipt.md)
+- [An nginx copy whose file could not be opened counted as condemned](an-unopened-file-counted-as-condemned.md)
+- [A record of votes that could not be opened was left behind](an-unopened-record-of-votes-was-left.md)
 - [Origin leases that had ended came back](ended-leases-came-back.md)
 - [A cache that was given up served a purged page when it started again](given-up-cache-served-stale.md)
 - [New keys put a drained server back in service](new-keys-ended-a-drain.md)
