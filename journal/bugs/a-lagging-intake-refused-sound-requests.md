@@ -7,6 +7,8 @@
 | 409, "there is no intake in oslo", just after another intake had added it | The request was judged by this intake's own list | It first gets the latest table |
 | 404 for the drain of a running server | By the code, the intake had just started and had yet to hear it | It calls a name unknown only once it hears all servers |
 
-**Cost.** A change of intakes takes one more round trip.
+A later run got a list that still had a removed intake, for the first reason. A list that is asked for with an operator's token now catches up too.
 
-Neither has a test of its own, and the seeded one meets them only by chance.
+**Cost.** Such a list, or a change of intakes, takes one more round trip.
+
+None has a test of its own, and the seeded one meets them only by chance.

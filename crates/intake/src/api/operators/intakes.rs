@@ -33,7 +33,17 @@ struct NewIntake {
 
 pub async fn list(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::ReadOnly)?;
+    // A command on this machine must work with no majority.
+    if !visit.is_local() {
+        catch_up(visit).await?;
+    }
     Ok(json_reply(StatusCode::OK, &json!({"intakes": ask(visit, roster::list).await?})))
+}
+
+/// This intake may have yet to hear of a change that another has answered.
+async fn catch_up(visit: &OperatorRequest<'_>) -> Result<(), ApiError> {
+    visit.require_majority()?;
+    Ok(visit.service.desk.editor.latest().await.map(drop)?)
 }
 
 /// Adds or removes an intake, and waits until it is listed or no longer votes.
@@ -52,9 +62,7 @@ pub async fn change(
     } else {
         (RosterChange::Remove { city: city.into() }, format!("asked to remove {city:?}"))
     };
-    // This intake may have yet to hear of a change that another has answered.
-    visit.require_majority()?;
-    visit.service.desk.editor.latest().await?;
+    catch_up(visit).await?;
     let is_done = |it: &PeerStatus| {
         it.city.to_lowercase() == city.to_lowercase()
             && matches!(it.standing, Standing::Joining | Standing::Voting) == adds

@@ -80,7 +80,7 @@ impl<'a> OperatorRequest<'a> {
         if self.publisher.as_ref().is_some_and(|own| own.id == id) { Ok(()) } else { self.require(least) }
     }
 
-    fn is_local(&self) -> bool {
+    pub fn is_local(&self) -> bool {
         self.service.desk.is_local(&self.token, self.head.peer)
     }
 
