@@ -43,8 +43,20 @@ impl PacketTrain {
         self.cars.last().map_or(now - self.asked > PEER_STALE_AFTER, |&last| now - last > TICK)
     }
 
+    /// A token bucket passes the first cars together, on what it has saved, and spaces only the last ones.
+    fn shaped_gap(&self) -> Option<Duration> {
+        let last = self.cars.last_chunk::<{ GAPS_AT_THE_LEAST + 1 }>()?;
+        let gaps = || last.windows(2).map(|pair| pair[1] - pair[0]);
+        let (least, most) = (gaps().min()?, gaps().max()?);
+        let began_together = 4 * (self.cars[1] - self.cars[0]) < least;
+        (began_together && are_alike(least, most)).then(|| (least + most) / 2)
+    }
+
     /// In bytes a second. It is infinite if the cars came too close together to be timed, or too unevenly for a link.
     pub fn rate(&self, known: f32) -> Option<f32> {
+        if let Some(gap) = self.shaped_gap() {
+            return Some(CAR_BYTES / gap.as_secs_f32());
+        }
         let mut gaps = self.gaps();
         // A stall may have split the train.
         let mean = gaps.iter().sum::<Duration>().checked_div(gaps.len() as u32)?;
@@ -106,6 +118,18 @@ mod tests {
                 let thin = rates(jitter_us, keeps_order, 1000).into_iter().filter(|&it| it < 100.0).count();
                 assert!(thin <= 100, "{thin} with {jitter_us} µs, in order: {keeps_order}");
             }
+        }
+    }
+
+    #[test]
+    fn a_link_is_measured_behind_a_token_bucket_that_passes_the_first_cars_at_once() {
+        let gap_ns = CAR_BYTES as u64 * 8000 / 5;
+        for saved in 0..=14 {
+            let came_ns = |car: u64| (car * 4000).max(car.saturating_sub(saved) * gap_ns);
+            let cars = (0..MOST_CARS.into()).map(came_ns).map(Time::from_nanos).collect();
+            let train = PacketTrain { from: ([127, 0, 0, 1], 1).into(), asked: Time::ZERO, cars };
+            let mbit_s = train.rate(f32::INFINITY).unwrap() / 125_000.0;
+            assert!((4.9..5.1).contains(&mbit_s), "{mbit_s} Mbit/s with tokens for {saved} cars");
         }
     }
 
