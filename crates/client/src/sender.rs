@@ -34,7 +34,8 @@ pub struct ApiClient {
     pub publisher: Option<String>,
     patience: Duration,
     waiting_until: Option<Instant>,
-    /// How much text to put in one request. It falls when a long one does not get through in time.
+    /// How much text to put in one request. It falls when a long one does not get through in time, and rises when
+    /// one does with time to spare.
     pub batch_bytes: usize,
     /// Whether purges have been saved since the last pause that an intake asked for.
     has_advanced: bool,
@@ -102,10 +103,17 @@ impl ApiClient {
                 .header(CONTENT_TYPE, media_type)
                 .body(body.to_owned())
         };
-        match self.ask_for(body.len(), request, parse) {
-            Err(error) if error.is::<TooLong>() => Ok(None),
-            outcome => outcome.inspect(|_| self.has_advanced = true).map(Some),
+        let began = Instant::now();
+        let saved = match self.ask_for(body.len(), request, parse) {
+            Err(error) if error.is::<TooLong>() => return Ok(None),
+            outcome => outcome?,
+        };
+        self.has_advanced = true;
+        // An intake that dies breaks off a request too, on a link that is sound.
+        if body.len() > self.batch_bytes / 2 && began.elapsed() < REPLY_TIMEOUT / 4 {
+            self.batch_bytes = (2 * body.len()).min(MAX_BODY_BYTES);
         }
+        Ok(Some(saved))
     }
 
     fn query(&self) -> Result<String> {
@@ -211,5 +219,43 @@ fn attempt<T>(request: RequestBuilder, parse: Parse<T>) -> Result<Attempt<T>> {
         Some(message) if status.is_client_error() => bail!("{message} ({status})"),
         Some(message) => Ok(Attempt::Elsewhere(anyhow!("{message}"))),
         None => Ok(Attempt::Elsewhere(anyhow!("{status}, and the reply is not an intake's"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn batches_grow_again_after_a_request_has_broken_off() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        let (note, lengths) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            for (number, stream) in listener.incoming().enumerate() {
+                let mut reader = BufReader::new(stream.unwrap());
+                let head = (&mut reader).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+                let length: usize = head
+                    .filter_map(|line| line.strip_prefix("content-length: ")?.parse::<usize>().ok())
+                    .sum();
+                reader.read_exact(&mut vec![0; length]).unwrap();
+                note.send(length).unwrap();
+                if number > 0 {
+                    let reply = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+                    reader.get_mut().write_all(reply).unwrap();
+                }
+            }
+        });
+        let builder = Client::builder().tls_certs_only([]).no_proxy();
+        let mut client = ApiClient::new(builder, vec![url], "token", Duration::ZERO).unwrap();
+        let lines = "{}\n".repeat(40_000);
+        for _ in 0..5 {
+            client.save_lines(&lines).unwrap();
+        }
+        let lengths = Vec::from_iter(lengths.try_iter());
+        assert!(lengths[1] < lines.len() / 3 && lengths.last() == Some(&lines.len()), "{lengths:?}");
     }
 }
