@@ -162,3 +162,12 @@ fn a_parsed_host_reads_the_same_again() {
         }
     }
 }
+
+/// Whoever has the key can find such a pair in seconds. To match a given tag is far harder.
+#[test]
+#[should_panic(expected = "one publisher can purge another's tag")]
+fn known_issue_a_stolen_fingerprint_key_finds_collisions_between_publishers() {
+    let [one, other] = [("p0", "omocgnhoeghligda"), ("p1", "mhdfhebkdjgnmfol")]
+        .map(|(id, tag)| Fingerprinter::new([7; 32]).publisher(id).tag(&Tag::parse(tag).unwrap()));
+    assert_ne!(one, other, "one publisher can purge another's tag");
+}

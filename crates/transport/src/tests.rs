@@ -25,6 +25,8 @@ struct Pair {
     uploads: Uploads<u64>,
     packets: BTreeMap<(Time, usize), Packet>,
     link_free: Time,
+    /// What would have queued passes at once, as it does through a policer.
+    is_policed: bool,
     /// Each end is frozen for a fifth of the time, in turn.
     stalls: bool,
     pieces_sent: usize,
@@ -57,6 +59,7 @@ impl Pair {
             uploads: Uploads::new(LIMITS.piece_bytes, 1000),
             packets: BTreeMap::new(),
             link_free: Time::ZERO,
+            is_policed: false,
             stalls: false,
             pieces_sent: 0,
             pieces_carried: 0,
@@ -111,8 +114,8 @@ impl Pair {
             if self.link_free - now < Duration::from_millis(50) {
                 self.pieces_carried += 1;
                 self.link_free = self.link_free.max(now) + self.piece_time;
-                self.packets
-                    .insert((self.link_free + delay, self.pieces_sent), Packet::Piece(piece, bytes.into()));
+                let leaves = if self.is_policed { now } else { self.link_free };
+                self.packets.insert((leaves + delay, self.pieces_sent), Packet::Piece(piece, bytes.into()));
             }
         });
     }
@@ -189,6 +192,16 @@ fn load_on(mut pair: Pair, piece_time: Duration) -> (f32, f32) {
     run(&mut pair, 10);
     let carried = pair.pieces_carried as f32;
     (carried * piece_time.as_secs_f32() / 10.0, pair.pieces_sent as f32 / carried)
+}
+
+#[test]
+#[should_panic(expected = "a policer is flooded")]
+fn known_issue_a_download_floods_a_policer() {
+    for (piece_us, loss_percent) in [(400, 0), (2000, 0), (2000, 10)] {
+        let pair = Pair { is_policed: true, ..Pair::new(200_000, loss_percent) };
+        let (used, offered) = load_on(pair, Duration::from_micros(piece_us));
+        assert!(offered < 2.0, "a policer is flooded: {piece_us} µs, used {used}, offered {offered}");
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use larkspur_protocol::{
     Credentials, EdgeId, EdgeKeys, Frame, IntakeKeys, Payload, Position, Signer, Symptom,
 };
 use larkspur_push::batch::Batches;
+use larkspur_types::STALENESS_BOUND;
 use larkspur_wire::{Body, Message, Outbox};
 
 use crate::catch_up::miss_a_minute;
@@ -267,17 +268,28 @@ fn an_edge_cannot_empty_a_returning_ones_cache_by_saying_that_the_logs_lack_its_
     assert_eq!(net[member].host.last_resorts(), []);
 }
 
-/// Whether a purge gets a receipt that says done, while an edge that has no cache at all calls it unguarded.
-fn is_done_beside_a_false_claim(is_revoked: bool) -> bool {
-    let (mut net, [_, thief]) = honest();
+/// An edge that has no cache at all calls it unguarded. Returns its honest neighbour.
+fn with_a_false_claim() -> (Net, NodeId) {
+    let (mut net, [neighbour, thief]) = honest();
     let id = EdgeId::named("stolen");
     net[thief].config.credentials =
         Credentials::Edge(EdgeKeys { name: "stolen".into(), ..intake_keys().enrol(id) });
     net.restart(thief);
     net[thief].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     net.run(secs(1));
-    for intake in (0..3).filter(|_| is_revoked) {
-        net.with_intake(intake, |intake, _, _| intake.set_revoked([id].into()));
+    (net, neighbour)
+}
+
+fn revoke_the_thief(net: &mut Net) {
+    for intake in 0..3 {
+        net.with_intake(intake, |intake, _, _| intake.set_revoked([EdgeId::named("stolen")].into()));
+    }
+}
+
+fn is_done_beside_a_false_claim(is_revoked: bool) -> bool {
+    let (mut net, _) = with_a_false_claim();
+    if is_revoked {
+        revoke_the_thief(&mut net);
     }
     let purge = net.acknowledged_purge(0);
     let purge = net.outcome(purge).unwrap().unwrap();
@@ -289,6 +301,29 @@ fn is_done_beside_a_false_claim(is_revoked: bool) -> bool {
 #[should_panic(expected = "one edge's word holds up a receipt")]
 fn known_issue_a_stolen_edge_can_hold_up_every_receipt() {
     assert!(is_done_beside_a_false_claim(false), "one edge's word holds up a receipt");
+}
+
+#[test]
+fn a_false_claim_delays_no_purge_or_change_and_each_receipt_names_whom_to_revoke() {
+    let (mut net, neighbour) = with_a_false_claim();
+    let purge = net.acknowledged_purge(0);
+    let purge = net.outcome(purge).unwrap().unwrap();
+    let receipts = |net: &mut Net| {
+        [0, 1, 2].map(|at| net.with_intake(at, |intake, now, _| intake.receipt(now, purge, None, 0)))
+    };
+    for round in 0..15 {
+        let fresh = net.submit(round % 3, 1);
+        net.run_until(ms(150), |net| net.has_applied(neighbour, fresh));
+        let version = net.acknowledged_change(round % 3, b"a revoked token");
+        net.run_until(secs(1), |net| net.table_done() >= version);
+        net.run_while(secs(2), |net| net.is_serving(neighbour));
+    }
+    for receipt in receipts(&mut net) {
+        assert_eq!((receipt.applied, receipt.pending, receipt.held_by.as_deref()), (1, 1, Some("stolen")));
+    }
+    revoke_the_thief(&mut net);
+    net.run(STALENESS_BOUND);
+    assert!(receipts(&mut net).iter().all(|receipt| receipt.done));
 }
 
 #[test]

@@ -127,3 +127,42 @@ fn chaos(seed: u64) -> Run {
 fn known_issue_random_faults_make_some_server_slow_in_one_seed_of_ten() {
     UNTIL_ONE_MISSES.map(chaos).for_each(assert_fast);
 }
+
+/// The file has the faults that `--reduce` left of this seed of `chaos`.
+fn assert_reduced_passes(file: &str, first_seed: u64, check: &str) {
+    for seed in UNTIL_ONE_MISSES.map(|later| first_seed + later) {
+        let args = Args::scenario(&format!("tests/simulated/reduced/{file}.toml"));
+        let run = Run::of(Plan::new(&Args { seed, settle: Some(1.0), ..args }).unwrap(), 1);
+        assert_eq!(run.report.checks[check].violations, 0, "`{check}` is missed");
+    }
+}
+
+#[test]
+#[should_panic(expected = "`accepts` is missed")]
+fn known_issue_a_shrinking_mtu_delays_acknowledgements() {
+    assert_reduced_passes("shrinking-mtu", 9_300_012, "accepts");
+}
+
+#[test]
+#[should_panic(expected = "`accepts` is missed")]
+fn known_issue_a_lossy_pair_of_intakes_is_slow_to_copy_its_backlog() {
+    assert_reduced_passes("lossy-pair", 9_300_363, "accepts");
+}
+
+#[test]
+#[should_panic(expected = "`accepts` is missed")]
+fn known_issue_a_disk_lost_as_a_split_ends_delays_acknowledgements() {
+    assert_reduced_passes("wiped-after-split", 9_300_581, "accepts");
+}
+
+#[test]
+#[should_panic(expected = "`not-hiding` is missed")]
+fn known_issue_a_slow_majority_lets_short_bounds_lapse() {
+    assert_reduced_passes("slow-majority", 9_300_295, "not-hiding");
+}
+
+#[test]
+#[should_panic(expected = "`receipt-time` is missed")]
+fn known_issue_a_change_in_a_split_makes_receipts_outlast_a_short_bound() {
+    assert_reduced_passes("change-in-split", 9_300_385, "receipt-time");
+}

@@ -1,5 +1,7 @@
 //! Small versions of the built-in scenarios, and the simulator's own promises.
 
+use std::sync::LazyLock;
+
 use larkspur_scenario::{Args, Attempt, PUBLISHERS, Plan, SECOND};
 
 use crate::trial::{Run, Trial};
@@ -192,7 +194,15 @@ fn a_burst_fits_through_a_thin_link_at_its_intake() {
 #[test]
 #[should_panic(expected = "fast did not pass")]
 fn known_issue_a_transit_city_whose_link_carries_twice_the_purges_is_late() {
-    small("thin-city", 160, 5.0, 40_000.0).passes(&["fast"]);
+    THIN_CITY.passes(&["fast"]);
+}
+
+static THIN_CITY: LazyLock<Run> = LazyLock::new(|| small("thin-city", 160, 5.0, 40_000.0));
+
+#[test]
+fn a_transit_city_whose_link_shrinks_keeps_its_leases_and_makes_no_other_city_late() {
+    let report = &THIN_CITY.is_safe().passes(&["not-hiding", "accepts"]).report;
+    assert!(report.missing_by_city.len() <= 1, "{report}");
 }
 
 #[test]
