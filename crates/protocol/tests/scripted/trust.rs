@@ -306,6 +306,8 @@ fn known_issue_a_stolen_edge_can_hold_up_every_receipt() {
 #[test]
 fn a_false_claim_delays_no_purge_or_change_and_each_receipt_names_whom_to_revoke() {
     let (mut net, neighbour) = with_a_false_claim();
+    // The process from before the theft has a lease too, which changes wait for.
+    net.run(STALENESS_BOUND);
     let purge = net.acknowledged_purge(0);
     let purge = net.outcome(purge).unwrap().unwrap();
     let receipts = |net: &mut Net| {
