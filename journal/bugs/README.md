@@ -276,6 +276,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A step of the intakes' wall clocks made a hard purge act as a soft one](a-step-of-wall-clocks-softened-a-hard-purge.md)
 - [A step of the wall clock gave readers 503](a-step-of-the-clock-gave-503.md)
 - [A stolen edge can purge for a publisher that has a `purge_from`](stolen-edge-purges-for-a-publisher.md)
+- [A stolen fingerprint key finds collisions between publishers](a-stolen-fingerprint-key-finds-collisions.md)
 - [A stolen server emptied every cache](a-stolen-server-emptied-every-cache.md)
 - [A stolen server holds up receipts](a-stolen-server-holds-up-receipts.md)
 - [A stopped cache holds up receipts of hard purges](stopped-cache-holds-hard-purge-receipts.md)
@@ -370,6 +371,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An upgrade with an intake down stopped all purges](an-upgrade-with-an-intake-down.md)
 - [An upgraded agent forgot where its cache listens](an-upgraded-agent-forgot-where-its-cache-listens.md)
 - [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
+- [Attempts on the promises of time that were not kept](attempts-on-the-promises-of-time.md)
 - [Behind a Varnish shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-varnish.md)
 - [Behind an nginx shield, fragments lost the reader's cookie](fragments-lost-the-readers-cookie-in-nginx.md)
 - [Beside a second cache, a reload without the module went unseen](a-reload-without-the-module-went-unseen.md)
@@ -492,6 +494,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The checker blamed a read that was held back](checker-blamed-a-held-back-read.md)
 - [The checker held a child to a change that no purge had named](the-checker-held-a-child-to-an-unpurged-change.md)
 - [The command cut a URL at its own host's name](a-url-was-cut-at-its-own-host.md)
+- [The client's batches never grew again](batches-never-grew-again.md)
 - [The edge made a 304 of a new private page](edge-makes-304-of-a-private-page.md)
 - [The first publishers file founded a second network, with its revoked tokens](the-first-file-founded-a-second-network.md)
 - [The health check passed in front of an unguarded cache](the-health-check-passed-in-front-of-an-unguarded-cache.md)
