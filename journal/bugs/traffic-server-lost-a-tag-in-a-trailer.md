@@ -19,3 +19,16 @@ If a trailer has tags or caching rules, or if it has missed the end, it drops th
 **Limit.** An ESI fragment's request that joins that first fetch has no connection to close.
 
 **Test.** `test_trafficserver_trailers.py`.
+
+## What that fix missed
+
+A model tester of the cache modules found these. Their tests are in the same file.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A plain chunked page was dropped if its first reader got a 304 | The transfer then begins outside any hook, so the body's end was not seen | That reader gets the whole page with a 200 |
+| After a shield's refusal, a page with a tag in its trailer outlived a purge | `TSHttpTxnIsCacheable` still goes by the previous reply's `no-store` | A shield's dropped reply loses its caching rules. After a followed redirect, the plugin assumes that the reply may be stored |
+| An HTTP/1.0 reader who joined the body took a part of the old page for the whole | Its reply ends when its connection does | It goes to the origin and does not join |
+| A reader who joined just after a line `0` in the data got the old page | The data passed for the last chunk, so the reader was not noted | Every reader who can be cut off is noted |
+
+**Limits**, from reading the code. A chunked page is still dropped if its first reader gets a 412. An HTTP/1.0 reader or an ESI page can still join while the data so far ends like a last chunk.

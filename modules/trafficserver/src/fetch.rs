@@ -6,6 +6,7 @@ use larkspur_policy::{
 
 use crate::conditions;
 use crate::entry::CacheEntry;
+use crate::head::MessageHead;
 use crate::names::RequestNames;
 use crate::stored;
 use crate::sys::TS_HTTP_CNTL_SERVER_NO_STORE as NO_STORE;
@@ -22,6 +23,8 @@ pub struct OriginFetch {
     pub passes_copy: bool,
     /// The copy is a range that fails the reader's `If-Range`.
     passes_range: bool,
+    /// A reply, such as a redirect, has been stamped already.
+    has_had_reply: bool,
     /// Those that it has gone on to since the first lookup.
     targets: Vec<Vec<u8>>,
     /// Where the reply would be stored.
@@ -45,6 +48,7 @@ impl OriginFetch {
             is_dropped: false,
             passes_copy: false,
             passes_range: false,
+            has_had_reply: false,
             targets: Vec::new(),
             entry: transaction.cache_entry(),
             usable: Usable::None,
@@ -113,6 +117,14 @@ impl OriginFetch {
         self.refill.may_be_anothers(transaction.would_store().then_some(keeping))
     }
 
+    /// Unlike [`Transaction::would_store`], it is never false of a reply that is then stored. Ask before stamping.
+    pub fn may_be_stored(&self, transaction: &Transaction) -> bool {
+        transaction.would_store()
+            || self.has_had_reply
+                && !transaction.control(NO_STORE)
+                && transaction.upstream_reply().is_some_and(|reply| !forbids_storing(&reply))
+    }
+
     /// Stamps the reply, which the config has had its turn at. `None` if it must not be used.
     pub fn finish(&mut self, gate: &SharedGate, transaction: &Transaction) -> Option<Served> {
         let mut reply = transaction.upstream_reply()?;
@@ -144,9 +156,10 @@ impl OriginFetch {
             transaction.set_control(NO_STORE, true);
         }
         // The old copy would come back once a purge had removed the new.
-        if self.passes_copy && fate == Fate::Replaced && transaction.would_store() {
+        if self.passes_copy && fate == Fate::Replaced && self.may_be_stored(transaction) {
             gate.drop_copies(stored::stamp(&reply), false);
         }
+        self.has_had_reply = true;
         Some(match (fate == Fate::Renewed, transaction.would_store()) {
             (false, false) => Served::Fetched,
             (false, true) => Served::FetchedAndStored,
@@ -154,4 +167,9 @@ impl OriginFetch {
             (true, true) => Served::RenewedAndStored,
         })
     }
+}
+
+fn forbids_storing(reply: &MessageHead<'_>) -> bool {
+    let mut rules = reply.get("Cache-Control").unwrap_or_default().split(|&byte| byte == b',');
+    rules.any(|rule| matches!(rule.trim_ascii(), b"no-store" | b"private"))
 }

@@ -59,11 +59,23 @@ impl Drop for ArrivingBody {
 pub fn join(transaction: &Transaction, stamp: &[u8]) -> io::Result<Option<Arc<TcpStream>>> {
     let body = hash(stamp);
     let mut bodies = bodies_like(body);
-    let Some(audience) = bodies.get_mut(&body).filter(|it| !it.has_harmless_end) else { return Ok(None) };
-    // Traffic Server closes its own descriptor before the transaction ends, and another reader may then get its number.
-    let descriptor =
-        transaction.reader_connection().ok_or(io::ErrorKind::NotConnected)?.try_clone_to_owned()?;
-    let connection = Arc::new(TcpStream::from(descriptor));
+    let Some(audience) = bodies.get_mut(&body) else { return Ok(None) };
+    // Data may pass for a harmless end, so whoever can be cut off is noted even then.
+    let connection = match breakable_connection(transaction) {
+        Err(_) if audience.has_harmless_end => return Ok(None),
+        connection => Arc::new(connection?),
+    };
+    audience.joiners.retain(|joiner| joiner.strong_count() > 0);
     audience.joiners.push(Arc::downgrade(&connection));
     Ok(Some(connection))
+}
+
+fn breakable_connection(transaction: &Transaction) -> io::Result<TcpStream> {
+    // A reply without chunks looks whole wherever its connection ends.
+    let gets_chunks = transaction.request().is_some_and(|request| request.knows_chunks())
+        && transaction.setting("http.chunking_enabled") == 1;
+    let descriptor =
+        transaction.reader_connection().filter(|_| gets_chunks).ok_or(io::ErrorKind::NotConnected)?;
+    // Traffic Server closes its own descriptor before the transaction ends, and another reader may then get its number.
+    Ok(descriptor.try_clone_to_owned()?.into())
 }

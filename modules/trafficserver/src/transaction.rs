@@ -108,6 +108,8 @@ impl Transaction {
     }
 
     /// Whether the config would store the upstream reply as it now stands.
+    ///
+    /// It is wrongly false if the transaction's previous reply forbade storing, which is forgotten only after the hooks.
     pub fn would_store(&self) -> bool {
         unsafe { TSHttpTxnIsCacheable(self.0, null_mut(), null_mut()) != 0 }
     }

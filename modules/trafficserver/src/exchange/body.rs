@@ -4,6 +4,7 @@ use larkspur_policy::{BodyEnding, unkept};
 
 use super::Exchange;
 use crate::entry::CacheEntry;
+use crate::fetch::OriginFetch;
 use crate::joiners::ArrivingBody;
 use crate::route;
 use crate::stored;
@@ -22,8 +23,8 @@ pub struct ChunkedBody {
 
 impl ChunkedBody {
     /// Call it before the reply is stamped.
-    pub(super) fn of(transaction: &Transaction) -> Option<Box<Self>> {
-        let tap = TrailerTap::of(transaction).filter(|_| transaction.would_store())?;
+    pub(super) fn of(transaction: &Transaction, fetch: &OriginFetch) -> Option<Box<Self>> {
+        let tap = TrailerTap::of(transaction).filter(|_| fetch.may_be_stored(transaction))?;
         let page = route::hash(("trailers", transaction.cache_key()));
         if unkept::contains(page) {
             transaction.set_control(TS_HTTP_CNTL_SERVER_NO_STORE, true);
@@ -39,10 +40,14 @@ impl Exchange {
 
     /// Call it once the reply is stamped.
     pub(super) fn begin_body(&mut self, transaction: &Transaction) -> Option<()> {
-        let body = self.body.as_mut().filter(|_| transaction.would_store())?;
+        let body = self.body.as_mut().filter(|_| !transaction.control(TS_HTTP_CNTL_SERVER_NO_STORE))?;
         let stamp = stored::stamp(&transaction.upstream_reply()?).to_vec();
         let arriving = ArrivingBody::of(&stamp);
         body.copy = Some((stamp, transaction.cache_entry(), arriving));
+        // After a 304 to the reader, Traffic Server begins the transfer outside any hook, where no tap can attach.
+        if let Some(mut request) = transaction.request() {
+            ["If-None-Match", "If-Modified-Since"].iter().for_each(|name| request.remove(name));
+        }
         self.judge_body(transaction)
     }
 

@@ -164,7 +164,7 @@ impl Exchange {
 
     /// Takes the reply as the config has left it.
     pub(super) fn settle_reply(&mut self, transaction: &Transaction) -> Option<NextHook> {
-        let reply = transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
+        let mut reply = transaction.upstream_reply().filter(|reply| reply.status() >= 200)?;
         store_only_template(
             transaction,
             [transaction.upstream_reply(), transaction.copy()].into_iter().flatten(),
@@ -181,6 +181,8 @@ impl Exchange {
                     .filter(|_| !fetch.is_dropped)
                     .for_each(|it| it.drop_late(transaction));
                 transaction.set_control(TS_HTTP_CNTL_SERVER_NO_STORE, false);
+                // They would count against the next reply. See `Transaction::would_store`.
+                ["Cache-Control", "Pragma"].iter().for_each(|name| reply.remove(name));
                 self.route.as_mut()?.try_next(transaction);
                 return None;
             }
@@ -191,7 +193,7 @@ impl Exchange {
             // The request is stored with the copy.
             let mut request = transaction.upstream_request()?;
             [DEMAND, relay::MARK].iter().for_each(|name| request.remove(name));
-            self.body = ChunkedBody::of(transaction);
+            self.body = ChunkedBody::of(transaction, fetch);
             match fetch.finish(&self.settings.gate, transaction) {
                 Some(served) => self.served = served,
                 None => {
