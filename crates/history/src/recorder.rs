@@ -75,7 +75,8 @@ impl Recorder {
     /// Tells a refused request's record from any other of its time. No purge has such an ID, since none has no frames.
     pub fn id_for_refusal(&self) -> PurgeId {
         static LAST: AtomicU64 = AtomicU64::new(0);
-        let position = Position(LAST.fetch_add(1, Relaxed) + 1);
+        // Release 0.5.0 calls any record done once its position is. SQLite's integers go no higher than this epoch.
+        let position = Position::new(Position::LAST_EPOCH / 2, LAST.fetch_add(1, Relaxed));
         PurgeId { stream: self.shared.options.stream, position, ..PurgeId::default() }
     }
 

@@ -206,10 +206,11 @@ fn with_tags(head: &RequestHead, mut order: PurgeOrder<'static>) -> Result<Purge
     }
     for text in values(head, Selector::TagPattern) {
         // Symfony's client lists tags unescaped under the name that its Varnish client uses for a pattern.
-        order = if head.method == "PURGETAGS" || head.method == "PURGEKEYS" && !pattern::is_surely_one(text) {
+        order = if head.method == "PURGETAGS" {
             order.with(LiteralKind::Tag, [text.to_vec()])
         } else if let Some(tags) = pattern::tags(text).map_err(unclear(text))? {
-            let unescaped = pattern::unescaped_tags(text).map(<[u8]>::to_vec);
+            let list = (head.method == "PURGEKEYS" && !pattern::is_surely_one(text)).then_some(text);
+            let unescaped = pattern::unescaped_tags(text).chain(list).map(<[u8]>::to_vec);
             order.with(LiteralKind::Tag, tags.into_iter().map(String::into_bytes).chain(unescaped))
         } else {
             order.with_everything(true)

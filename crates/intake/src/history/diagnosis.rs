@@ -71,9 +71,11 @@ pub fn has_every_cover(history: &PurgeListing, copies: &[&CopyView]) -> bool {
 }
 
 fn cover_of<'a>(copy: &CopyView, history: &'a PurgeListing) -> Option<(&'a ListedPurge, &'a Match)> {
-    newest(history, |one| {
-        one.relation == Relation::Covers && (one.kind != "tag" || copy.tags.contains(&one.key))
-    })
+    newest(history, |one| covers(one, copy))
+}
+
+fn covers(one: &Match, copy: &CopyView) -> bool {
+    one.relation == Relation::Covers && (one.kind != "tag" || copy.tags.contains(&one.key))
 }
 
 fn of_copy(
@@ -87,7 +89,10 @@ fn of_copy(
     // The history is searched after the slowest edge has answered, but a `done` with no time is from before any was asked.
     let was_done =
         |purge: &ListedPurge| purge.done && purge.done_at.is_none_or(|at| at <= timestamp(asked_ms.start));
-    let cover = cover_of(&copy, history);
+    // A refused request may explain why a copy is still served, but is no evidence of a purge.
+    let is_served = !matches!(copy.state, CopyState::Purged | CopyState::SoftPurged);
+    let counts = |purge: &&ListedPurge| purge.acknowledged || is_served && purge.at > fetched_after;
+    let cover = first_match(history.purges.iter().filter(counts), |one| covers(one, &copy));
     let by = cover.map(|(purge, one)| format!(" by {} ({})", purge.id, describe(one))).unwrap_or_default();
     let cover = cover.map(|(purge, _)| purge);
     let near = near_miss(history, cover.map(|cover| cover.at).max(Some(fetched_at)));
@@ -155,7 +160,14 @@ fn refetched(by: &str, purge: &ListedPurge, copy: &CopyView) -> String {
 }
 
 fn newest(history: &PurgeListing, is_wanted: impl Fn(&Match) -> bool) -> Option<(&ListedPurge, &Match)> {
-    history.purges.iter().find_map(|purge| Some((purge, purge.matches.iter().find(|one| is_wanted(one))?)))
+    first_match(history.purges.iter().filter(|purge| purge.acknowledged), is_wanted)
+}
+
+fn first_match<'a>(
+    mut purges: impl Iterator<Item = &'a ListedPurge>,
+    is_wanted: impl Fn(&Match) -> bool,
+) -> Option<(&'a ListedPurge, &'a Match)> {
+    purges.find_map(|purge| Some((purge, purge.matches.iter().find(|one| is_wanted(one))?)))
 }
 
 /// The newest purge after `after` that nearly matched the page. A purge of another tag is only a hint, so it counts

@@ -23,7 +23,7 @@ const WORD_BOUNDARY: char = '\x04';
 const SEPARATOR: char = '\x05';
 
 /// These join the parts of a name.
-const JOINTS: [char; 5] = ['_', ':', '-', '.', '='];
+const JOINTS: [char; 4] = ['_', ':', '-', '.'];
 
 /// Whether the text has an anchor or a wildcard, and so is no list of tags.
 pub fn is_surely_one(text: &[u8]) -> bool {
@@ -150,7 +150,7 @@ fn names(pattern: &[u8]) -> Option<Option<Vec<String>>> {
         let is_separator = |letter: char| letter == ANCHOR || letter == ',' || letter.is_ascii_whitespace();
         // `^cat_` and `node:` are only the starts of names.
         if !spelling.ends_with(is_separator)
-            && (spelling.trim_start_matches(ANYTHING).starts_with(is_separator)
+            && (spelling.trim_start_matches(ANYTHING).starts_with([ANCHOR, ','])
                 && !spelling.ends_with(ANYTHING)
                 || spelling.ends_with(JOINTS)
                 || spelling.ends_with('/'))

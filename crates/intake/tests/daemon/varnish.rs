@@ -195,7 +195,7 @@ fn a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused() {
         ("BAN /\nCache-Tags: _17,", "whole tags"),
         ("BAN /\nCache-Tags: \\.17(,|$)", "whole tags"),
         ("BAN /\nApiPlatform-Ban-Regex: /api/books/", "whole tags"),
-        ("BAN /\nCache-Tags: page=", "whole tags"),
+        ("PURGEKEYS /\nX-Cache-Tags: node:\\d+", "whole tags"),
         ("PURGEKEYS /a", "nothing to purge"),
         ("PURGE /a\nClear-Cache: false", "leave it out"),
         ("BAN /\nVarnish-Ban-All: 0", "leave it out"),
@@ -205,8 +205,10 @@ fn a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused() {
     intake.assert_nothing_was_purged();
     let cases: &[(&str, &[&str])] = &[
         ("PURGE /hat\nSurrogate-Key: hats", &["url:p0.example/hat", "tag:hats"]),
-        ("PURGEKEYS /\nX-Cache-Tags: post(1)", &["tag:post(1)", "tag:post(1"]),
-        ("PURGEKEYS /\nX-Cache-Tags: app\\bar a+b", &["tag:app\\bar", "tag:a+b"]),
+        ("PURGEKEYS /\nX-Cache-Tags: post(1)", &["tag:post1", "tag:post(1)", "tag:post(1"]),
+        ("PURGEKEYS /\nX-Cache-Tags: app\\bar", &["tag:app", "tag:ar", "tag:app\\bar"]),
+        ("PURGE /\nX-Cache-Tags: home,mg==", &["url:p0.example/", "tag:home", "tag:mg=="]),
+        ("BAN /\nCache-Tags: a | b", &["tag:a", "tag:b"]),
         ("PURGEKEYS /\nX-Cache-Tags: (^|,)a(,|$)", &["tag:a"]),
         ("BAN /\nCache-Tags: a|post(1)", &["tag:a", "tag:post1", "tag:post(1)", "tag:post(1"]),
         ("BAN /\nVarnish-Ban-TYPO3-Pid: 7|8", &["tag:pageid_7", "tag:pageid_8"]),

@@ -153,13 +153,13 @@ fn a_folder_that_an_intake_has_moved_away_from_is_known_for_old_when_it_moves_ba
 fn a_removal_outlasts_a_short_silence_of_an_intake_that_remains() {
     let machines = Machines::start();
     let site = &machines.site;
-    let version = site.status(0)["intake"]["node"]["table_version"].as_u64();
     machines.signal(2, Signal::STOP);
     site.await_status(0, |status| status["intake"]["intakes"][2]["silent_ms"].as_u64() > Some(1000));
     let mut removal =
         site.command(&format!("intakes remove tokyo --admin {}", site.admin(0))).spawn().unwrap();
-    // The request is judged as soon as its note is saved.
-    site.await_status(0, |status| status["intake"]["node"]["table_version"].as_u64() > version);
+    // The request is judged as soon as it comes, and saves nothing while it waits.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(removal.try_wait().unwrap().is_none());
     machines.signal(2, Signal::CONT);
     assert!(removal.wait().unwrap().success());
 }
