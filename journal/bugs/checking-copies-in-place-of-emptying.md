@@ -15,8 +15,7 @@
 **Fix.**
 
 - A sweep sends a strong `ETag` again. An unconfirmed server still sends none.
-- A server whose bookmark is ahead, or of a fork, sweeps its own cache. It takes the intakes' frame in the streams concerned, and reads the others from its bookmark, so their hard purges stay hard.
-- After a fork, the table of publishers counts as new only if it differs.
+- A server whose bookmark is ahead only in silent streams sweeps its own cache. It takes the intakes' frame in the streams concerned, and reads the others from its bookmark, so their hard purges stay hard.
 - Empty and old disks discard nothing. They open with a sweep, and report that they lack frames until a majority has saved it. Otherwise a peer could recover between the decision and the sweep.
 
 **Cost.** A sweep keeps an old page if it stands in for a hard purge, and the origin has kept a strong `ETag` for a changed page.
@@ -24,9 +23,11 @@ In one history, the lost disks held nothing that the server lacks. In the other,
 If a holder of the purge returns, it [sends it again](../../docs/developers/recovery.md#sweeps) as a hard one.
 
 **What still empties a cache.** A restore, an absence beyond the logs, and frames that most logs have lost to damage. In each the server is known to have missed purges, which may be hard.
-After a fork in which the table changed too, Varnish, nginx and Traffic Server also lose their copies.
 
-**Tests.** `the_loss_of_most_disks_costs_a_sweep_and_empties_no_cache`, `an_edge_that_has_lost_its_place_in_one_stream_reads_what_it_missed_of_the_others`, `a_sweep_costs_a_revalidation_and_no_body`, and two former expected failures whose names end in `_keeps_its_copies`. The model of disks fails without `OutdatedMajoritySweeps`.
+**The attempt on forks was undone.** A server that left a fork swept too, and jumped to the intakes' newest frame. That kept the bodies, but a model tester showed that it skipped a hard purge which the logs still held: with an unchanged `ETag`, the old page was a hit after `done`. A server does not know where the branches part, so it cannot read on from there. Forks still empty a cache.
+The same harm remains if a forked stream is behind a restarted server's bookmark and its intake has fallen silent.
+
+**Tests.** `the_loss_of_most_disks_costs_a_sweep_and_empties_no_cache`, `a_sweep_costs_a_revalidation_and_no_body`, and a former expected failure whose name ends in `_keeps_its_copies`. The model of disks fails without `OutdatedMajoritySweeps`.
 
 **On real processes.** The script for one old disk passes. The script for two lost disks cannot set itself up, since such a loss now waits for `publisher approve` and `node give-up --unlisted`. With those two commands added, 0 of 20 copies were fetched in full, against 20 of 20 before the fix.
 

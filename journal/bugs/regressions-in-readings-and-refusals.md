@@ -6,7 +6,7 @@
 |---|---|---|
 | An intake of 0.5.0 called a refused purge done | Its record had a low position | It has one that no stream reaches |
 | `PURGEKEYS` with `node:(1\|2)` got 200 and missed | It was read only as a list | It is read both ways, or refused |
-| `home,cG9zdDoxMg==` and `a \| b` got 400 | They passed for parts of tags | `=` and blanks no longer count so |
+| `home,cG9zdDoxMg==` got 400 | It passed for the start of a tag | `=` no longer counts so |
 | `explain` said that a refused request had purged a page | It took any record for a purge | A refused one explains only a copy that is still served |
 
 **Tests.** `a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused` has the second and third. The first and last were checked only with the tester's scripts.

@@ -62,7 +62,7 @@ pub enum Event {
     },
     /// The edge has emptied its cache at its first word from the network, which came long after it started.
     StartedLate,
-    /// The edge has swept its cache, since it held frames of a history that the intakes do not have.
+    /// The edge has swept its cache, since its bookmark has frames that only absent intakes hold.
     PlaceLost,
     EpochOpened {
         epoch: u32,
@@ -172,7 +172,7 @@ pub enum Skip {
     FreshStart,
     /// The last resort: the logs no longer reach back.
     PastRetention,
-    /// The last resort: its bookmark is of another network.
+    /// The last resort: what this process or its bookmark holds is of a history that the intakes have forgotten.
     UnknownBookmark,
     /// The last resort: the intakes have begun again on empty disks.
     NewNetwork,

@@ -6,7 +6,7 @@
 //!
 //! An edge whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
 //! hear that the network has come as far as its landmark. The landmark's links then tell whether it has the same past.
-//! In a stream where it has not, the edge goes on from where an intake says that the stream stands, and sweeps its cache.
+//! If it is ahead only in streams whose intakes are silent, it sweeps its cache and goes on from where those stand.
 
 use larkspur_base::NetworkId;
 use larkspur_base::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
@@ -40,11 +40,16 @@ impl Bookmark {
         if position.0.wrapping_sub(landmark.0) < 1 << DISTANCE_BITS { position } else { landmark }
     }
 
-    /// Takes the `vouched` frame in place of its own in each stream that has `forked`, or where it is ahead.
-    fn moved_to(&self, vouched: &Positions, streams: &Streams, forked: &[u8]) -> Self {
+    /// Takes the `vouched` frame in place of its own in each stream where it is ahead. `None` if the intake of such a
+    /// stream is at work. That one is using positions again, for purges that may be hard and must not be skipped.
+    fn moved_to(&self, vouched: &Positions, streams: &Streams) -> Option<Self> {
+        let is_ahead = |index: u8| self.landmark[usize::from(index)] > vouched[usize::from(index)];
+        if streams.iter().any(|(index, stream)| is_ahead(index) && !stream.is_silent) {
+            return None;
+        }
         let place = |(index, stream): (u8, &Stream)| {
             let at = usize::from(index);
-            if forked.contains(&index) || self.landmark[at] > vouched[at] {
+            if is_ahead(index) {
                 (vouched[at], stream.last_named.map(|tip| Witness::of(tip.link)))
             } else {
                 (self.landmark[at], self.witnesses.get(at).copied().flatten())
@@ -52,7 +57,7 @@ impl Bookmark {
         };
         let (landmark, witnesses): (PerIntake<_>, _) = streams.iter().map(place).unzip();
         let landmark = Positions::from_iter(landmark);
-        Self { network: self.network, positions: landmark.clone(), landmark, witnesses }
+        Some(Self { network: self.network, positions: landmark.clone(), landmark, witnesses })
     }
 
     /// Between two emptyings of the cache, any mix of words from its bookmarks is true, or will be refuted.
@@ -161,8 +166,7 @@ impl Landmark {
 /// else as `Unheard`. Invariant: it enters `Heard` only together with emptying its cache.
 pub enum Start {
     /// The cache has applied all up to `bookmark`. Other nodes have shown that the streams reach `heard`.
-    /// The bookmark means nothing to the intakes in the streams that have `forked`.
-    Resuming { bookmark: Box<Bookmark>, heard: Positions, forked: Vec<u8>, first_goal: Option<Time> },
+    Resuming { bookmark: Box<Bookmark>, heard: Positions, first_goal: Option<Time> },
     /// Nothing has shown where the streams stand.
     Unheard { since: Time },
     /// The cache was `emptied` after a peer named these frames. It holds so little that a grant may move a start on that is far behind.
@@ -176,19 +180,14 @@ pub enum Resumption {
     From(Box<Bookmark>),
     /// It has been moved to the intakes' own frames in some streams, so a sweep must stand in for all before those.
     AfterSweep(Box<Bookmark>),
-    /// It is of another network, so the cache must be emptied. The edge goes on as a new one.
+    /// The cache must be emptied. The edge goes on as a new one.
     Refused,
 }
 
 impl Start {
     pub fn new(now: Time, intakes: usize, bookmark: Option<Bookmark>) -> Self {
         match bookmark.map(Box::new) {
-            Some(bookmark) => Self::Resuming {
-                bookmark,
-                heard: Positions::zero(intakes),
-                forked: Vec::new(),
-                first_goal: None,
-            },
+            Some(bookmark) => Self::Resuming { bookmark, heard: Positions::zero(intakes), first_goal: None },
             None => Self::Unheard { since: now },
         }
     }
@@ -201,13 +200,6 @@ impl Start {
         if let Self::Resuming { bookmark, .. } = self { Some(bookmark) } else { None }
     }
 
-    /// Has a resuming edge give up its place in these streams.
-    pub fn set_forked(&mut self, streams: Vec<u8>) {
-        if let Self::Resuming { forked, .. } = self {
-            *forked = streams;
-        }
-    }
-
     /// Takes positions that a peer holds in `network`. `is_goal` says that it is a confirmed intake, whose vouch the
     /// `streams` have just heard.
     pub fn review_bookmark(
@@ -218,7 +210,7 @@ impl Start {
         is_goal: bool,
         streams: &Streams,
     ) -> Option<Resumption> {
-        let Self::Resuming { bookmark, heard, forked, first_goal } = self else { return None };
+        let Self::Resuming { bookmark, heard, first_goal } = self else { return None };
         if bookmark.network != network {
             return is_goal.then(|| {
                 *self = Self::Unheard { since: now };
@@ -226,16 +218,15 @@ impl Start {
             });
         }
         heard.raise_to(held);
-        let resumption = if forked.is_empty() && heard.covers(&bookmark.landmark) {
+        let resumption = if heard.covers(&bookmark.landmark) {
             Resumption::From(bookmark.clone())
-        } else if is_goal
-            && (!forked.is_empty() || now - *first_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR)
-        {
-            Resumption::AfterSweep(Box::new(bookmark.moved_to(held, streams, forked)))
+        } else if is_goal && now - *first_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR {
+            bookmark.moved_to(held, streams).map(Box::new).map_or(Resumption::Refused, Resumption::AfterSweep)
         } else {
             return None;
         };
-        *self = Self::Settled;
+        *self =
+            if let Resumption::Refused = resumption { Self::Unheard { since: now } } else { Self::Settled };
         Some(resumption)
     }
 

@@ -58,6 +58,8 @@ pub struct Stream {
     last_vouched: Time,
     /// The frame that the last vouch named. It may lie below an earlier vouch's.
     pub(super) last_named: Option<Tip>,
+    /// The last vouch came from an intake that had not lately heard this stream's own.
+    pub(super) is_silent: bool,
     /// The proven end as of an earlier confirmation, and of one before that.
     noted_end: Option<Tip>,
     shared_end: Option<Tip>,
@@ -126,6 +128,7 @@ impl Stream {
             mentions: Mentions::default(),
             last_vouched: now,
             last_named: None,
+            is_silent: false,
             noted_end: None,
             shared_end: None,
             told_start: None,
@@ -293,6 +296,7 @@ impl Stream {
         }
         self.mentions.hear(asked, now, vouch);
         self.last_vouched = now;
+        self.is_silent = vouch.guessed_ms.is_none();
         self.last_named = vouch.link.map(|link| Tip { position: vouch.position, link });
         if let Some(tip) = self.last_named {
             self.proof.hear_vouch(now, tip);

@@ -150,7 +150,7 @@ fn names(pattern: &[u8]) -> Option<Option<Vec<String>>> {
         let is_separator = |letter: char| letter == ANCHOR || letter == ',' || letter.is_ascii_whitespace();
         // `^cat_` and `node:` are only the starts of names.
         if !spelling.ends_with(is_separator)
-            && (spelling.trim_start_matches(ANYTHING).starts_with([ANCHOR, ','])
+            && (spelling.trim_start_matches(ANYTHING).starts_with(is_separator)
                 && !spelling.ends_with(ANYTHING)
                 || spelling.ends_with(JOINTS)
                 || spelling.ends_with('/'))

@@ -4,7 +4,7 @@
 //!
 //! 1. Every frame that the streams have taken is applied before the host is told of a lease.
 //! 2. The host is told of a lease only while the edge's positions are known to mean what the intakes mean by them.
-//! 3. Whenever the edge skips frames, it empties the cache.
+//! 3. Whenever the edge skips frames, it empties or sweeps the cache.
 
 mod asks;
 mod goodbyes;

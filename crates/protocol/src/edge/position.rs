@@ -58,7 +58,7 @@ impl Edge {
         }
     }
 
-    /// Finds its place again if the edge holds frames of a history that the intakes do not have. It goes on as a new
+    /// Empties the cache if the edge holds frames of a history that the intakes do not have. It goes on as a new
     /// process, since intakes have noted its old positions as progress.
     pub(super) fn leave_fork(&mut self, now: Time, host: &mut impl EdgeHost) {
         if self.node.streams.has_forked() && !self.node.table.is_installing() {
@@ -67,12 +67,8 @@ impl Edge {
             self.past.table = self.table_claim();
             host.withdraw_confirmation();
             self.void_origin_lease(now, host);
-            let forked = self.node.streams.forked();
-            if let bookmark @ Some(_) = self.bookmark() {
-                self.start = Start::new(now, self.node.streams.count(), bookmark);
-            }
+            self.take_last_resort(now, Skip::UnknownBookmark, host);
             self.begin_again(now, config, true);
-            self.start.set_forked(forked);
             self.node.set_network(network);
             host.enter_network(network, true);
         }

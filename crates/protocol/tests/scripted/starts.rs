@@ -89,7 +89,7 @@ fn a_resumed_edge_keeps_its_copies_and_reads_what_it_missed() {
 }
 
 #[test]
-fn a_bookmark_that_the_network_has_never_reached_costs_a_sweep() {
+fn a_bookmark_that_the_network_has_never_reached_is_dropped() {
     let mut other = Net::new(3);
     let [edge] = other.add_city("north");
     other.run_with_purges(secs(1), 0, ms(10));
@@ -98,11 +98,11 @@ fn a_bookmark_that_the_network_has_never_reached_costs_a_sweep() {
     net.resume(edge, other[edge].edge().unwrap().bookmark());
     net.acknowledged_purge(0);
     net.run_until(secs(8), |net| net.is_serving(edge));
-    assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 1));
+    assert_eq!(net[edge].host.last_resorts(), [Skip::UnknownBookmark]);
 }
 
 #[test]
-fn so_does_one_whose_positions_the_network_has_used_for_other_frames() {
+fn so_is_one_whose_positions_the_network_has_used_for_other_frames() {
     for (before, after, is_restarted) in [(5, 5, false), (5, 50, false), (50, 200, false), (10, 50, true)] {
         let mut other = Net::new(3);
         let [edge] = other.add_city("north");
@@ -117,7 +117,7 @@ fn so_does_one_whose_positions_the_network_has_used_for_other_frames() {
         }
         net.resume(edge, other[edge].edge().unwrap().bookmark());
         net.run_until(secs(8), |net| net.is_serving(edge));
-        assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 1), "{before}, {after}");
+        assert_eq!(net[edge].host.last_resorts(), [Skip::UnknownBookmark], "{before}, {after}");
     }
 }
 
@@ -202,27 +202,6 @@ fn an_edge_that_starts_ahead_of_a_majority_with_an_old_disk_keeps_its_copies() {
     let mut net = Net::new(3);
     let edge = get_ahead_of_a_majority(&mut net, true);
     assert_eq!(last_emptied(&net, edge), None);
-}
-
-#[test]
-fn an_edge_that_has_lost_its_place_in_one_stream_reads_what_it_missed_of_the_others() {
-    for reused in [0, 200] {
-        let mut other = Net::new(3);
-        let [edge] = other.add_city("north");
-        other.run_with_purges(secs(1), 0, ms(20));
-        other.run(secs(1));
-        let mut net = Net::new(3);
-        net.add_city::<1>("north");
-        net[edge].is_paused = true;
-        net.run_with_purges(ms(10 * reused), 0, ms(10));
-        let missed = net.run_with_purges(secs(1), 1, ms(10));
-        net.resume(edge, other[edge].edge().unwrap().bookmark());
-        net.run_until(secs(8), |net| net[edge].host.sweeps() == 1);
-        let later = net.acknowledged_purge(0);
-        net.run(secs(2));
-        assert!(net.is_serving(edge) && last_emptied(&net, edge).is_none());
-        assert!(missed.iter().chain([&later]).all(|&purge| net.has_applied(edge, purge)), "{reused}");
-    }
 }
 
 /// Every log loses what it holds. The intakes are left stopped.

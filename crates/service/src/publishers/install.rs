@@ -56,7 +56,7 @@ impl Installer {
                         );
                     }
                 };
-                if std::mem::take(&mut is_foreign) && !is_same(&table, &new) {
+                if std::mem::take(&mut is_foreign) {
                     prepare(&std::mem::take(&mut table), &Publishers::default());
                 }
                 prepare(&table, &new);
@@ -80,15 +80,11 @@ impl Installer {
         _ = self.0.send(InstallJob::Install(update));
     }
 
-    /// The next table is of another history, whose versions and generations say nothing of what has changed. So if it
-    /// differs at all, `prepare` sees every publisher go, and then the new ones come.
+    /// The next table is another network's, whose versions and generations say nothing of what has changed. So
+    /// `prepare` sees every publisher go, and then the new ones come.
     pub fn start_over(&self) {
         _ = self.0.send(InstallJob::StartOver);
     }
-}
-
-fn is_same(old: &Publishers, new: &Publishers) -> bool {
-    old.version() == new.version() && old.snapshot() == new.snapshot()
 }
 
 pub(crate) fn apply(mut table: Publishers, entries: &[TableEntry]) -> Result<Publishers> {

@@ -81,12 +81,6 @@ impl Streams {
         self.streams.iter().any(|stream| stream.lineage.has_forked)
     }
 
-    /// The streams in which they do not, or may not.
-    pub fn forked(&self) -> Vec<u8> {
-        let forked = self.iter().filter(|(_, it)| it.lineage.has_forked || it.lineage.is_in_doubt);
-        forked.map(|(index, _)| index).collect()
-    }
-
     /// Whether the edge must check each copy once. Most likely it only held frames that died with their intake.
     pub fn take_sweep(&mut self) -> bool {
         self.streams.iter_mut().fold(false, |any, it| any | std::mem::take(&mut it.lineage.needs_sweep))
