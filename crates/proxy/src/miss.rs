@@ -288,10 +288,7 @@ impl Miss {
         let own = match own {
             // A shared body is fetched at the origin's pace.
             Some(own) if !matches!(outcome, FlightOutcome::Shared { .. }) => {
-                match self.proxy.slow_readers.admit_reply(self.peer, &self.read, own) {
-                    None => return Some(self.refuse()),
-                    admitted => admitted,
-                }
+                Some(own.map(|body| self.proxy.slow_readers.watch_reply(self.peer, &self.read, body)))
             }
             own => own,
         };

@@ -11,7 +11,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use http::header::CONTENT_LENGTH;
 use larkspur_service::CancellationToken;
 use larkspur_service::http::{Stall, Stalls};
 use larkspur_service::pool::{FairPool, PoolShare};
@@ -22,20 +21,12 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::body::{Chunks, ProxyBody};
 use crate::origin::fetch_bytes;
 use crate::read::ReaderRequest;
-use crate::reply::Response;
-use crate::rules::fields;
 use crate::waiting::{pool_within, size_within};
 
 /// A body that ends within this time is never turned away for lack of room.
 const GRACE: Duration = Duration::from_millis(250);
 /// Requests whose readers have left share one part in this many of the room, and such fetches another.
 const DEPARTED_PARTS: usize = 6;
-
-/// A longer reply is likely to outlast [`GRACE`].
-const LONG_BYTES: u64 = 1 << 20;
-
-/// What a request holds of its client's room and of its publisher's.
-type Place = (Stall, PoolShare<Fingerprint>);
 
 pub struct SlowReaders {
     stalls: Stalls,
@@ -91,7 +82,7 @@ impl SlowReaders {
     }
 
     /// Counts a request whose reader has left, until the result is dropped.
-    pub fn depart(&self, peer: SocketAddr, read: &ReaderRequest) -> Place {
+    pub fn depart(&self, peer: SocketAddr, read: &ReaderRequest) -> (Stall, PoolShare<Fingerprint>) {
         let mut share = self.departed_by_publisher.open(read.publisher.everything());
         share.overdraw(self.weight(read));
         (self.departed.enter(peer, share.amount(), CancellationToken::new()), share)
@@ -131,70 +122,25 @@ impl SlowReaders {
         ProxyBody::Stream(self.watch_chunks(peer, read, chunks))
     }
 
-    /// The same for the reply to a read. A long one takes its room now, and is `None` if there is none. Its reader then
-    /// gets a refusal in place of a download that breaks off.
-    pub fn admit_reply(
-        self: &Arc<Self>,
-        peer: SocketAddr,
-        read: &ReaderRequest,
-        reply: Response,
-    ) -> Option<Response> {
-        let length = reply.headers().get(CONTENT_LENGTH).and_then(|it| fields::number(it.as_bytes()));
-        let (head, body) = reply.into_parts();
-        let body = match body {
-            ProxyBody::Stream(chunks) if length > Some(LONG_BYTES) => {
-                let (weight, end) = (self.weight(read), CancellationToken::new());
-                let place = self.take_place(peer, read.publisher.everything(), weight, &end);
-                (!end.is_cancelled())
-                    .then(|| ProxyBody::Stream(self.watch(peer, read, chunks, end, Some(place))))?
-            }
-            body => self.watch_reply(peer, read, body),
-        };
-        Some(Response::from_parts(head, body))
-    }
-
     pub fn watch_chunks(self: &Arc<Self>, peer: SocketAddr, read: &ReaderRequest, chunks: Chunks) -> Chunks {
-        self.watch(peer, read, chunks, CancellationToken::new(), None)
-    }
-
-    /// If there is no room, `end` has fired when it returns.
-    fn take_place(
-        &self,
-        peer: SocketAddr,
-        publisher: Fingerprint,
-        weight: usize,
-        end: &CancellationToken,
-    ) -> Place {
-        let (stall, mut share) =
-            (self.stall(peer, weight, end.clone()), self.stalled_by_publisher.open(publisher));
-        self.turn_away_if_full(&stall, &mut share, weight, end);
-        (stall, share)
-    }
-
-    fn watch(
-        self: &Arc<Self>,
-        peer: SocketAddr,
-        read: &ReaderRequest,
-        chunks: Chunks,
-        end: CancellationToken,
-        mut place: Option<Place>,
-    ) -> Chunks {
         struct ReplySource {
             chunks: Chunks,
             awaits_origin: bool,
         }
-        let publisher = read.publisher.everything();
+        let mut share = self.stalled_by_publisher.open(read.publisher.everything());
         let source = Arc::new(Mutex::new(ReplySource { chunks, awaits_origin: false }));
         let (readers, weight, watched) = (Arc::clone(self), self.weight(read), Arc::downgrade(&source));
+        let end = CancellationToken::new();
         let ends_with_body = end.clone().drop_guard();
         // Nothing polls a body that is not being read, so another task must let go of the origin.
         tokio::spawn(async move {
-            while place.is_none() && end.run_until_cancelled(sleep(GRACE)).await.is_some() {
+            while end.run_until_cancelled(sleep(GRACE)).await.is_some() {
                 if watched.upgrade().is_some_and(|source| !source.lock().awaits_origin) {
-                    place = Some(readers.take_place(peer, publisher, weight, &end));
+                    let stall = readers.stall(peer, weight, end.clone());
+                    readers.turn_away_if_full(&stall, &mut share, weight, &end);
+                    end.cancelled().await;
                 }
             }
-            end.cancelled().await;
             if let Some(source) = watched.upgrade() {
                 source.lock().chunks = stream::repeat_with(|| Err(gave_way())).boxed();
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::Position;
+use larkspur_protocol::{Position, Skip};
 
 use crate::network::{Net, NodeId, Packet, Told, address, kind, ms, secs};
 
