@@ -367,15 +367,6 @@ impl Miss {
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
     }
 
-    /// The origin has answered, so no stale copy may stand in.
-    fn refuse(&self) -> Response {
-        let forward = self.forward(None);
-        self.describe(
-            forward,
-            sparing_origin(ErrorReply::of(OriginFailure::Overloaded, forward.reason).response()),
-        )
-    }
-
     fn fail(&mut self, failure: OriginFailure) -> Response {
         let forward = self.forward(None);
         let refusal = ErrorReply::of(failure, forward.reason).response();

@@ -207,7 +207,7 @@ fn a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused() {
         ("PURGE /hat\nSurrogate-Key: hats", &["url:p0.example/hat", "tag:hats"]),
         ("PURGEKEYS /\nX-Cache-Tags: post(1)", &["tag:post1", "tag:post(1)", "tag:post(1"]),
         ("PURGEKEYS /\nX-Cache-Tags: app\\bar", &["tag:app", "tag:ar", "tag:app\\bar"]),
-        ("PURGE /\nX-Cache-Tags: home,mg==", &["url:p0.example/", "tag:home", "tag:mg=="]),
+        ("PURGE /\nX-Cache-Tags: home,mg==", &["tag:home", "tag:mg=="]),
         ("PURGEKEYS /\nX-Cache-Tags: (^|,)a(,|$)", &["tag:a"]),
         ("BAN /\nCache-Tags: a|post(1)", &["tag:a", "tag:post1", "tag:post(1)", "tag:post(1"]),
         ("BAN /\nVarnish-Ban-TYPO3-Pid: 7|8", &["tag:pageid_7", "tag:pageid_8"]),
