@@ -4,6 +4,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 
 - [A 304 gave one variant to all of Varnish's readers](a-304-narrowed-vary-in-varnish.md)
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
+- [A 304 revived a Varnish copy with a tag in its trailer, and four other faults of modules](a-304-revived-a-copy-with-a-trailer.md)
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
 - [A 304 that was not kept passed for the reader's own fetch](a-304-that-was-not-kept-passed-for-a-fetch.md)
 - [A 403 left a stale copy on the disk](a-403-left-a-stale-copy-on-the-disk.md)

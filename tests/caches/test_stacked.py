@@ -110,6 +110,23 @@ class Stacked(unittest.TestCase):
                 self.assertEqual(statuses, {501 if port in self.inner_ports else 200})
                 self.assertEqual(one.get("/cached/piped").status, 200)
 
+    def test_a_pipe_may_set_the_forwarded_host_unless_purges_go_by_it(self) -> None:
+        vcl = """sub vcl_recv { return (pipe); }
+            sub vcl_pipe { set bereq.http.X-Forwarded-Host = req.http.host; }"""
+        for port in self.inner_ports:
+            with sites.varnish(sites.Place(self.cluster.folder, self.cluster.gate, port), vcl) as site:
+                self.assertEqual(site.get("/cached/piped").status, 200)
+                reply = site.get("/cached/piped", "app.internal", X_Forwarded_Host="p0.example")
+                self.assertEqual(reply.status, 501)
+
+    def test_a_purge_reaches_a_twin_whose_host_and_path_the_config_rewrites(self) -> None:
+        vcl = 'sub vcl_recv { set req.http.host = "p0.example"; set req.url = "/twin/new"; }'
+        with sites.varnish(sites.beside(self.cluster), vcl) as site:
+            site.warm("/twin/old", "www.p0.example")
+            PAGES["/twin/new"].version = 2
+            self.cluster.purge(urls=["p0.example/twin/old"])
+            self.assertEqual(site.get("/twin/old", "www.p0.example").body, b"2")
+
     def test_a_page_that_is_renamed_but_not_cached_behind_is_served(self) -> None:
         self.assertEqual(self.kept("/moved"), set(self.pairs))
 

@@ -273,6 +273,7 @@ class Headers(TierTest):
                     PAGES[path].version = 2
                     self.cluster.purge(urls=[f"p0.example{path}"])
                     self.assertEqual(read(port, path, "www.p0.example").body, b"2")
+                    self.assertEqual(read(port, "/readyz", "www.p0.example").body, b"larkspur ready\n")
 
 
 class PersonalPages(TierTest):

@@ -33,6 +33,6 @@ impl SharedGate {
         } else {
             Readiness::Ready
         };
-        request.keys(region).owners().next().is_none().then_some(readiness)
+        request.keys_without_twins(region).owners().next().is_none().then_some(readiness)
     }
 }

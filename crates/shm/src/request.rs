@@ -171,7 +171,7 @@ impl CacheRequest<'_> {
         all.filter(|lookout| asked.keys.iter().any(|&key| lookout.is_for(key)))
     }
 
-    pub(crate) fn keys(&self, region: &Region) -> RequestKeys {
+    pub(crate) fn keys_without_twins(&self, region: &Region) -> RequestKeys {
         let mut found = RequestKeys::default();
         self.distinct_urls().for_each(|&url| found.add_url(region, url));
         if found.owners().next().is_none() {
@@ -179,11 +179,29 @@ impl CacheRequest<'_> {
                 self.distinct_urls().for_each(|&url| found.add_url(region, Spelling { host, ..url }));
             }
         }
+        found
+    }
+
+    pub(crate) fn keys(&self, region: &Region) -> RequestKeys {
+        let mut found = self.keys_without_twins(region);
         // A site often answers with and without `www.`, though its publisher lists only one of the two.
         if found.owners().next().is_none() {
             for url in self.distinct_urls() {
                 for host in [url.host].into_iter().chain(self.front_hosts().take(1)).flat_map(Host::parse) {
                     found.add_page(region, host.www_twin(), url.target);
+                }
+            }
+        } else if let [first, rest @ ..] = self.urls
+            && rest.iter().any(|url| url.host != first.host)
+        {
+            // The config may turn the one into the other, and change the path too.
+            for url in self.distinct_urls() {
+                let Ok(host) = Host::parse(url.host) else { continue };
+                let twin = host.www_twin();
+                if self.urls.iter().flat_map(|other| Host::parse(other.host)).any(|other| other == twin)
+                    && region.tenure_keys(&host).all(|tenure| region.hosts().find(tenure).is_none())
+                {
+                    found.add_page(region, twin, url.target);
                 }
             }
         }

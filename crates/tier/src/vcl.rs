@@ -12,7 +12,6 @@ const DECLARATIONS: [&[u8]; 7] = [b"sub", b"vcl", b"import", b"include", b"backe
 const STATELESS: [&[u8]; 8] = [b"req", b"resp", b"obj", b"bereq", b"server", b"storage", b"std", b"larkspur"];
 /// No header shows what these read.
 const OF_CONNECTION: [&[u8]; 5] = [b"client.", b"remote.", b"local.", b"server.ip", b"proxy."];
-const OF_URL: [&[u8]; 3] = [b"bereq.url", b"bereq.http.host", b"bereq.http.x-forwarded-host"];
 
 /// What `vcl_backend_response`, and all that it may call, goes by.
 pub struct VclInputs {
@@ -24,6 +23,8 @@ pub struct VclInputs {
     pub remembers_misses: bool,
     /// `vcl_pipe` may change the URL, after the module's last look at it.
     pub renames_in_pipe: bool,
+    /// The same for `X-Forwarded-Host`, which counts only where `Host` has no publisher.
+    pub changes_front_host_in_pipe: bool,
     /// `vcl_backend_response` appends to a header, and would do so again after a 304.
     pub appends_again: bool,
 }
@@ -38,15 +39,16 @@ impl VclInputs {
                 .map(|name| reached(&subroutines, name));
         let is_of_connection = |token: &[u8]| OF_CONNECTION.iter().any(|start| token.starts_with(start));
         let headers = read_in(&response).filter_map(|token| token.strip_prefix(b"bereq.http."));
+        let pipe_writes =
+            |name: &[u8]| pipe.windows(2).any(|it| matches!(it[0], b"set" | b"unset") && it[1] == name);
         Self {
             headers: headers.map(|name| name.strip_prefix(b"\"").unwrap_or(name).to_vec()).collect(),
             goes_by_reader: share_a_module(&fetch, &response) || read_in(&response).any(is_of_connection),
             remembers_misses: share_a_module(&miss, &deliver),
             appends_again: !response.contains(&&b"beresp.was_304"[..])
                 && response.split(|token| *token == b"set").any(appends),
-            renames_in_pipe: pipe
-                .windows(2)
-                .any(|it| matches!(it[0], b"set" | b"unset") && OF_URL.contains(&it[1])),
+            renames_in_pipe: pipe_writes(b"bereq.url") || pipe_writes(b"bereq.http.host"),
+            changes_front_host_in_pipe: pipe_writes(b"bereq.http.x-forwarded-host"),
         }
     }
 
@@ -64,8 +66,9 @@ fn read_in<'a>(code: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
 /// Takes the code after a `set`. Repeats in `Vary` do no harm, and the module removes them.
 fn appends(code: &[&[u8]]) -> bool {
     let Some([name, value @ ..]) = code.split(|token| *token == b";").next() else { return false };
-    let extends_itself =
-        value.first() == Some(&&b"+"[..]) || value.contains(name) && value.contains(&&b"+"[..]);
+    // With either pattern, `regsub` only adds text.
+    let joins = value.iter().any(|token| matches!(*token, b"+" | b"\"$\"" | b"\"^\""));
+    let extends_itself = value.first() == Some(&&b"+"[..]) || value.contains(name) && joins;
     name.starts_with(b"beresp.http.") && *name != b"beresp.http.vary" && extends_itself
 }
 
@@ -195,6 +198,14 @@ mod tests {
         let mut names = Vec::from_iter(VclInputs::of(&files.map(str::as_bytes)).headers);
         names.sort();
         assert_eq!(names, ["a.b", "host", "included", "role", "x-preview"].map(Vec::from));
+    }
+
+    #[test]
+    fn a_substitution_of_a_headers_end_appends_to_it() {
+        for (pattern, appends) in [("$", true), ("^", true), ("^http:", false)] {
+            let rule = format!(r#"set beresp.http.Link = regsub(beresp.http.Link, "{pattern}", "a");"#);
+            assert_eq!(read(&format!("sub vcl_backend_response {{ {rule} }}")).appends_again, appends);
+        }
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! A stored object. Its stamp is one of its headers.
 
+use std::sync::atomic::{Ordering, fence};
+
 use crate::http::{STAMP, VarnishHeaderName};
 use crate::sys::*;
 use crate::task::{Ptr, some, text};
@@ -20,6 +22,14 @@ impl StoredObject {
 
     pub fn is_any(self, flags: u32) -> bool {
         u32::from(self.core.flags) & flags != 0
+    }
+
+    /// Whether a trailer may yet condemn it, or may have done so. Varnish would still copy it after a 304.
+    pub fn may_have_trailer(self) -> bool {
+        // A trailer kills the object before its fetch lets go of it, so the two are read in the other order.
+        let is_arriving = !unsafe { (&raw const (*self.core.0).boc).read_volatile() }.is_null();
+        fence(Ordering::Acquire);
+        (is_arriving || self.is_any(OC_F_DYING)) && self.value(c"\x0fContent-Length:").is_empty()
     }
 
     pub fn status(self) -> u16 {

@@ -32,8 +32,11 @@ extern "C" fn vmod_begin_pipe(ctx: Ctx, vcl: Vcl) {
     let (request, settings) = (Ptr(ctx.http_bereq), vcl.settings());
     let is_read = matches!(request.method(), b"GET" | b"HEAD")
         && !Ptr(task.req.http).value(c"\x08Upgrade:").eq_ignore_ascii_case(b"websocket");
-    if is_read && (settings.reading.renames_in_pipe || escapes_purges(&settings.gate, task, as_sent(request)))
-    {
+    let mut sent = as_sent(request);
+    if settings.reading.changes_front_host_in_pipe {
+        sent.front_host = b"";
+    }
+    if is_read && (settings.reading.renames_in_pipe || escapes_purges(&settings.gate, task, sent)) {
         request.unset(DEMAND);
         if !request.add(DEMAND, b"renamed-and-piped") {
             ctx.fail(c"no room to pipe this request: raise workspace_client or http_max_hdr");
