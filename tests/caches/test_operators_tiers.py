@@ -98,15 +98,16 @@ class Operators(unittest.TestCase):
                 self.assertEqual([child.get(path).body for _ in range(3)], [b"1"] * 3)
                 self.assertEqual(len(page.requests), 3, (cache, name))
 
-    def test_a_varnish_or_nginx_that_is_still_named_as_a_shield_is_passed_over(self) -> None:
+    def test_a_varnish_or_nginx_that_is_still_named_as_a_shield_gives_neither_its_copy_nor_the_origin(
+        self,
+    ) -> None:
         for old in CACHES:
             shield = self.child(old, gate=1)
             for cache in CACHES:
                 child, (path, page) = self.child(cache, shield=shield.port), self.page(f"{old}/{cache}")
                 shield.warm(path)
                 page.version = 2
-                self.assertEqual((child.get(path).body, len(page.requests)), (b"2", 2))
-                self.assertTrue(child.get(path).is_hit)
+                self.assertEqual((child.get(path).status, len(page.requests)), (501, 1))
 
     def test_a_child_that_sends_another_host_asks_the_origin_once(self) -> None:
         for cache, lines in {
