@@ -17,6 +17,8 @@ ABANDONED_S = 4
 DOUBT_PER_S_OF_LATENESS = 0.002
 # A bare majority waits this long for the missing intakes.
 SWEEP_AFTER_S = 3
+# No run lasts until the later ones.
+SWEEPS_AFTER_A_LOSS_S = (0, 60, 240)
 # A catch-up is long if it has more frames than this, and a frame holds up to this many keys.
 LONG_CATCH_UP_FRAMES, FRAME_KEYS = 3072, 128
 # By edge, page and purge, the end of the first read that only this purge explains.
@@ -292,12 +294,20 @@ def possible_sweeps(history: History) -> list[tuple[float, float]]:
     """For each, the earliest time of its issue, and the time from which a hit shows that an edge has it.
 
     Each intake of a bare majority sweeps once. One phase stages that. In `mixed` it happens by chance, if a restarted
-    intake finds no majority of working peers.
+    intake finds no majority of working peers. Frames that most logs have lost may have asked for second purges, so each
+    intake may then sweep, and again after each wait.
     """
     reach = history.reach
     cuts = (fault for fault in history.faults if fault.kind == "power_cut")
     sweeps = [
         (cut.start, cut.start + STALENESS_BOUND_S) for cut in cuts for _ in reach.intakes & {*cut.nodes}
+    ]
+    sweeps += [
+        (loss.start + wait, loss.latest + 2 * wait + STALENESS_BOUND_S)
+        for loss in history.faults
+        if loss.kind == "lost_frames"
+        for wait in SWEEPS_AFTER_A_LOSS_S
+        for _ in reach.intakes
     ]
     mixed = [phase for phase in history.all(Phase) if phase.name == "mixed"]
     for restart in (each for intake in sorted(reach.intakes) for each in reach.restarts[intake]):
