@@ -44,3 +44,15 @@ Lost data and false reports:
 | Traffic Server | Lua transforms; real ESI templates; tags of followed redirects |
 | Varnish and nginx | Labelled VCL; Unix sockets; FastCGI; nginx's `USR2`; 0.4.0's copies after 64 reboots |
 | Clients | The real Cloudflare and Wagtail clients; the command's sheets |
+
+## From the latest testers and fixers
+
+- A restore from a file that was never pulled could be told from a new network by a date of creation in `secrets.toml`. Keys over a day old would then need an approval. A draft was never built.
+- Two benchmarks of `tests/caches` had 1 and 10 violations of `no-over-purge` at a load of 180, and passed alone.
+- With `compress.so` and aborted reads, Traffic Server stalls for over 30 s, and its descriptors climb.
+- Traffic Server drops a chunked page whose first reader gets 412. One that is named as a shield is still passed over.
+- A 416 at nginx loses a swept copy. nginx over-purges about 4% of queries that have their own key.
+- After a fork that lost a change of origin, a shield's child seemed to fetch from the former origin.
+- An upgrade of a 0.5.0 network that had lately been restored held receipts until `node give-up --unlisted`.
+- An intake that returns to a bare majority still waits for origin leases that have ended.
+- The faults of `wiped-after-split.toml` failed `no-over-purge` in 3 of 8 seeds, before lost disks came to sweep.

@@ -167,3 +167,70 @@ Each new test asserts something.
 ### What was done about it
 
 The new tests that could fail by chance got these edits, and the test of memory has its first number of requests again. The weaker tests are as the review found them.
+
+## Third review: the changes after 3f9425f9
+
+Another model reader, who wrote none of the changes, read every existing test, rig, checker and model that changed after 3f9425f9, and the manual's changes after 5b87baf3. It ran nothing, so each risk below is inferred from the code.
+The last commit that it read is "Have the checker expect the sweeps that follow frames lost from most logs".
+
+### Weaker, with the system still to fix
+
+| Change | Commit | What now passes unnoticed | What would make it as strict |
+|---|---|---|---|
+| `no_over_purge` has a new excuse: three sweeps for each intake after `lost_frames` | Have the checker expect the sweeps that follow frames lost from most logs | With five intakes, 15 checks of each copy at every edge, over eight minutes, even if no second purge was waiting. `kept` promises one request, and names no such exception. No doctored record tests it. | Sweep less, or first narrow `kept`. Excuse only sweeps that an intake has logged, and add a record with one check too many. |
+| `no_etag_saves_a_copy_…` lost its swept case. `SweptVarnish` no longer changes the page under its `ETag`. | Sweep a cache that has lost its place, and keep its bodies | An old page outlives a lost hard purge if its `ETag` stays. Neither test was wrong: the promise was narrowed. | Keep the former case as an expected failure. |
+| `an_empty_intake_is_refilled_round_a_cut_link` cuts one link. With two it failed in 6 of 8 runs. | Cut one link in the test of refills, and list the stall that two cuts show | That stall, which is listed but has no test. Nor is the reported bug staged, since it needed two cuts. | Keep two cuts as an expected failure. |
+| The new test of paused private downloads became an expected failure | Take back the early room for long downloads, which broke off prompt ones | Any number of them may be cut off. Release 0.5.0 did not have this bug. | Fix the edge. |
+
+### Weaker without need
+
+| Change | Commit | What now passes unnoticed | What would make it as strict |
+|---|---|---|---|
+| `test_it_stands_in_when_the_origins_name_does_not_resolve` waits for its 502 | Mend nginx's purges of bare paths and its failed lookups | A hard-purged copy that stands in for up to 60 s. | Demand 502 of `first_miss`. |
+| `no_over_purge` lost `first_body` | Sweep a cache that has lost its place, and keep its bodies | Checks are counted by body. One that brings a new body begins the count again, so any number of those pass near a sweep. | Put it back. |
+| `an_empty_intake_is_refilling_for_as_long_as_…` is gone | Send intakes' questions round a cut link | `status` exits 0 while a running keeper has not answered. | Keep that case, with only the history's questions dropped. |
+| `a_removal_outlasts_a_short_silence_…` sleeps for 2 s, since no note is saved to wait for | Call no refused purge done, and read lists of tags as before | On a slow machine the request comes after the silence, and nothing is tested. | Wait for a sign that the intake has the request. |
+| `after_a_power_cut_each_copy_…` and `copies_that_are_evicted_…` retry for 90 s, as the second review advised | Keep new tests from failing on a busy machine, and record their review | A doubt that outlasts one more clean reboot, and validators that are lost in only some passes. | Retry only after a slow sync or read was seen. |
+| The model of logs counts a damaged frame, and an owed sweep, as a known request | Act on three things that a starting intake's log shows; Count a sweep that is owed in the model of logs | `owes_sweep` is one flag that is never paid or lost, and it excuses every later state. The model does gain damage to every log. | Keep the debt in each log, with an action that pays it. |
+| `Trailers` reads a tagged page once before its purge, not three times | Drop a Traffic Server copy whose trailer has tags | A page with an announced trailer that is stored at its second read. | Read three times. |
+| The late range's origin now sends `Accept-Ranges` and an `ETag` | Mend the edge's handling of replies that it does not store | The former expected failure's own case, with neither. By the code it would pass. | Run both. |
+
+### Weaker, and forced by a fix
+
+| Change | Commit | What now passes unnoticed |
+|---|---|---|
+| `repeat_the_revocation_and_approve` gives up a dead edge by name if it is listed | Give up a remembered edge by name in the tests of approval | An edge that is wrongly listed, in any test that calls it. Only the case with a surviving disk needs it, and that should assert the listing. |
+| The harness deletes `history/fleet` when it stops | Keep silent servers in sight, and make the live page say only what it knows | No former check is lost, but a second run in that folder never starts on the saved list. |
+
+### As strict
+
+| Change | Why |
+|---|---|
+| Former expected failures: the history's purge of everything, the audit record, many tags, a silent city, lost and old disks, Traffic Server's trailer, and a few edges' queue | Each demands as much or more. The queue must stay short in 16 seeds of 16, not 9 of 12, though the search of 300 seeds is gone. |
+| A shield that regains a page | Three tests count its requests or check its validators, and allow no more than before. |
+| A former shield that was passed over | It asserted the bug. It now demands 501, and no request to the origin. |
+| `test_nothing_that_vcl_appends_…` and `test_no_reply_gets_the_transform_…` have other configs | They still reach the same paths, and new tests cover configs like the former ones. |
+| The keeper's stand-in | The keeper is cut off from everyone, and the intake that took the purge is killed. |
+| `right_reply` | The excuse for upgrades is gone. After the loss of every disk it demands the 404 that the manual states. No real run has tried that. |
+| `receipt-time`, `in-force`, `copies-kept`, strangers' hosts, the pinned seeds, the simulator's limits, and the models of networks, graces, departures and origins | These are stricter. So is the ignored test of memory, which fails its new limit: 204 MiB against 201. |
+| The second review's other edits | They are as it asked. |
+| Catch-up beside the push, changes of voters, a false claim, the transit city, ranges, a slow start, `called_at`, and the live page's rig | They were moved, or follow a changed interface or set-up. |
+
+### Narrowed promises and new assumptions
+
+| Text | Does it stand in place of a fix? |
+|---|---|
+| A hard purge beats an unchanged `ETag`, "unless the intakes have lost that purge and a sweep stands in for it" | **Yes.** It takes back a fix, to keep bodies. `never-lost` now rests on the origin there. |
+| The loss of most disks, or a bookmark that is ahead in silent streams, revalidates copies that it used to drop | **Partly.** It mends `kept`, and brings these faults under that exception. The journal says that such a bookmark can skip a hard purge which the logs still hold. The manual does not. |
+| Frames that a majority has lost cost every server sweeps | No, it is a fix's cost. But only the developers' pages say so, and `kept` still promises one request. |
+| A restore loses the record of `Idempotency-Key`s | **Yes.** It has an expected failure, and no fix was built. |
+| `called_at` must name every server behind an address | No. It replaces a wider assumption, but the guarantees do not state it. |
+| `give-up --unlisted` covers only servers that no running intake lists. A silent server stays missing until it is given up. | No. These are the fixes' rules. |
+| A drained server's new name must be drained before any restart | **Partly.** A restart still ends the drain. |
+| `explain` reads 25 pages, for about 6 s, and 32 KiB of tags | No. It now warns at its limits. |
+| Records outlast their retention after a long stop or a leap of clocks | No. It is the fix's cost. |
+| Fastly's SDKs cut a tag at `#` | No. The intake never sees the rest. |
+| New refusals: a path that ends in `&`, parts of tags, a renamed and piped read, a former shield's child, and operators' tokens in plain HTTP | No. Each replaces a missed purge or an exposure. |
+
+The assumptions on a Varnish `pipe` and on a former gate are gone.
+The known issues no longer say that a page with an unannounced trailer breaks off at a child, though the journal says that it still does for readers who join its fetch.

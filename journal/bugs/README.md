@@ -384,7 +384,6 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Catch-up read one epoch in two round trips](one-epoch-at-a-time.md)
 - [Catch-up shared a full link with copies of everything](catch-up-shared-its-link-with-copies.md)
 - [Changes to a large publisher swelled the table until it could not be copied](history-swells-the-table.md)
-- [Checking each copy in place of emptying the cache saves nothing](checking-copies-in-place-of-emptying.md)
 - [Checks that rested on chance](checks-that-rested-on-chance.md)
 - [Children kept a page past its lifetime at their Varnish shield](children-outlived-their-varnish-shields-copy.md)
 - [Children of an nginx shield mixed what `Vary` keeps apart](an-nginx-shield-went-by-half-of-vary.md)
@@ -604,3 +603,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [nginx stored an uncacheable reply for a reader who had waited](nginx-waiter-stores-an-uncacheable-reply.md)
 - [nginx tried `proxy_no_cache` on half a reply](nginx-tried-no-cache-on-half-a-reply.md)
 - [nginx's `mirror` leaked a purge's token, and kept children from caching](nginx-mirror.md)
+- [A stray error ties a sound section to an overloaded one](a-stray-error-ties-sections-together.md)
+- [A returning intake brought back a hold that had ended](an-ended-hold-came-back.md)
+- [A server that lost its place emptied its cache](checking-copies-in-place-of-emptying.md)
+- [Four regressions in the reading of purges and the record of refusals](regressions-in-readings-and-refusals.md)
+- [The history was not copied round a cut link](the-history-took-no-detour.md)

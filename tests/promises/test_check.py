@@ -334,6 +334,23 @@ class CheckerTest(unittest.TestCase):
                 story.doctor(f"again {step}", body_fetch=story.named["fetched"].fetch)
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
+    def test_lost_frames_excuse_a_few_later_checks_of_a_copy_and_no_dropped_body(self) -> None:
+        checked, dropped = "fwd=stale; detail=soft-purged; stored", "fwd=miss; detail=purged; stored"
+        most = len(Story().history().reach.intakes)
+        for lost, outcomes, violations in [
+            (215, [checked] * most, 0),
+            (215, [checked] * (most + 1), 1),
+            (215, [dropped], 1),
+            (230, [checked], 1),
+        ]:
+            story = Story()
+            story.events.append(Fault("lost_frames", lost, lost, lost, lost, ["near"]))
+            story.read("fetched", "far", HOME, 216, "fwd=uri-miss; stored")
+            for step, outcome in enumerate(outcomes, 1):
+                story.read(f"again {step}", "far", HOME, 216 + step / 10, outcome)
+                story.doctor(f"again {step}", body_fetch=story.named["fetched"].fetch)
+            self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
+
     def test_a_fallback_is_no_over_purge_only_if_its_read_may_have_begun_unconfirmed(self) -> None:
         cases: list[tuple[str, Event, int]] = [
             ("stale-if-error", Stall(28, 2), 0),
