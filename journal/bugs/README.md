@@ -608,3 +608,4 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A server that lost its place emptied its cache](checking-copies-in-place-of-emptying.md)
 - [Four regressions in the reading of purges and the record of refusals](regressions-in-readings-and-refusals.md)
 - [The history was not copied round a cut link](the-history-took-no-detour.md)
+- [A burst is slower than in 0.5.0](a-burst-is-slower-than-in-0.5.0.md)
