@@ -228,6 +228,8 @@ def no_over_purge(history: History) -> Finding:
     """A confirmed edge goes back to the origin for a copy only if a matching purge came after its fetch."""
     finding, outlived = Finding(), 0
     checks: set[tuple[str, int, int]] = set()
+    # A sweep's check brings a new body, which counts as the one that it replaces.
+    first_body: dict[tuple[str, int], int] = {}
     sweeps = possible_sweeps(history)
     for read in history.answered:
         if "unconfirmed" in read.cache_status or "collapsed" in read.cache_status:
@@ -274,7 +276,10 @@ def no_over_purge(history: History) -> Finding:
                 for number, (issued, due) in enumerate(sweeps, -len(sweeps))
                 if issued <= read.end and fetch.asked <= history.first_hit(read.edge, due)
             ]
-            unused = {(read.edge, held.body_fetch, cause) for cause in causes} - checks
+            body = first_body.get((read.edge, held.body_fetch), held.body_fetch)
+            unused = {(read.edge, body, cause) for cause in causes} - checks
+            if any(cause < 0 for _, _, cause in unused):
+                first_body[read.edge, read.body_fetch] = body
             checks.update(sorted(unused)[:1])
             excused = bool(unused)
         if not excused and any(
