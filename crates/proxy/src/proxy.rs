@@ -63,7 +63,7 @@ impl Proxy {
             })
         };
         let limits = larkspur_service::http::HttpLimits { uploads_may_stall: true, ..Default::default() };
-        larkspur_service::http::serve_by_address(listener, tls, limits, readers, shutdown, handler).await;
+        larkspur_service::http::serve(listener, tls, limits, readers, shutdown, handler).await;
     }
 
     async fn answer(

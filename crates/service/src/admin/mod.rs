@@ -86,7 +86,7 @@ impl<M: Machine> Port<M> {
             .merge(page::routes());
         let service = TowerToHyperService::new(routes);
         let capacity = http::ConnectionBudget::new(256, 32 << 20);
-        http::serve(listener, None, http::HttpLimits::default(), capacity, stopped, move |request, _| {
+        http::serve(listener, None, http::HttpLimits::default(), capacity, stopped, move |request, _, _| {
             let reply = service.call(request);
             async { reply.await.into_response() }
         })

@@ -68,25 +68,9 @@ fn bind(address: SocketAddr, is_shared: bool) -> Result<TcpListener> {
     listen().with_context(|| format!("cannot listen on {address}"))
 }
 
-/// Answers requests until `shutdown` fires and those in progress have ended.
+/// Answers requests until `shutdown` fires and those in progress have ended. The handler gets the peer's address, and
+/// then the local one.
 pub async fn serve<H, F, B>(
-    listener: TcpListener,
-    tls: Option<TlsAcceptor>,
-    limits: HttpLimits,
-    capacity: Arc<ConnectionBudget>,
-    shutdown: CancellationToken,
-    handler: H,
-) where
-    H: Fn(Request<Incoming>, SocketAddr) -> F + Clone + Send + Sync + 'static,
-    F: Future<Output = Response<B>> + Send + 'static,
-    B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Send + Unpin + 'static,
-{
-    let handler = move |request, peer, _| handler(request, peer);
-    serve_by_address(listener, tls, limits, capacity, shutdown, handler).await;
-}
-
-/// Like [`serve`], but after the peer's address the handler also gets the local one.
-pub async fn serve_by_address<H, F, B>(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     limits: HttpLimits,

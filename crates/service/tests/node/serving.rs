@@ -37,7 +37,7 @@ fn serve_within(
         (free_address(), CancellationToken::new(), mpsc::unbounded_channel());
     let listener = http::listen(address).unwrap();
     let task =
-        tokio::spawn(http::serve(listener, tls, limits, capacity, shutdown.clone(), move |request, _| {
+        tokio::spawn(http::serve(listener, tls, limits, capacity, shutdown.clone(), move |request, _, _| {
             let hold = hold.clone();
             async move {
                 if request.uri().path() == "/held" {
