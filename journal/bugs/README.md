@@ -608,4 +608,6 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A server that lost its place emptied its cache](checking-copies-in-place-of-emptying.md)
 - [Four regressions in the reading of purges and the record of refusals](regressions-in-readings-and-refusals.md)
 - [The history was not copied round a cut link](the-history-took-no-detour.md)
+- [A short run of an intake passed for a lost one](a-short-run-passed-for-a-lost-one.md)
+- [Refused requests shared an ID across restarts](refused-requests-shared-an-id.md)
 - [A burst is slower than in 0.5.0](a-burst-is-slower-than-in-0.5.0.md)

@@ -9,4 +9,4 @@
 | `home,cG9zdDoxMg==` got 400 | It passed for the start of a tag | `=` no longer counts so |
 | `explain` said that a refused request had purged a page | It took any record for a purge | A refused one explains only a copy that is still served |
 
-**Tests.** `a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused` has the second and third. The first and last were checked only with the tester's scripts.
+**Tests.** `a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused` has the second and third. `a_refused_request_lies_beyond_all_that_is_ever_done` has the first, and `a_refused_request_is_never_credited_with_a_purge` the last.

@@ -16,7 +16,7 @@ pub struct HistoryHoldings {
     pub(crate) expired_ms: u64,
     /// It has yet to read its file, so it may hold more than it shows.
     pub is_opening: bool,
-    /// Whether its last write succeeded.
+    /// Whether its last write succeeded, and it is not stopping.
     pub is_writable: bool,
     /// The intake that it asks to copy its own stream. That is the next voter, unless it is out of reach.
     pub stand_in: Option<u8>,

@@ -67,6 +67,12 @@ impl RunLedger {
         self.0.get(&run)
     }
 
+    /// The entries of the runs that these are of.
+    pub fn part_for(&self, sources: impl Iterator<Item = RowSource>) -> Self {
+        let entries = sources.filter_map(|source| self.0.get_key_value(&source.run()));
+        Self(entries.map(|(&run, entry)| (run, entry.clone())).collect())
+    }
+
     pub fn begin(&mut self, run: RowSource, city: &str) {
         self.0.insert(run, RunEntry { city: city.into(), is_removal: false, epochs: None, outlived_ms: 0 });
     }

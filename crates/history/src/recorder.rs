@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Thread;
 
 use anyhow::{Context, Result};
-use larkspur_protocol::{NetworkId, Position, PurgeId};
+use larkspur_protocol::{MAX_INTAKES, NetworkId, Position, PurgeId};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -16,9 +16,10 @@ use crate::holdings::HistoryHoldings;
 use crate::keys::BRIEF_KEY_BYTES;
 use crate::ledger::Claim;
 use crate::marks::{Exceptions, Mark};
+use crate::parcel::RowParcel;
 use crate::recent::RecentRequests;
 use crate::record::{RecordedRequest, Spot, wall_ms};
-use crate::row::{CopyLane, Range, RowSource, Rows, SourceCursor, Wanted};
+use crate::row::{CopyLane, Range, RowSource, SourceCursor, Wanted};
 use crate::search::{Findings, FoundRecord, Query};
 use crate::store::HistoryStore;
 use crate::writer::{self, BATCH_BYTES, HistoryOptions, MEMORY_BYTES, WriteQueue, WriterShared, is_damage};
@@ -29,16 +30,19 @@ pub struct Recorder {
     shared: Arc<WriterShared>,
     writer: Thread,
     stand_in: Arc<Mutex<Option<u8>>>,
+    /// The intakes that last said that they cannot write.
+    unwritable: Arc<Mutex<[bool; MAX_INTAKES]>>,
     recent: Arc<Mutex<RecentRequests>>,
     network: Arc<AtomicU64>,
+    refusals: Arc<AtomicU64>,
     is_handed_over: watch::Sender<bool>,
 }
 
 impl Recorder {
     pub fn start(options: HistoryOptions) -> Result<Self> {
         let (shared, writer) = writer::start(options)?;
-        let (stand_in, recent, network, is_handed_over) = Default::default();
-        Ok(Self { shared, writer, stand_in, recent, network, is_handed_over })
+        let (stand_in, unwritable, recent, network, refusals, is_handed_over) = Default::default();
+        Ok(Self { shared, writer, stand_in, unwritable, recent, network, refusals, is_handed_over })
     }
 
     /// The network that purges are saved in. Call it before the first is.
@@ -72,12 +76,13 @@ impl Recorder {
         }
     }
 
-    /// Tells a refused request's record from any other of its time. No purge has such an ID, since none has no frames.
+    /// Tells a refused request's record from any other. No purge has such an ID, since none has no frames.
     pub fn id_for_refusal(&self) -> PurgeId {
-        static LAST: AtomicU64 = AtomicU64::new(0);
+        // Each process counts on from a random one of 2^48 numbers, since its disk may not recall the last.
+        let number = self.shared.options.random.wrapping_add(self.refusals.fetch_add(1, Relaxed));
         // Release 0.5.0 calls any record done once its position is. SQLite's integers go no higher than this epoch.
-        let position = Position::new(Position::LAST_EPOCH / 2, LAST.fetch_add(1, Relaxed));
-        PurgeId { stream: self.shared.options.stream, position, ..PurgeId::default() }
+        let position = Position::new(Position::LAST_EPOCH / 2, Position(number >> u8::BITS).sequence());
+        PurgeId { stream: self.shared.options.stream, position, index: number as u8, ..PurgeId::default() }
     }
 
     /// Takes how far each stream is done, whenever that rises. The purges of `except` get no time from it.
@@ -136,11 +141,17 @@ impl Recorder {
         *self.stand_in.lock() = intake;
     }
 
+    /// The intake that copies this one's stream, unless it has said that it cannot write.
+    pub fn working_stand_in(&self) -> Option<u8> {
+        let stand_in = *self.stand_in.lock();
+        stand_in.filter(|&it| self.unwritable.lock().get(usize::from(it)) == Some(&false))
+    }
+
     /// It never waits for the disk.
     pub fn holdings(&self) -> HistoryHoldings {
         let mut cursors = self.shared.written.borrow().clone();
-        let (expired_ms, is_writable) =
-            (self.shared.expired_ms.load(Relaxed), !self.shared.is_failing.load(Relaxed));
+        let expired_ms = self.shared.expired_ms.load(Relaxed);
+        let is_writable = !self.shared.is_failing.load(Relaxed) && !self.shared.queue.lock().is_ending;
         // The first write begins this run's sources.
         let is_opening = is_writable && cursors.is_empty();
         cursors.retain(|cursor| cursor.last_ms >= expired_ms);
@@ -152,6 +163,9 @@ impl Recorder {
     /// Takes note of the runs that another intake knows of, and of its clock.
     pub fn learn(&self, holdings: &HistoryHoldings) {
         self.shared.ledger.lock().learn(&holdings.ledger);
+        if let Some(is_unwritable) = self.unwritable.lock().get_mut(usize::from(holdings.clock.stream)) {
+            *is_unwritable = !holdings.is_writable;
+        }
         let (mut clock, now) = (self.shared.clock.lock(), Moment::now());
         clock.learn(now, holdings.clock);
         clock.publish(now);
@@ -213,7 +227,7 @@ impl Recorder {
     }
 
     /// Waits until there are some.
-    pub async fn rows_for(&self, wanted: Wanted) -> Result<Rows> {
+    pub async fn rows_for(&self, wanted: Wanted) -> Result<RowParcel> {
         let (wanted, mut written) = (Arc::new(wanted), self.shared.written.subscribe());
         loop {
             let has_ended = {
@@ -225,7 +239,8 @@ impl Recorder {
             let (asked, expired_ms) = (Arc::clone(&wanted), self.shared.expired_ms.load(Relaxed));
             let rows = self.read(move |store| store.rows_for(&asked, expired_ms)).await?;
             if !rows.is_empty() {
-                return Ok(rows);
+                let runs = self.shared.ledger.lock().part_for(rows.rows.iter().map(|row| row.source));
+                return Ok(RowParcel { rows, runs });
             }
             if has_ended {
                 let lane = (wanted.stream, wanted.lane);
@@ -253,29 +268,25 @@ impl Recorder {
         let mut lanes = Vec::from_iter(self.shared.written.borrow().iter().map(lane));
         let held = self.holdings();
         lanes.retain(|&(stream, lane)| usize::from(stream) < streams || held.has_rows(stream, lane));
-        _ = self
-            .shared
-            .copied
-            .subscribe()
-            .wait_for(|copied| lanes.iter().all(|it| copied.contains(it)))
-            .await;
+        self.lanes_copied(&lanes).await;
         _ = self.is_handed_over.subscribe().wait_for(|&it| it).await;
     }
 
     /// Call it after [`Self::end`]. Waits until another intake has all of this one's own stream.
     pub async fn own_stream_copied(&self) {
         let lanes = [CopyLane::Quiet, CopyLane::Bulk].map(|lane| (self.shared.options.stream, lane));
+        self.lanes_copied(&lanes).await;
+    }
+
+    async fn lanes_copied(&self, lanes: &[(u8, CopyLane)]) {
+        let mut copied = self.shared.copied.subscribe();
         // The sender lives as long as this does.
-        _ = self
-            .shared
-            .copied
-            .subscribe()
-            .wait_for(|copied| lanes.iter().all(|it| copied.contains(it)))
-            .await;
+        _ = copied.wait_for(|copied| lanes.iter().all(|it| copied.contains(it))).await;
     }
 
     /// Keeps another intake's reply to [`Self::wanted`].
-    pub async fn keep(&self, wanted: &Wanted, rows: Rows) -> Result<()> {
+    pub async fn keep(&self, wanted: &Wanted, RowParcel { rows, runs }: RowParcel) -> Result<()> {
+        self.shared.ledger.lock().learn(&runs);
         self.write(|queue| queue.copied.push((wanted.run, rows))).await
     }
 

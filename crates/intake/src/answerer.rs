@@ -36,7 +36,7 @@ pub fn start(peers: &OtherIntakes, recorder: Recorder, disk_failure: DiskFailure
 impl Answerer {
     async fn answer(&self, question: &[u8]) -> Result<Vec<u8>> {
         Ok(match postcard::from_bytes(question)? {
-            PeerQuestion::Rows(wanted) => to_stdvec(&self.recorder.rows_for(wanted).await?)?,
+            PeerQuestion::Rows(wanted) => self.recorder.rows_for(wanted).await?.encode()?,
             PeerQuestion::Holdings => to_stdvec(&self.recorder.holdings())?,
             PeerQuestion::HasDiskFailed => to_stdvec(&self.disk_failure.get().is_some())?,
             PeerQuestion::SilentServers => {

@@ -19,6 +19,8 @@ const NOTICE: Duration = Duration::from_secs(1);
 
 /// How long a stop waits for the history's last records to be copied. Its disk may be about to be replaced.
 const COPY_PATIENCE: Duration = Duration::from_secs(1);
+/// It waits so many times while the intake that copies is heard and can write, since that may only be slow.
+const COPY_ROUNDS: usize = 10;
 
 pub const ALONE: &str = "this is the network's only intake, so a purge would be saved on one disk in one city. \
     For a trial, or until `larkspur intakes add` has added another, put `one_disk_trial = true` under [intake]";
@@ -167,13 +169,7 @@ pub async fn hand_over_history(protocol: &Protocol<IntakeMachine>, recorder: &Re
         return;
     }
     if protocol.call(streams_if_leaving).await.flatten().is_none() {
-        let heard = protocol
-            .call(|machine, now| machine.core().status(now).present().filter(|it| it.is_heard()).count());
-        if heard.await > Some(1) {
-            // Searches warn of any records that are then lost with the disk.
-            _ = timeout(COPY_PATIENCE, recorder.own_stream_copied()).await;
-        }
-        return;
+        return await_own_copy(protocol, recorder).await;
     }
     tracing::info!("waiting until the other intakes have copied the history of purges");
     while let Some(streams) = protocol.call(streams_if_leaving).await.flatten() {
@@ -182,4 +178,22 @@ pub async fn hand_over_history(protocol: &Protocol<IntakeMachine>, recorder: &Re
         }
     }
     tracing::warn!("it was out of touch for too long, so some of the history may be only on this disk");
+}
+
+/// Searches warn of any records that get no copy and are then lost with the disk.
+async fn await_own_copy(protocol: &Protocol<IntakeMachine>, recorder: &Recorder) {
+    for round in 0..COPY_ROUNDS {
+        let Some(status) = protocol.call(|machine, now| machine.core().status(now)).await else { return };
+        let is_there = |intake: &PeerStatus| intake.is_heard() || intake.is_up();
+        let may_come = match round {
+            0 => status.present().filter(|it| is_there(it)).count() > 1,
+            _ => {
+                let stand_in = recorder.working_stand_in().and_then(|it| status.intakes.get(usize::from(it)));
+                stand_in.is_some_and(is_there)
+            }
+        };
+        if !may_come || timeout(COPY_PATIENCE, recorder.own_stream_copied()).await.is_ok() {
+            return;
+        }
+    }
 }

@@ -1,6 +1,8 @@
 //! A page has no doubts only if every run is accounted for, and says nothing that its rows do not show.
 
-use larkspur_history::Claim;
+use std::collections::BTreeSet;
+
+use larkspur_history::{Claim, Rows};
 
 use super::*;
 
@@ -33,6 +35,83 @@ async fn a_run_that_left_no_trace_is_shown_by_its_epoch() {
     let [Incompleteness::Missing { stream: 0, first, last }] = doubts[..] else { panic!("{doubts:?}") };
     assert!(found[1].record.spot.at_ms <= first && last <= found[0].record.spot.at_ms);
     assert_eq!(search(&[&fourth], &Query { since_ms: last + 1, ..query(None) }).await.doubts, []);
+}
+
+/// Intakes compare holdings once a second, so the keeper's last look can come before a claim, or before the run.
+#[tokio::test]
+async fn a_copy_accounts_for_a_runs_epochs_whenever_its_keeper_last_looked() {
+    for claims_seen in [None, Some(0), Some(1)] {
+        for heirs_epoch in [3, 4] {
+            let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
+            let (owner, keeper) =
+                (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
+            for claims in 0..2 {
+                if claims_seen == Some(claims) {
+                    keeper.learn(&owner.holdings());
+                }
+                owner.note_claim(claim(claims + 1));
+            }
+            owner.record([(id(1), &noise("p0", 32))]);
+            owner.end().await.unwrap();
+            for lane in BOTH {
+                copy_once(&owner, &keeper, lane).await;
+            }
+            let heir = run(options(folders[2].path(), 0), heirs_epoch).await;
+            let doubts = search(&[&heir, &keeper], &query(None)).await.doubts;
+            assert_eq!(doubts.len(), usize::from(heirs_epoch == 4), "{claims_seen:?}: {doubts:?}");
+        }
+    }
+}
+
+async fn copy_once(from: &Recorder, to: &Recorder, lane: CopyLane) {
+    let wanted = to.wanted(0, lane).await.unwrap();
+    let reply = from.rows_for(wanted.clone()).await.unwrap().encode().unwrap();
+    to.keep(&wanted, RowParcel::decode(&reply).unwrap()).await.unwrap();
+}
+
+/// That release writes and reads plain postcard, without the runs.
+#[tokio::test]
+async fn rows_pass_to_and_from_release_0_5_0() {
+    let folder = tempfile::tempdir().unwrap();
+    let owner = run(options(folder.path(), 0), 1).await;
+    let other = tempfile::tempdir().unwrap();
+    let wanted = start(options(other.path(), 1)).wanted(0, CopyLane::Quiet).await.unwrap();
+    let rows = owner.rows_for(wanted).await.unwrap();
+    let plain = postcard::to_stdvec(&rows.rows).unwrap();
+    for read in
+        [postcard::from_bytes::<Rows>(&rows.encode().unwrap()), RowParcel::decode(&plain).map(|it| it.rows)]
+    {
+        assert_eq!(postcard::to_stdvec(&read.unwrap()).unwrap(), plain);
+    }
+}
+
+#[tokio::test]
+async fn a_refused_requests_id_is_used_by_no_other_run() {
+    let ids = |random| {
+        let folder = tempfile::tempdir().unwrap();
+        let recorder = start(HistoryOptions { random, ..options(folder.path(), 0) });
+        Vec::from_iter((0..300).map(|_| recorder.id_for_refusal()))
+    };
+    // The ID goes by the run's random number alone, and not by what this process has refused so far.
+    assert_eq!(ids(1 << 20), ids(1 << 20));
+    let distinct = BTreeSet::from_iter([1 << 20, 1 << 47, u64::MAX].into_iter().flat_map(ids));
+    assert_eq!(distinct.len(), 900);
+}
+
+/// Release 0.5.0 does not know refusals, and goes by the position and the time of being done.
+#[tokio::test]
+async fn a_refused_request_lies_beyond_all_that_is_ever_done() {
+    for random in [0, u64::MAX] {
+        let folder = tempfile::tempdir().unwrap();
+        let recorder = start(HistoryOptions { random, ..options(folder.path(), 0) });
+        let (refused, request) = (recorder.id_for_refusal(), noise("p0", 32));
+        recorder.record([(id(1), &request), (refused, &request)]);
+        let done = Position::new(1_000_000, 1 << 30);
+        recorder.note_done(&[done], &[].into());
+        let is_done =
+            async |id| recorder.find("p0".into(), id, None).await.unwrap().unwrap().done_ms.is_some();
+        assert!(is_done(id(1)).await && !is_done(refused).await && refused.position > done);
+    }
 }
 
 /// The backup was made while the intake was stopped, and a restored network counts its epochs from one.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use larkspur_history::{
     Api, BRIEF_KEY_BYTES, CopyLane, HistoryOptions, Incompleteness, KeyList, MergedResults, Query,
-    RecordedRequest, Recorder, SearchSubject, Spot, Understood,
+    RecordedRequest, Recorder, RowParcel, SearchSubject, Spot, Understood,
 };
 use larkspur_keys::{Fingerprinter, Host, Prefix, Tag, Url};
 use larkspur_protocol::{NetworkId, Position, PurgeId};
@@ -94,7 +94,7 @@ async fn copy(from: &Recorder, to: &Recorder, lanes: &[CopyLane]) {
             let Ok(rows) = timeout(Duration::from_secs(1), from.rows_for(wanted.clone())).await else {
                 break;
             };
-            to.keep(&wanted, rows.unwrap()).await.unwrap();
+            to.keep(&wanted, RowParcel::decode(&rows.unwrap().encode().unwrap()).unwrap()).await.unwrap();
         }
     }
 }

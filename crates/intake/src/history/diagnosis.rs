@@ -188,22 +188,44 @@ fn describe(one: &Match) -> String {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
+    use serde_json::{Value, json};
 
     use super::*;
 
-    /// For a copy that was fetched at 1 s and is served at 5 s, under a purge at 4 s that is done by now.
-    fn verdict(done_ms: u64) -> CopyVerdict {
-        let copy = json!({"variant": [], "status": 200, "state": "served", "fetched_ms_ago": 4000,
-            "origin_age_s": 0, "tags": [], "omitted_tags": 0});
-        let purge = json!({"id": "1", "publisher": "p0", "at": timestamp(4000), "done": true,
-            "done_at": timestamp(done_ms), "from": "192.0.2.1", "intake": "lima", "api": "larkspur",
+    /// A purge of everything, named by its time. With no `done_ms`, it was refused.
+    fn purge(at_ms: u64, done_ms: Option<u64>) -> Value {
+        json!({"id": at_ms.to_string(), "publisher": "p0", "at": timestamp(at_ms),
+            "acknowledged": done_ms.is_some(), "done": done_ms.is_some(), "done_at": done_ms.map(timestamp),
+            "from": "192.0.2.1", "intake": "lima", "api": "larkspur",
             "understood": larkspur_history::Understood::default(),
-            "matches": [{"kind": "all", "key": "", "relation": "covers"}]});
-        let history =
-            json!({"purges": [purge], "kept_since": timestamp(0), "complete": true, "warnings": []});
-        let history = serde_json::from_value(history).unwrap();
-        of_copy(serde_json::from_value(copy).unwrap(), &history, &(5000..5000), true).verdict
+            "matches": [{"kind": "all", "key": "", "relation": "covers"}]})
+    }
+
+    fn listing(purges: &[Value]) -> PurgeListing {
+        let history = json!({"purges": purges, "kept_since": timestamp(0), "complete": true, "warnings": []});
+        serde_json::from_value(history).unwrap()
+    }
+
+    /// For a copy that was fetched at 1 s and is looked at at 5 s.
+    fn finding(state: CopyState, purges: &[Value]) -> CopyFinding {
+        let copy = CopyView { state, fetched_ms_ago: 4000, ..CopyView::default() };
+        of_copy(copy, &listing(purges), &(5000..5000), true)
+    }
+
+    fn verdict(done_ms: u64) -> CopyVerdict {
+        finding(CopyState::Served, &[purge(4000, Some(done_ms))]).verdict
+    }
+
+    #[test]
+    fn a_refused_request_is_never_credited_with_a_purge() {
+        let fetched_later = finding(CopyState::Served, &[purge(500, None)]);
+        assert!(fetched_later.verdict == CopyVerdict::NotPurged && fetched_later.purge.is_none());
+        for state in [CopyState::Purged, CopyState::SoftPurged] {
+            assert_eq!(finding(state, &[purge(4000, None), purge(3000, Some(3100))]).purge.unwrap(), "3000");
+        }
+        let still_served = finding(CopyState::Served, &[purge(4000, None)]);
+        assert!(still_served.verdict == CopyVerdict::PurgePending && still_served.reason.contains("got 503"));
+        assert!(!has_every_cover(&listing(&[purge(4000, None)]), &[&CopyView::default()]));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use larkspur_history::{Claim, CopyLane, HistoryHoldings, Recorder};
+use larkspur_history::{Claim, CopyLane, HistoryHoldings, Recorder, RowParcel};
 use larkspur_protocol::{IntakeState, MAX_INTAKES, PeerStatus, Roster, Standing};
 use larkspur_service::CancellationToken;
 use parking_lot::Mutex;
@@ -346,7 +346,7 @@ impl HistoryKeeper {
             let question = postcard::to_stdvec(&PeerQuestion::Rows(wanted.clone()))?;
             let address = self.peers.address(holder).await?;
             match self.peers.questions.ask_intake(address, &question, PATIENCE).await {
-                Some(answer) => self.recorder.keep(&wanted, postcard::from_bytes(&answer)?).await,
+                Some(answer) => self.recorder.keep(&wanted, RowParcel::decode(&answer)?).await,
                 None => Ok(()),
             }
         };

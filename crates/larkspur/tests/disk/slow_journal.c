@@ -5,10 +5,15 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+// Another test names other files.
+#ifndef HUNG_FILES
+#define HUNG_FILES "disk-journal"
+#endif
+
 static int after_any_hang(int fd, const char *flag) {
     char link[32], path[4096] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "disk-journal"))
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, HUNG_FILES))
         while (access(flag, F_OK) == 0) usleep(10000);
     return fd;
 }

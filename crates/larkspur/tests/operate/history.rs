@@ -1,12 +1,12 @@
 //! The history, as intakes die, leave and are replaced.
 
 use std::fs;
+use std::time::Duration;
 
 use larkspur_harness::Signal;
-use rustix::process::{Pid, kill_process};
 use serde_json::{Value, json};
 
-use crate::common::{client, eventually};
+use crate::common::{client, eventually, send_signal};
 use crate::machines::Machines;
 use crate::packet_keys::await_count;
 use crate::reroutes::stop_edge;
@@ -46,7 +46,10 @@ impl Site {
 
     fn await_copy_in_london(&self, key: &str) {
         let copy = self.path().join("data/intake-london/history/history.sqlite-wal");
-        eventually("London has a copy", || String::from_utf8_lossy(&fs::read(&copy).unwrap()).contains(key));
+        // An intake can be ready before it has made the file.
+        eventually("London has a copy", || {
+            fs::read(&copy).is_ok_and(|it| String::from_utf8_lossy(&it).contains(key))
+        });
     }
 
     /// Starts on empty disks but for London's history. The daemons must have stopped.
@@ -128,16 +131,16 @@ fn search_after_a_new_disk(signal: Signal, is_keeper_paused: bool) -> (Option<i3
     site.take(2, &token, json!({"tags": ["early"]}));
     site.await_copy_in_london("early");
     if is_keeper_paused {
-        kill_process(Pid::from_child(&daemons[0].0), Signal::STOP).unwrap();
+        send_signal(daemons[0].0.id(), Signal::STOP);
         // London's open question gets this one.
         site.take(2, &token, json!({"tags": ["early"]}));
         site.look_up(2, &token, &site.take(2, &token, json!({"tags": ["early"]})));
-        std::thread::sleep(std::time::Duration::from_secs(3));
+        std::thread::sleep(Duration::from_secs(3));
     }
     site.take(2, &token, json!({"tags": ["farewell"]}));
-    kill_process(Pid::from_child(&daemons[2].0), signal).unwrap();
+    send_signal(daemons[2].0.id(), signal);
     daemons[2].0.wait().unwrap();
-    kill_process(Pid::from_child(&daemons[0].0), Signal::CONT).unwrap();
+    send_signal(daemons[0].0.id(), Signal::CONT);
     site.wipe(2);
     daemons.push(site.start(NODES[2]));
     (0..3).for_each(|machine| site.await_refill(machine));
@@ -148,6 +151,32 @@ fn search_after_a_new_disk(signal: Signal, is_keeper_paused: bool) -> (Option<i3
 fn an_intake_that_is_stopped_for_a_new_disk_leaves_no_gap() {
     let (status, text) = search_after_a_new_disk(Signal::TERM, false);
     assert!(status == Some(0) && text.matches("tag farewell").count() == 1, "{text}");
+}
+
+#[test]
+fn a_stop_waits_for_a_keeper_whose_disk_is_slow() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let library = site.build_library("disk/slow_journal.c", r#"HUNG_FILES="history.sqlite""#);
+    let mut london = site.command("intake --config intake-london.toml");
+    let mut daemons = vec![Daemon(london.env("LD_PRELOAD", library).spawn().unwrap())];
+    daemons.extend(NODES[1..].iter().map(|name| site.start(name)));
+    (0..3).for_each(|machine| site.await_refill(machine));
+    let hang = site.path().join("hang-writes");
+    fs::write(&hang, "").unwrap();
+    // London's open question gets this one, and it asks for no more until that is written.
+    site.look_up(2, &token, &site.take(2, &token, json!({"tags": ["early"]})));
+    site.take(2, &token, json!({"tags": ["farewell"]}));
+    send_signal(daemons[2].0.id(), Signal::TERM);
+    // This is how slow the disk is.
+    std::thread::sleep(Duration::from_secs(3));
+    fs::remove_file(hang).unwrap();
+    daemons[2].0.wait().unwrap();
+    site.wipe(2);
+    daemons.push(site.start(NODES[2]));
+    (0..3).for_each(|machine| site.await_refill(machine));
+    let (status, text) = site.history("--tag farewell");
+    assert!(status == Some(0) && text.contains("tag farewell"), "{text}");
 }
 
 #[test]

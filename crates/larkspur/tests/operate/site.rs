@@ -1,5 +1,5 @@
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -128,6 +128,15 @@ impl Site {
             fs::File::options().create(true).append(true).open(self.logs.path().join(name.replace('/', " ")));
         let mut command = self.command(&format!("{role} --config {name}.toml"));
         Daemon(command.env("LARKSPUR_LOG", "info").stderr(log.unwrap()).spawn().unwrap())
+    }
+
+    /// Builds a library to preload, from a file under `tests` and one macro.
+    pub fn build_library(&self, source: &str, definition: &str) -> PathBuf {
+        let (source, library) =
+            (format!("{}/tests/{source}", env!("CARGO_MANIFEST_DIR")), self.path().join("fault.so"));
+        let options = ["-shared", "-fPIC", &source, "-D", definition, "-o"];
+        assert!(Command::new("cc").args(options).arg(&library).status().unwrap().success());
+        library
     }
 
     pub fn start_all(&self) -> Vec<Daemon> {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use crate::common::eventually;
 use crate::machines::Machines;
@@ -100,10 +100,7 @@ fn a_command_whose_output_is_closed_or_full_still_says_what_it_did() {
 fn one_wrong_wall_clock_neither_prolongs_a_token_nor_shortens_one() {
     for shift_s in [-86_400, 86_400] {
         let mut machines = Machines::start();
-        let library = machines.site.path().join("wrong_date.so");
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operate/wrong_date.c");
-        let options = ["-shared", "-fPIC", source, &format!("-DSHIFT_S={shift_s}"), "-o"];
-        assert!(Command::new("cc").args(options).arg(&library).status().unwrap().success());
+        let library = machines.site.build_library("operate/wrong_date.c", &format!("SHIFT_S={shift_s}"));
         let [brief, lasting] = [1, 3600].map(|life| {
             let line = machines.on(0, &format!("token add a --no-wait --expires-in-s {life}"));
             let made = machines.site.command(&line).env("LD_PRELOAD", &library).output().unwrap();
