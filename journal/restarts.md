@@ -41,7 +41,7 @@ goes unnoticed, and the manual says to delete the state.
 
 ## Checks
 
-- `tests/caches/test_restarts.py` reboots by a time namespace and a boot id of its own. Both caches keep all of 1,000 unpurged copies through SIGTERM
+- `tests/caches/test_reboots.py` reboots by a time namespace and a boot id of its own. Both caches keep all of 1,000 unpurged copies through SIGTERM
   and SIGKILL, and nginx through a reboot and a power cut. The disk loses nothing in that power cut, so `crates/shm`'s test cuts and damages a checkpoint at every byte.
 - Twelve of the rules were removed one at a time, and a test failed for each. The first test of lateness passed without its rule, and was replaced.
 - Half of chaos's edges keep their caches, and the checker demands that their bystanders survive. Planted bugs show that it catches a bookmark that is ahead, and one that is lost.

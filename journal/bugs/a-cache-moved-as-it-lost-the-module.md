@@ -23,4 +23,4 @@ To be right in one it must hold receipts in both, and then a dead cache holds ev
 
 **Cost.** One more file. While a cache is absent, the agent reads `/proc` once a second. An nginx that is kept on as something other than a cache holds receipts until that file is deleted, as the agent's message says.
 
-**Test.** `test_a_cache_that_loses_the_module_and_moves_to_another_port_is_waited_for` and `test_a_cache_that_loses_the_module_is_waited_for_after_all_on_its_agent_restart` in `tests/caches/test_restarts.py`.
+**Test.** `test_a_cache_that_loses_the_module_and_moves_to_another_port_is_waited_for` and `test_a_cache_that_loses_the_module_is_waited_for_after_all_on_its_agent_restart` in `tests/caches/test_unguarded.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The file of listeners has a longer line. One from 0.3.0 stands for its port on every address.
 
-**Test.** `test_a_dead_cache_is_not_taken_for_a_neighbour_with_its_port` in `tests/caches/test_restarts.py`, and those in `crates/agent/src/place.rs`.
+**Test.** `test_a_dead_cache_is_not_taken_for_a_neighbour_with_its_port` in `tests/caches/test_unguarded.py`, and those in `crates/agent/src/place.rs`.

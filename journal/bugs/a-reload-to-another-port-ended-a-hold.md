@@ -8,4 +8,4 @@
 
 **Cost.** A hold can last half a second longer.
 
-**Test.** `test_a_cache_without_the_module_is_waited_for_while_it_is_reloaded_onto_another_port` in `tests/caches/test_restarts.py`.
+**Test.** `test_a_cache_without_the_module_is_waited_for_while_it_is_reloaded_onto_another_port` in `tests/caches/test_unguarded.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** An agent that is taken back to 0.5.0 learns the addresses anew, as it did after each reboot.
 
-**Test.** `test_with_no_checkpoint_it_is_waited_for_by_a_record_that_0_5_0_left_beside_the_gate` in `tests/caches/test_restarts.py`.
+**Test.** `test_with_no_checkpoint_it_is_waited_for_by_a_record_that_0_5_0_left_beside_the_gate` in `tests/caches/test_unguarded.py`.

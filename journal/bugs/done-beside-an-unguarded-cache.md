@@ -13,4 +13,4 @@ Two parts were mended later: [an intake that restarts](restarted-intake-forgets-
 
 **Cost.** Receipts wait until such a server is mended or revoked.
 
-**Test.** `test_a_cache_that_loses_the_module_is_waited_for_beside_another_and_after_sigterm` in `tests/caches/test_restarts.py`, and `an_unguarded_cache_is_not_forgotten_for_being_silent` in `crates/protocol/tests/scripted`.
+**Test.** `test_a_cache_that_loses_the_module_is_waited_for_beside_another_and_after_sigterm` in `tests/caches/test_unguarded.py`, and `an_unguarded_cache_is_not_forgotten_for_being_silent` in `crates/protocol/tests/scripted`.

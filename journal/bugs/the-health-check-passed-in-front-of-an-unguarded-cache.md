@@ -8,4 +8,4 @@
 
 **Cost.** A guarded cache is taken out of service beside an unguarded one. That includes the moment in which a starting cache listens and has yet to attend.
 
-**Test.** `assert_is_waited_for`, in each test of `tests/caches/test_restarts.py` that drops a module beside another cache.
+**Test.** `assert_is_waited_for`, in each test of `tests/caches/test_unguarded.py` that drops a module beside another cache.

@@ -181,7 +181,7 @@ def running(*command: str | Path, **options: Any) -> Iterator["subprocess.Popen[
             except subprocess.TimeoutExpired:
                 # traffic_manager can deadlock in its handler of the signal.
                 process.kill()
-                if command[0] == LARKSPUR:
+                if "traffic_manager" not in command:
                     raise
 
 

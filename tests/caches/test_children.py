@@ -16,6 +16,7 @@ from typing import ClassVar
 from unittest import mock
 
 import sites
+from known_issue import known_issue
 from nginx_case import needs_slice, without_module
 from rig import PAGES, Cluster, Origin, OriginServer, Page, eventually, free_port, port_of, send
 from shielded import OtherSite, impostor_of, serving, unix_tunnel_to
@@ -411,8 +412,8 @@ class Varnish(Children):
         self.assertEqual(got, [("1", "false"), ("1", "true"), ("2", "false")])
         self.assertEqual(len(self.page.requests), 3)
 
-    def test_an_unconfirmed_child_takes_the_shields_copy_whole(self) -> None:
-        """Its own body may have missed a hard purge."""
+    def renewals_while_unconfirmed(self) -> list[str | None]:
+        """Whether each of two reads was answered by a 304."""
         first, second = self.child("shows_304"), self.child()
         first.warm(self.path)
         second.warm(self.path)
@@ -424,7 +425,17 @@ class Varnish(Children):
         finally:
             os.kill(cut["pid"], signal.SIGCONT)
             second.warm(self.path)
-        self.assertEqual((renewals, len(self.page.requests)), (["false", "false"], 1))
+        return renewals
+
+    def test_an_unconfirmed_child_takes_the_shields_copy_whole(self) -> None:
+        """Its own body may have missed a hard purge."""
+        self.assertEqual(
+            (self.renewals_while_unconfirmed(), len(self.page.requests)), (["false", "false"], 1)
+        )
+
+    @known_issue("the same body came again")
+    def test_an_unconfirmed_child_keeps_a_body_that_is_the_same_as_its_shields(self) -> None:
+        self.assertIn("true", self.renewals_while_unconfirmed(), "the same body came again")
 
     def test_a_copy_with_a_tag_that_vcl_adds_is_a_hit_again_after_a_soft_purge(self) -> None:
         first, second = self.child("adds_tag"), self.child("adds_tag")

@@ -7,8 +7,9 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
+from known_issue import known_issue
+from machine import Site
 from rig import PAGES, Cluster, Reply, eventually, port_of, send
-from test_restarts import Site
 
 
 class Unconfirmed(Site):
@@ -63,24 +64,39 @@ class OriginErrors(Unconfirmed):
 
 
 class SweptVarnish(unittest.TestCase):
-    def test_an_origin_that_fails_the_check_after_a_sweep_costs_no_body(self) -> None:
-        cluster = Cluster(self.enterContext(contextlib.ExitStack()), "varnish")
-
-        def read(path: str) -> Reply:
-            return send(port_of(cluster.edge), "GET", path, {"Host": "p0.example"})
-
-        eventually("both are cached", lambda: read("/swept").is_hit and read("/swept-probe").is_hit)
-        page = PAGES["/swept"]
-        page.requests.clear()
+    def setUp(self) -> None:
+        """Leaves a swept copy whose first check the origin has failed."""
+        self.cluster, self.path = (
+            Cluster(self.enterContext(contextlib.ExitStack()), "varnish"),
+            f"/{self.id()}",
+        )
+        eventually("both are cached", lambda: self.read().is_hit and self.read("-probe").is_hit)
+        self.page = PAGES[self.path]
+        self.page.requests.clear()
         # An intake sweeps if it goes on with a bare majority after a reboot.
-        cluster.apply({"fault": "kill", "where": "frankfurt", "role": "intake", "for_ms": 600_000})
-        cluster.apply({"fault": "kill", "where": "paris", "role": "intake", "for_ms": 100})
-        eventually("a sweep comes", lambda: "soft-purged" in read("/swept-probe").cache_status)
-        page.status = 503
-        self.assertEqual(read("/swept").status, 503)
-        page.status = 200
-        self.assertEqual(read("/swept").status, 200)
-        self.assertTrue(all(each["If-None-Match"] for each in page.requests), "the body was fetched again")
+        self.cluster.apply({"fault": "kill", "where": "frankfurt", "role": "intake", "for_ms": 600_000})
+        self.cluster.apply({"fault": "kill", "where": "paris", "role": "intake", "for_ms": 100})
+        eventually("a sweep comes", lambda: "soft-purged" in self.read("-probe").cache_status)
+        self.page.status = 503
+        self.assertEqual(self.read().status, 503)
+        self.page.status = 200
+
+    def read(self, suffix: str = "") -> Reply:
+        return send(port_of(self.cluster.edge), "GET", self.path + suffix, {"Host": "p0.example"})
+
+    def test_an_origin_that_fails_the_check_after_a_sweep_costs_no_body(self) -> None:
+        self.assertEqual(self.read().status, 200)
+        self.assertTrue(
+            all(each["If-None-Match"] for each in self.page.requests), "the body was fetched again"
+        )
+
+    @known_issue("the ETag has saved the old page")
+    def test_a_swept_copy_is_not_saved_by_an_unchanged_etag(self) -> None:
+        """A sweep may stand in for a hard purge that the intakes have lost."""
+        # An unconfirmed cache would fetch the page whole.
+        eventually("it is confirmed", lambda: self.read("-probe").is_hit)
+        self.page.version, self.page.headers["ETag"] = 2, '"1"'
+        self.assertEqual(self.read().body, b"2", "the ETag has saved the old page")
 
 
 class UnconfirmedReboots(Unconfirmed):

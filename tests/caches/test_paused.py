@@ -3,11 +3,11 @@
 import os
 import signal
 
-import test_restarts
+from machine import Site
 from rig import eventually
 
 
-class Nginx(test_restarts.Site):
+class Nginx(Site):
     cache = "nginx"
 
     def test_one_that_loses_the_module_and_is_paused_between_two_looks_is_waited_for(self) -> None:

@@ -336,8 +336,10 @@ class Nginx(Choice):
     def test_it_stands_in_when_the_origins_name_does_not_resolve(self) -> None:
         site = self.resolving_site()
         self.assert_stale("soft-purged-stale-if-error", site.get(self.path, self.host, Name="gone"))
-        self.ask_intake("?wait=connected", {"urls": [self.host + self.path]})
-        eventually("the copy is gone", lambda: site.get(self.path, self.host, Name="gone").status == 502)
+        # The copy is no hit as it is, so only the receipt can show that the hard purge has come.
+        purge = self.ask_intake("", {"urls": [self.host + self.path]})["id"]
+        eventually("it is done", lambda: self.ask_intake(f"/{purge}")["done"])
+        self.assertEqual(site.get(self.path, self.host, Name="gone").status, 502)
 
 
 class Child(Choice):

@@ -5,8 +5,8 @@ import signal
 import subprocess
 import time
 
+from machine import TOKEN, Site
 from rig import LARKSPUR, PAGES, Reply, eventually, is_listening, send
-from test_restarts import TOKEN, Site
 
 CAP_S = 12
 AUTHORISED = {"Authorization": f"Bearer {TOKEN}"}
