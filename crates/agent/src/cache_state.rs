@@ -1,6 +1,6 @@
 //! What an agent knows of the cache beside it.
 
-pub const NEVER_SEEN: &str = "no cache with the module has been seen here yet";
+pub const NEVER_SEEN: &str = "no cache with the module has opened the gate yet (if one runs, its /readyz says whether it lacks permission)";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum CacheState {

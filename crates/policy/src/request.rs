@@ -41,6 +41,7 @@ pub fn own_answer(
     Some(match gate.readiness(request)? {
         Readiness::Ready => OwnAnswer { status: 200, body: "larkspur ready\n" },
         Readiness::Unconfirmed => OwnAnswer { status: 503, body: "unconfirmed\n" },
+        Readiness::ShutOut => OwnAnswer { status: 503, body: "no permission to open the gate\n" },
         Readiness::Draining => OwnAnswer { status: 503, body: "draining\n" },
         Readiness::Unguarded => OwnAnswer { status: 503, body: "unguarded\n" },
     })

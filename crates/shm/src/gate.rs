@@ -72,10 +72,13 @@ impl SharedGate {
 
     /// Why the file cannot be used, for the cache's log.
     pub fn trouble(&self) -> Option<String> {
+        self.failure_to_open().map(|error| format!("cannot use {}: {error}", self.path.display()))
+    }
+
+    pub(crate) fn failure_to_open(&self) -> Option<io::Error> {
         let is_confirmed =
             self.region.read().as_ref().is_some_and(|region| !region.confirmed_for(boot_time()).is_zero());
-        let error = if is_confirmed { None } else { self.reopen().err() }?;
-        Some(format!("cannot use {}: {error}", self.path.display()))
+        if is_confirmed { None } else { self.reopen().err() }
     }
 
     /// Copies as much of the edge's name as fits, and returns that length. There is none until an agent has run.

@@ -1,5 +1,6 @@
 //! What a cache tells a load balancer.
 
+use std::io::ErrorKind;
 use std::sync::atomic::Ordering::Relaxed;
 
 use larkspur_clock::boot_time;
@@ -15,19 +16,24 @@ pub enum Readiness {
     /// Some readers of one of this agent's caches skip the gate.
     Unguarded,
     Draining,
+    /// The cache's user may not open the agent's file, so every read goes to an origin.
+    ShutOut,
 }
 
 impl SharedGate {
     /// `None` if the request is for a publisher's site, whose paths are all its own.
     pub fn readiness(&self, request: &CacheRequest<'_>) -> Option<Readiness> {
         let now = boot_time();
+        // This may replace the region, so it comes before that is borrowed.
+        let is_shut_out = self.failure_to_open().is_some_and(|it| it.kind() == ErrorKind::PermissionDenied);
+        let unconfirmed = if is_shut_out { Readiness::ShutOut } else { Readiness::Unconfirmed };
         let region = self.region(now);
-        let Some(region) = region.as_deref() else { return Some(Readiness::Unconfirmed) };
+        let Some(region) = region.as_deref() else { return Some(unconfirmed) };
         let readiness = if region.header().fault.is_current() || region.header().unguarded.load(Relaxed) != 0
         {
             Readiness::Unguarded
         } else if region.confirmed_for(now).is_zero() {
-            Readiness::Unconfirmed
+            unconfirmed
         } else if region.header().draining.load(Relaxed) != 0 {
             Readiness::Draining
         } else {
