@@ -68,6 +68,9 @@ It is not: a page that was cached an hour ago and purged twice, as many a CMS do
 
 A copy still counts from its last fetch if another page under the same tag was fetched between two soft purges of that tag.
 
+An attempt kept the run before the last too, in two more words of each slot. The expected failure passed, and no doubt was dated late. But with three such purges the grace ended at 92 s in place of 109 s, as before.
+Each further run would take more words, and these two already add about a third to the index and change the layout that a running module reads. It was undone.
+
 ## What was checked
 
 The model (`lab/model/src/graces.rs`) passed at its first run, with 13.9 million states, and fails without any one of eight rules.

@@ -79,6 +79,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A debt outlasted a mistaken rate](a-debt-outlasted-a-mistaken-rate.md)
 - [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
 - [A deleted gate was not made again](a-deleted-gate.md)
+- [A cache that could not open its gate said only that it was unconfirmed](a-shut-out-cache-said-only-unconfirmed.md)
 - [A disk that was too full to delete from stopped its intake for good](a-full-disk-that-cannot-delete.md)
 - [A drain is in force before `/readyz` fails](drain-is-in-force-before-readyz-fails.md)
 - [A drain took effect after its table did](drain-followed-the-table-late.md)
@@ -523,6 +524,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Traffic Server fell back on a page that was purged while its origin hung](traffic-server-fell-back-on-a-page-purged-in-mid-fetch.md)
 - [Traffic Server joined slices of two versions](traffic-server-joined-slices-of-two-versions.md)
 - [Traffic Server lost a tag in a trailer that was not announced](traffic-server-lost-a-tag-in-a-trailer.md)
+- [Readers who could not be cut off got a page whose purged tag was yet to come](joiners-who-could-not-be-cut-off.md)
 - [Traffic Server measured a range by the purged copy](traffic-server-measured-a-range-by-the-purged-copy.md)
 - [Traffic Server resumed a download from another version's stored ranges](traffic-server-resumed-from-another-versions-ranges.md)
 - [Traffic Server resumed a download of a purged file](traffic-server-resumed-a-purged-download.md)

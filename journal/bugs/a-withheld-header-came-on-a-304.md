@@ -24,4 +24,4 @@ renewed copy was dead and cost another fetch.
 
 **What it still costs.** An unconfirmed child gets a body again from its shield, under the same `ETag`, if its own did not come from that copy or the headers have changed. That is once for each page, and the origin is not asked.
 A digest of the child's own reply would spare only origins whose headers never differ. Refusing the 304 later, by a restart in `vcl_deliver`, would miss a background fetch whose VCL adds to `Vary`, and so risk a reader's header for the sake of a transfer.
-Neither was built. The expected failure is `test_an_unconfirmed_child_keeps_a_body_that_was_not_from_the_shields_copy`.
+Neither was built. The expected failure is `test_an_unconfirmed_child_keeps_a_body_that_is_the_same_as_its_shields`.

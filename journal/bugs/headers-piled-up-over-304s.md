@@ -16,6 +16,8 @@ each name of `Vary` once only if the 304 had left one out.
 **Afterwards.** A header could still hold its addition several times. The module now reads the VCL, and sends no validators if it appends to a header and never looks at `beresp.was_304`.
 The test is `test_a_header_gets_its_addition_once_…`.
 
-**Cost.** Such a VCL fetches every page whole. An addition by `regsub` or another module is not recognised, and has only the bound of 512 bytes.
+**Again.** A model tester of the modules appended by `regsub`, and through a second header. The module now follows each value through the statements of the subroutine, and counts every header whose value can flow back into it.
+
+**Cost.** A page that has such a header is always fetched whole, even if the rule only replaces text. Pages without it keep their 304s. VCL that reads `beresp.was_304` has only the bound of 512 bytes.
 
 **Test.** `test_nothing_that_vcl_appends_grows_without_end_over_304s`.

@@ -18,3 +18,7 @@ It is unconfirmed by then, so that costs only shared fetches. The test is `test_
 **The tester's script still fails, and no sound fix can pass it.** It counts 1,000 of 1,000 pages as fetched whole during the absence, and none after its three later purges.
 Take two histories in which the agent is stopped. In one nothing happens. In the other a page changes under the same `ETag`, and its hard purge is done once the lease has run out.
 The gate and the origin's 304 are the same in both, so a cache that keeps the body in the first serves a purged page in the second.
+
+**An attempt shows that nothing else is left.** With modules whose `Trust::usable` sends a strong `ETag` while unconfirmed, the script passes: 0 of 1,000 are fetched whole, and none later.
+An unconfirmed Varnish child then also keeps a body that its shield has. But `test_a_publishers_own_bound_holds_…` got the hard-purged page under all three faults, so the change was undone.
+The expected failure is `test_an_unconfirmed_child_keeps_a_body_that_is_the_same_as_its_shields`.

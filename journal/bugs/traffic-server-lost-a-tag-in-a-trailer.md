@@ -31,4 +31,4 @@ A model tester of the cache modules found these. Their tests are in the same fil
 | An HTTP/1.0 reader who joined the body took a part of the old page for the whole | Its reply ends when its connection does | It goes to the origin and does not join |
 | A reader who joined just after a line `0` in the data got the old page | The data passed for the last chunk, so the reader was not noted | Every reader who can be cut off is noted |
 
-**Limits**, from reading the code. A chunked page is still dropped if its first reader gets a 412. An HTTP/1.0 reader or an ESI page can still join while the data so far ends like a last chunk.
+**Limits**, from reading the code. A chunked page is still dropped if its first reader gets a 412. Joiners were [mended again](joiners-who-could-not-be-cut-off.md).

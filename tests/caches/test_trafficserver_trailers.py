@@ -2,13 +2,16 @@
 
 import contextlib
 import http.client
-import socket
+import itertools
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from unittest import mock
 
+from joiners import WAYS_TO_ASK, ask, is_old_and_whole
+from known_issue import known_issue
 from rig import PATIENCE_S, Origin, eventually
 from sites import Site
 from traffic_server import FOLLOWING, Config
@@ -22,6 +25,8 @@ end"""
 # The shield refuses it, so a child goes on to the origin.
 REFUSED_HOST = "www.p0.example"
 TAG = b"Surrogate-Key: late\r\n"
+# With the line break that ends its chunk, this data looks like the end of a body.
+FALSE_END = b"\n0\n"
 
 
 @dataclass
@@ -56,7 +61,7 @@ def send_chunked(origin: Origin) -> None:
         origin.wfile.write(whole[-page.pause_before :])
 
 
-class Trailers(Case):
+class ChunkedCase(Case):
     def setUp(self) -> None:
         self.enterContext(mock.patch.object(Origin, "do_GET", send_chunked))
 
@@ -64,6 +69,8 @@ class Trailers(Case):
         (site := self.start(config)).warm(self.page("ready")[0])
         return site
 
+
+class Trailers(ChunkedCase):
     def assert_tags_are_purged(self, config: Config, head: bytes = b"") -> None:
         site, pages = self.ready(config), {}
         for size in 1, 100_000:
@@ -72,7 +79,8 @@ class Trailers(Case):
                     path = self.page(f"{size}/{pause}/{name}")[0]
                     CHUNKED[path] = Chunked(b"old" * size, head * (trailers == TAG), trailers, pause)
                     if trailers == TAG:
-                        self.assertEqual(site.get(path).body, b"old" * size)
+                        for _ in range(3):
+                            self.assertEqual(site.get(path).body, b"old" * size)
                         pages[path] = CHUNKED[path]
                     else:
                         site.warm(path)
@@ -138,46 +146,63 @@ class Trailers(Case):
         CHUNKED[path] = Chunked(trailers=TAG, first_reply=redirect.encode())
         self.assert_tag_is_purged(site, path)
 
-    def test_a_joiner_is_not_misled_by_old_http_or_by_data_like_a_last_chunk(self) -> None:
-        site = self.ready(Config(PLAIN))
-        for version, end in ("1.0", b""), ("1.1", b"\n0\n"):
-            with self.subTest(version), contextlib.ExitStack() as stack:
-                path, hold, replies = self.page(version)[0], threading.Event(), []
-                CHUNKED[path] = Chunked(b"old" * 1_000_000 + end, b"", TAG, len(TAG) + 5, hold)
-                for is_first in True, False:
-                    reader = stack.enter_context(
-                        socket.create_connection(("127.0.0.1", site.port), PATIENCE_S)
-                    )
-                    reader.sendall(f"GET {path} HTTP/{version}\r\nHost: p0.example\r\n\r\n".encode())
-                    replies.append(stack.enter_context(http.client.HTTPResponse(reader)))
-                    replies[-1].begin()
-                    if is_first:
-                        replies[0].read(3_000_000)
-                        CHUNKED[path] = Chunked(b"new")
-                        self.cluster.purge(tags=["late"])
-                hold.set()
-                with contextlib.suppress(http.client.IncompleteRead, ConnectionError):
-                    self.assertEqual(replies[1].read()[:9], b"new")
 
-    def test_a_reader_who_joins_the_body_after_the_purge_does_not_get_it_whole(self) -> None:
-        site, path = self.ready(Config(f"{PLAIN} @plugin=esi.so")), self.page()[0]
-        template = f'<esi:include src="http://p0.example{path}"/>'.encode()
-        CHUNKED[f"{path}whole"] = Chunked(template, b"X-Esi: 1\r\nContent-Type: text/html\r\n")
+class Joiners(ChunkedCase):
+    """Readers who come while a body is arriving. They can join it once a fragment of 1 MB is stored."""
 
-        def begin() -> http.client.HTTPResponse:
-            connection = http.client.HTTPConnection("127.0.0.1", site.port, PATIENCE_S)
-            self.addCleanup(connection.close)
-            connection.request("GET", path, headers={"Host": "p0.example"})
-            return connection.getresponse()
-
-        # Readers can join once a fragment of 1 MB is stored.
-        CHUNKED[path] = Chunked(b"old" * 1_000_000, b"", TAG, 30, hold := threading.Event())
-        (first := begin()).read(2_900_000)
-        CHUNKED[path] = Chunked(b"new")
-        self.cluster.purge(tags=["late"])
-        second = begin()
-        self.assertEqual(site.get(f"{path}whole").body[:9], b"new")
+    @contextlib.contextmanager
+    def arriving(self, site: Site, path: str, end: bytes, trailers: bytes = TAG) -> Iterator[None]:
+        """The origin holds back the last chunk meanwhile, and the first reader must get the whole page."""
+        body, hold = b"old" * 1_000_000 + end, threading.Event()
+        self.addCleanup(hold.set)
+        CHUNKED[path] = Chunked(body, b'ETag: "old"\r\n', trailers, len(trailers) + 5, hold)
+        (first := ask(self, site, path)).read(len(body))
+        yield
         hold.set()
-        self.assertEqual(len(first.read()), 100_000)
-        with contextlib.suppress(http.client.IncompleteRead, ConnectionError):
-            self.assertEqual(second.read()[:9], b"new")
+        self.assertEqual(first.read(), b"")
+
+    def test_no_reader_who_comes_after_the_purge_gets_the_old_page_whole(self) -> None:
+        site = self.ready(Config(f"{PLAIN} @plugin=esi.so"))
+        for way, end in itertools.product([*WAYS_TO_ASK, "head", "fragment"], [b"", FALSE_END]):
+            path = self.page(f"{way}/{len(end)}")[0]
+            template = f'<esi:include src="http://p0.example{path}"/>'.encode()
+            CHUNKED[f"{path}-whole"] = Chunked(template, b"X-Esi: 1\r\nContent-Type: text/html\r\n")
+            with self.subTest(way, end=end):
+                with self.arriving(site, path, end):
+                    CHUNKED[path] = Chunked(b"new")
+                    self.cluster.purge(tags=["late"])
+                    joiner = (
+                        ask(self, site, f"{path}-whole") if way == "fragment" else ask(self, site, path, way)
+                    )
+                self.assertFalse(is_old_and_whole(joiner))
+
+    def test_readers_who_can_be_cut_off_share_the_fetch(self) -> None:
+        site = self.ready(Config(PLAIN))
+
+        def is_shared(way: str, attempts: Iterator[int]) -> bool:
+            with self.arriving(site, path := self.page(f"{way}/{next(attempts)}")[0], b"", b""):
+                CHUNKED[path] = Chunked(b"another fetch")
+                joiner = ask(self, site, path, way)
+            return joiner.read() == b"old" * 1_000_000
+
+        for way in "plain", "old-http", "conditional":
+            eventually(f"a {way} reader joins", is_shared, way, itertools.count())
+
+    def test_any_reader_gets_a_hit_once_the_body_has_ended_though_its_first_reader_stalls(self) -> None:
+        site, path = self.ready(Config(PLAIN, files={"storage.config": ". 256M"})), self.page()[0]
+        CHUNKED[path] = Chunked(b"old" * 3_000_000, pause_before=5)
+        ask(self, site, path)
+        CHUNKED[path] = Chunked(b"another fetch", b"Cache-Control: no-store\r\n")
+        eventually("it is a hit", lambda: "; hit" in ask(self, site, path, "head").headers["Cache-Status"])
+
+    @known_issue("the joiner's reply broke off")
+    def test_a_reader_who_joins_a_page_with_tags_in_its_trailer_gets_it_whole(self) -> None:
+        site = self.ready(Config(PLAIN))
+        # A reader goes to the origin if it comes before the first fragment is stored, or in a moment of doubt.
+        for attempt in range(20):
+            with self.arriving(site, path := self.page(attempt)[0], b""):
+                joiner = ask(self, site, path)
+            try:
+                joiner.read()
+            except (http.client.IncompleteRead, ConnectionError):
+                self.fail("the joiner's reply broke off")

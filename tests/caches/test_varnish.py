@@ -391,11 +391,31 @@ class Varnish(contract.Contract):
         self.assertEqual(lines, lines[:1] * 3)
 
     def test_a_header_gets_its_addition_once_from_vcl_that_knows_of_no_304(self) -> None:
-        for number, addition in enumerate(["+=", "= beresp.http.Link +"]):
-            self.use(f'sub vcl_backend_response {{ set beresp.http.Link {addition} "<a>"; }}')
-            self.warm(path := f"/appended/{number}")
-            self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
-            self.assertEqual(self.get(path).headers["Link"], "<a>")
+        rules = [
+            'set beresp.http.Link += "<a>";',
+            'set beresp.http.Link = beresp.http.Link + "<a>";',
+            r'set beresp.http.Link = regsub(beresp.http.Link, "(.*)", "\1<a>");',
+            'set beresp.http.Old = beresp.http.Link; set beresp.http.Link = beresp.http.Old + "<a>";',
+        ]
+        for number, rule in enumerate(rules):
+            with self.subTest(rule):
+                self.use(f"sub vcl_backend_response {{ {rule} }}")
+                self.warm(path := f"/appended/{number}")
+                self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+                self.assertEqual(self.get(path).headers["Link"], "<a>")
+
+    def test_a_page_without_the_header_that_vcl_rewrites_is_revalidated(self) -> None:
+        self.use("""sub vcl_backend_response {
+            if (beresp.http.Location) { set beresp.http.Location = regsub(beresp.http.Location, ":81", ""); }
+        }""")
+        self.warm("/not-rewritten")
+
+        def is_revalidated() -> bool:
+            self.cluster.purge(urls=["p0.example/not-rewritten"], soft=True)
+            self.get("/not-rewritten")
+            return bool(PAGES["/not-rewritten"].requests[-1]["If-None-Match"])
+
+        eventually("it is revalidated", is_revalidated)
 
     def test_nothing_that_vcl_appends_grows_without_end_over_304s(self) -> None:
         self.use("""sub vcl_backend_response {

@@ -19,14 +19,16 @@ pub struct VclInputs {
     headers: HashSet<Vec<u8>>,
     /// It reads something of the request that no header shows.
     pub goes_by_reader: bool,
+    /// `vcl_backend_fetch` may ask a shield.
+    pub tries_shield: bool,
     /// `vcl_miss` may leave a mark for `vcl_deliver` in another module, where nothing can undo it.
     pub remembers_misses: bool,
     /// `vcl_pipe` may change the URL, after the module's last look at it.
     pub renames_in_pipe: bool,
     /// The same for `X-Forwarded-Host`, which counts only where `Host` has no publisher.
     pub changes_front_host_in_pipe: bool,
-    /// `vcl_backend_response` appends to a header, and would do so again after a 304.
-    pub appends_again: bool,
+    /// The headers that `vcl_backend_response` makes from themselves, and would change again after a 304.
+    rewritten: HashSet<Vec<u8>>,
 }
 
 impl VclInputs {
@@ -42,11 +44,11 @@ impl VclInputs {
         let pipe_writes =
             |name: &[u8]| pipe.windows(2).any(|it| matches!(it[0], b"set" | b"unset") && it[1] == name);
         Self {
-            headers: headers.map(|name| name.strip_prefix(b"\"").unwrap_or(name).to_vec()).collect(),
+            headers: headers.map(unquoted).collect(),
             goes_by_reader: share_a_module(&fetch, &response) || read_in(&response).any(is_of_connection),
+            tries_shield: fetch.iter().any(|token| token.ends_with(b".try_shield")),
             remembers_misses: share_a_module(&miss, &deliver),
-            appends_again: !response.contains(&&b"beresp.was_304"[..])
-                && response.split(|token| *token == b"set").any(appends),
+            rewritten: rewritten_headers(&response),
             renames_in_pipe: pipe_writes(b"bereq.url") || pipe_writes(b"bereq.http.host"),
             changes_front_host_in_pipe: pipe_writes(b"bereq.http.x-forwarded-host"),
         }
@@ -55,6 +57,15 @@ impl VclInputs {
     pub fn goes_by_header(&self, name: &[u8]) -> bool {
         self.headers.iter().any(|known| known.eq_ignore_ascii_case(name))
     }
+
+    /// Whether a 304 could give a stored header of this name an addition that it has had already.
+    pub fn rewrites_again(&self, name: &[u8]) -> bool {
+        self.rewritten.iter().any(|known| known.eq_ignore_ascii_case(name))
+    }
+}
+
+fn unquoted(name: &[u8]) -> Vec<u8> {
+    name.strip_prefix(b"\"").unwrap_or(name).to_vec()
 }
 
 /// The tokens of some code, less the names that it only writes to.
@@ -63,13 +74,42 @@ fn read_in<'a>(code: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
     before.zip(code).filter(|(before, _)| !matches!(*before, b"set" | b"unset")).map(|it| *it.1)
 }
 
-/// Takes the code after a `set`. Repeats in `Vary` do no harm, and the module removes them.
-fn appends(code: &[&[u8]]) -> bool {
-    let Some([name, value @ ..]) = code.split(|token| *token == b";").next() else { return false };
-    // With either pattern, `regsub` only adds text.
-    let joins = value.iter().any(|token| matches!(*token, b"+" | b"\"$\"" | b"\"^\""));
-    let extends_itself = value.first() == Some(&&b"+"[..]) || value.contains(name) && joins;
-    name.starts_with(b"beresp.http.") && *name != b"beresp.http.vary" && extends_itself
+/// Those whose value may flow back into them, in any order of the statements. VCL that looks at `beresp.was_304` is
+/// trusted to allow for that. Repeats in `Vary` do no harm, and the module removes them.
+fn rewritten_headers(code: &[&[u8]]) -> HashSet<Vec<u8>> {
+    if code.contains(&&b"beresp.was_304"[..]) {
+        return HashSet::new();
+    }
+    let mut sources = HashMap::<&[u8], Vec<&[u8]>>::new();
+    for statement in code.split(|token| matches!(*token, b";" | b"{" | b"}")) {
+        let (target, value) = match statement {
+            [b"set", _, b"+", ..] => (statement[1], &statement[1..]),
+            [b"set", target, value @ ..] => (*target, value),
+            [call, b"(", target, ..] if call.ends_with(b".append") => (*target, &statement[2..]),
+            // A module may keep what it is given.
+            [call, value @ ..] if module_in(call).is_some() => (holder(call), value),
+            _ => continue,
+        };
+        sources.entry(target).or_default().extend(value.iter().copied().map(holder));
+    }
+    let feeds_itself = |name: &&[u8]| {
+        let (mut pending, mut seen) = (sources[name].clone(), HashSet::new());
+        while let Some(source) = pending.pop() {
+            pending.extend(sources.get(source).filter(|_| seen.insert(source)).into_iter().flatten());
+        }
+        seen.contains(name)
+    };
+    let names = sources.keys().copied().filter(feeds_itself);
+    names
+        .filter_map(|name| name.strip_prefix(b"beresp.http."))
+        .map(unquoted)
+        .filter(|it| it != b"vary")
+        .collect()
+}
+
+/// The variable or module whose content a token reads.
+fn holder(token: &[u8]) -> &[u8] {
+    module_in(token).filter(|&module| module != b"beresp").unwrap_or(token)
 }
 
 /// A module that both call may carry something from one to the other.
@@ -201,10 +241,28 @@ mod tests {
     }
 
     #[test]
-    fn a_substitution_of_a_headers_end_appends_to_it() {
-        for (pattern, appends) in [("$", true), ("^", true), ("^http:", false)] {
-            let rule = format!(r#"set beresp.http.Link = regsub(beresp.http.Link, "{pattern}", "a");"#);
-            assert_eq!(read(&format!("sub vcl_backend_response {{ {rule} }}")).appends_again, appends);
+    fn a_header_is_rewritten_if_its_value_can_flow_back_into_it() {
+        for (rules, is_rewritten) in [
+            (r#"set LINK += "a";"#, true),
+            (r#"if (beresp.ttl > 1s) { set LINK = regsub(LINK, "(.+)", "\1, a"); }"#, true),
+            (
+                r#"set beresp.http.Old = LINK; set bereq.http.B = beresp.http.Old; set LINK = bereq.http.B + "a";"#,
+                true,
+            ),
+            (r#"var.set("old", LINK); set LINK = var.get("old") + "a";"#, true),
+            (r#"header.append(LINK, "a");"#, true),
+            (r#"if (!beresp.was_304) { set LINK += "a"; }"#, false),
+            (r#"if (LINK) { set LINK = beresp.http.Other + "a"; }"#, false),
+            (r#"set beresp.http.Other += LINK; std.log(LINK); set LINK = std.tolower(bereq.url);"#, false),
+            (r#"set beresp.http.Vary += "a";"#, false),
+        ] {
+            let inputs =
+                read(&format!("sub vcl_backend_response {{ {rules} }}").replace("LINK", "beresp.http.Link"));
+            assert_eq!(
+                ["Link", "Vary"].map(|it| inputs.rewrites_again(it.as_bytes())),
+                [is_rewritten, false],
+                "{rules}"
+            );
         }
     }
 

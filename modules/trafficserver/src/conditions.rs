@@ -45,3 +45,7 @@ pub fn limit_range(transaction: &Transaction, reply: &MessageHead<'_>, has_met_c
     };
     (!cuts_rightly).then(|| ["Range", "If-Range"].iter().for_each(|name| request.remove(name)))
 }
+
+pub fn forbid_304(request: &mut MessageHead<'_>) {
+    ["If-None-Match", "If-Modified-Since"].iter().for_each(|name| request.remove(name));
+}

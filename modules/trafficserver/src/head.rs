@@ -57,11 +57,6 @@ impl MessageHead<'_> {
         unsafe { text(|length| TSHttpHdrMethodGet(self.buffer, self.place, length)) }
     }
 
-    pub fn knows_chunks(&self) -> bool {
-        const HTTP_1_1: c_int = 0x1_0001;
-        unsafe { TSHttpHdrVersionGet(self.buffer, self.place) >= HTTP_1_1 }
-    }
-
     pub fn status(&self) -> u16 {
         unsafe { TSHttpHdrStatusGet(self.buffer, self.place) as u16 }
     }

@@ -111,19 +111,28 @@ unsafe extern "C" fn come_last(_: Handle, event: c_int, handle: Handle) -> c_int
     unsafe {
         let transaction = Transaction::new(handle);
         resume(handle, (*exchange_of(handle)).come_last(&transaction, hook));
-        exchange_of(handle).as_mut().and_then(|it| it.tap()?.attach(&transaction, come_with_bytes));
+        if let Some(exchange) = exchange_of(handle).as_mut() {
+            exchange.tap().and_then(|tap| tap.attach(&transaction, come_with_bytes));
+            // The whole body may have come with its head.
+            exchange.judge_body(&transaction);
+        }
     }
     0
 }
 
 unsafe extern "C" fn come_with_bytes(tap: Handle, event: c_int, transfer: Handle) -> c_int {
-    // SAFETY: the exchange owns the tap. The tunnel may end the transaction, so it comes last.
+    // SAFETY: the exchange owns the tap. The tunnel may end the transaction, and the body goes with that.
     unsafe {
         let handle = TSContDataGet(tap);
         let (transaction, exchange) = (Transaction::new(handle), &mut *exchange_of(handle));
         let tunnel = exchange.tap().expect("it is being called").take_event(&transaction, event);
         exchange.judge_body(&transaction);
-        TSContCall(tunnel, event, transfer)
+        let body = exchange.watch_body();
+        let outcome = TSContCall(tunnel, event, transfer);
+        if body.upgrade().is_some() {
+            (*exchange_of(handle)).judge_body(&transaction);
+        }
+        outcome
     }
 }
 

@@ -148,7 +148,6 @@ unsafe extern "C" {
 
     pub fn TSHttpHdrMethodGet(buffer: Handle, head: Handle, length: &mut c_int) -> *const u8;
     pub fn TSHttpHdrMethodSet(buffer: Handle, head: Handle, text: *const u8, length: c_int) -> c_int;
-    pub fn TSHttpHdrVersionGet(buffer: Handle, head: Handle) -> c_int;
     pub fn TSHttpHdrStatusGet(buffer: Handle, head: Handle) -> c_int;
     pub fn TSHttpHdrStatusSet(buffer: Handle, head: Handle, status: c_int) -> c_int;
     pub fn TSHttpHdrReasonLookup(status: c_int) -> *const u8;

@@ -2,13 +2,15 @@
 //!
 //! Varnish notices a failure only before `vcl_deliver`, or once it has begun to send the body. After one in between, it
 //! sends what it has and a last chunk. So each body of unknown length that is still arriving gets a filter.
+//! HTTP/1.0 has no last chunk to leave out, so its connection is reset.
 
 use std::ffi::{c_char, c_int, c_void};
 use std::ptr::null;
 
+use crate::http::RANGE;
 use crate::object::StoredObject;
 use crate::sys::*;
-use crate::task::{Ctx, Ptr, text};
+use crate::task::{Ctx, Ptr, some, text};
 
 #[allow(clippy::needless_update, reason = "later releases have more fields")]
 static mut FILTER: vdp = vdp {
@@ -21,27 +23,37 @@ static mut FILTER: vdp = vdp {
     ..unsafe { std::mem::zeroed() }
 };
 
-fn has_failed(object: *mut c_void) -> bool {
-    u32::from(unsafe { (&raw const (*object.cast::<objcore>()).flags).read_volatile() }) & OC_F_FAILED != 0
+/// The filter's state is the request, which holds its object until the filters are closed.
+fn has_failed(req: *mut c_void) -> bool {
+    let object = Ptr(req.cast::<req>()).objcore;
+    u32::from(unsafe { (&raw const (*object).flags).read_volatile() }) & OC_F_FAILED != 0
 }
 
-extern "C" fn open(ctx: Ctx, _: *mut vdp_ctx, mut object: Ptr<*mut c_void>) -> c_int {
-    *object = ctx.req().objcore.cast();
-    -c_int::from(has_failed(*object))
+extern "C" fn open(ctx: Ctx, _: *mut vdp_ctx, mut req: Ptr<*mut c_void>) -> c_int {
+    *req = ctx.req().0.cast();
+    -c_int::from(has_failed(*req))
 }
 
 extern "C" fn pass(
     filters: *mut vdp_ctx,
     action: vdp_action,
-    object: *mut *mut c_void,
+    req: *mut *mut c_void,
     bytes: *const c_void,
     length: isize,
 ) -> c_int {
-    if has_failed(*Ptr(object)) { -1 } else { unsafe { VDP_bytes(filters, action, bytes, length) } }
+    if has_failed(*Ptr(req)) { -1 } else { unsafe { VDP_bytes(filters, action, bytes, length) } }
 }
 
-extern "C" fn close(_: *mut vdp_ctx, object: *mut *mut c_void) -> c_int {
-    *Ptr(object) = std::ptr::null_mut();
+extern "C" fn close(_: *mut vdp_ctx, state: *mut *mut c_void) -> c_int {
+    let req = some(std::mem::take(&mut *Ptr(state)).cast::<req>());
+    if let Some(req) =
+        req.filter(|req| Ptr(req.http).protover < 11 && !req.objcore.is_null() && has_failed(req.0.cast()))
+    {
+        let abrupt = libc::linger { l_onoff: 1, l_linger: 0 };
+        let (value, size) = ((&raw const abrupt).cast(), size_of_val(&abrupt) as _);
+        // It fails only if the connection is closed already.
+        unsafe { libc::setsockopt(Ptr(req.sp).fd, libc::SOL_SOCKET, libc::SO_LINGER, value, size) };
+    }
     0
 }
 
@@ -75,7 +87,7 @@ pub fn watch(ctx: Ctx, object: StoredObject) {
         || req.esi_level > 0
         || object.is_template()
         || Ptr(ctx.http_resp).has(c"\x0fContent-Length:")
-        || Ptr(req.http).has(c"\x06Range:")
+        || Ptr(req.http).has(RANGE)
     {
         return;
     }

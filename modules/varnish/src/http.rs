@@ -21,6 +21,7 @@ pub const IF_NONE_MATCH: VarnishHeaderName = c"\x0eIf-None-Match:";
 pub const LABEL: VarnishHeaderName = c"\x0fLarkspur-Label:";
 pub const OVERLOAD: VarnishHeaderName = c"\x12Larkspur-Overload:";
 pub const STAMP: VarnishHeaderName = c"\x0fLarkspur-Stamp:";
+pub const RANGE: VarnishHeaderName = c"\x06Range:";
 pub const VARY: VarnishHeaderName = c"\x05Vary:";
 pub const X_VARNISH: VarnishHeaderName = c"\x0aX-Varnish:";
 

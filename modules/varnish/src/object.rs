@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{Ordering, fence};
 
-use crate::http::{STAMP, VarnishHeaderName};
+use crate::http::{STAMP, VarnishHeaderName, split};
 use crate::sys::*;
 use crate::task::{Ptr, some, text};
 
@@ -39,6 +39,11 @@ impl StoredObject {
     /// Each line ends in a zero.
     pub fn head<'a>(self) -> &'a [u8] {
         self.attribute(OA_HEADERS)
+    }
+
+    /// Those of its headers. The protocol, the status and the reason come first, and may yield some that are none.
+    pub fn names<'a>(self) -> impl Iterator<Item = &'a [u8]> {
+        self.head().split(|&byte| byte == 0).map(|line| split(line).name)
     }
 
     /// What `Vary` demands of a request, in Varnish's own encoding.

@@ -1,8 +1,11 @@
 //! A chunked body is arriving, and its trailers may yet forbid keeping it.
 
+use std::sync::{Arc, Weak};
+
 use larkspur_policy::{BodyEnding, unkept};
 
 use super::Exchange;
+use crate::conditions;
 use crate::entry::CacheEntry;
 use crate::fetch::OriginFetch;
 use crate::joiners::ArrivingBody;
@@ -17,7 +20,8 @@ pub struct ChunkedBody {
     /// By which [`unkept`] remembers that the page has such trailers.
     page: u64,
     has_late_headers: bool,
-    /// `None` if it is not being stored.
+    life: Arc<()>,
+    /// `None` if it is not being stored, or has ended.
     copy: Option<(Vec<u8>, Option<CacheEntry>, ArrivingBody)>,
 }
 
@@ -29,13 +33,18 @@ impl ChunkedBody {
         if unkept::contains(page) {
             transaction.set_control(TS_HTTP_CNTL_SERVER_NO_STORE, true);
         }
-        Some(Box::new(Self { tap, page, has_late_headers: false, copy: None }))
+        Some(Box::new(Self { tap, page, has_late_headers: false, life: Arc::default(), copy: None }))
     }
 }
 
 impl Exchange {
     pub fn tap(&mut self) -> Option<&mut TrailerTap> {
         Some(&mut self.body.as_mut()?.tap)
+    }
+
+    /// It can be upgraded until the transaction ends or begins another attempt.
+    pub fn watch_body(&self) -> Weak<()> {
+        self.body.as_ref().map_or_else(Weak::new, |body| Arc::downgrade(&body.life))
     }
 
     /// Call it once the reply is stamped.
@@ -45,20 +54,20 @@ impl Exchange {
         let arriving = ArrivingBody::of(&stamp);
         body.copy = Some((stamp, transaction.cache_entry(), arriving));
         // After a 304 to the reader, Traffic Server begins the transfer outside any hook, where no tap can attach.
-        if let Some(mut request) = transaction.request() {
-            ["If-None-Match", "If-Modified-Since"].iter().for_each(|name| request.remove(name));
-        }
+        transaction.request().iter_mut().for_each(conditions::forbid_304);
         self.judge_body(transaction)
     }
 
-    /// Call it whenever more has come, and at the transaction's end.
+    /// Call it before and after Traffic Server parses more, and at the transaction's end.
     pub fn judge_body(&mut self, transaction: &Transaction) -> Option<()> {
         let body = self.body.as_mut().filter(|body| !body.has_late_headers)?;
         let (ending, has_ended) = (body.tap.ending(), body.tap.has_ended(transaction));
         body.has_late_headers = ending == BodyEnding::LateHeaders;
-        body.copy.iter().for_each(|(_, _, arriving)| arriving.note_end(ending == BodyEnding::Harmless));
-        if body.has_late_headers || has_ended && ending == BodyEnding::Harmless {
-            unkept::note(body.page, !body.has_late_headers);
+        // Data may pass for a last chunk, so only Traffic Server's own parser can say that the body has ended.
+        let is_sound = has_ended && ending == BodyEnding::Harmless;
+        body.copy.take_if(|_| is_sound);
+        if body.has_late_headers || is_sound {
+            unkept::note(body.page, is_sound);
         }
         let is_unseen = has_ended && ending == BodyEnding::Unknown;
         let (stamp, entry, arriving) = body.copy.take_if(|_| body.has_late_headers || is_unseen)?;

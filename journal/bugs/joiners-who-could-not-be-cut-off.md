@@ -1,0 +1,27 @@
+# Readers who could not be cut off got a page whose purged tag was yet to come
+
+**Found by** model testers of the cache modules, and by the model that fixed their first find.
+
+**Seen.** A tag comes in an unannounced trailer, and its purge is done while the body is still arriving. A reader who then joins that body must have its reply broken off. These had the old page whole.
+
+| Reader | Cause | Fix |
+|---|---|---|
+| An ESI page or an HTTP/1.0 reader at Traffic Server | Data that ended like a last chunk counted as a harmless end | A body counts as arriving until Traffic Server's own parser has ended it |
+| HTTP/1.0 at a Varnish child | Its reply ends when its connection does | The connection is reset. Traffic Server does so too, since sending such readers to the origin had made each fetch a large page for itself |
+| One with `If-None-Match`, at Traffic Server or a Varnish child | A 304 is whole at once | It gets a 200, which can be broken off |
+| A `HEAD` at Traffic Server | The same | It goes to the origin |
+
+**Cost.** While a body of unknown length is arriving, a conditional reader gets all of it. So does a reader of a range at a Varnish child.
+A proxy that turns a reset into an orderly close hides it from an HTTP/1.0 reader, as it would for any broken reply.
+
+**Tests.** `test_no_reader_who_comes_after_the_purge_gets_the_old_page_whole` for both caches, and `test_readers_who_can_be_cut_off_share_the_fetch`.
+
+## Attempts that were undone
+
+| Bug | What was built | What it did |
+|---|---|---|
+| A `HEAD` or an ESI page at a Varnish child still gets the old page | `vcl_hit` passes such a reader while the body is arriving | Both expected failures passed. But 20 readers of one ESI page made 20 requests for an ordinary chunked fragment, and had made 1 |
+| A joiner's reply breaks off, even if nothing was purged | Traffic Server lets nobody join | The expected failure passed, and no reader shared the fetch of an ordinary large page |
+| The same | A Varnish child does not stream a shield's reply of unknown length | The head of a page that takes 3 s came after 3.2 s, and had come after 0.02 s |
+
+A cache cannot tell such a page from an ordinary one before its trailer, which may also say `private`. So each of these costs every chunked page. Announcing the trailer avoids both bugs.
