@@ -10,6 +10,7 @@ mod mac;
 mod roles;
 mod short_mac;
 mod signature;
+mod verifier;
 
 pub use cipher::Cipher;
 pub use mac::{Mac, MacKey};

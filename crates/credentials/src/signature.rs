@@ -1,7 +1,7 @@
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use serde::{Deserialize, Serialize};
 
-use crate::{Secret, statement};
+use crate::{Secret, statement, verifier};
 
 /// Ed25519. It is deterministic, so all intakes sign one statement alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,11 +16,10 @@ impl PublicKey {
         [self.0].into_iter().chain(self.1)
     }
 
-    /// Costs as much as a hundred MACs.
+    /// Costs as much as dozens of MACs, and the first use of a key a hundred times more.
     pub fn verify(&self, purpose: &str, value: &(impl Serialize + ?Sized), signature: &Signature) -> bool {
         let statement = statement(purpose, value);
-        self.accepted()
-            .any(|key| UnparsedPublicKey::new(&ED25519, key).verify(&statement, &signature.0).is_ok())
+        self.accepted().any(|key| verifier::verify(key, &statement, &signature.0))
     }
 }
 

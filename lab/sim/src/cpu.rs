@@ -22,7 +22,7 @@ pub const LEASE_ASK_NS: u64 = 3_400;
 /// This one is from a profile of the simulator, and is probably too high.
 pub const SHORT_LEASE_ASK_NS: u64 = 1_900;
 
-/// Making and checking one frame's signature.
+/// Making and checking one frame's signature. The second is AWS-LC's cost, so it errs on the slow side.
 pub const SIGN_NS: u64 = 10_000;
 pub const VERIFY_NS: u64 = 44_000;
 
