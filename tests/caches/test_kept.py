@@ -65,38 +65,44 @@ class OriginErrors(Unconfirmed):
 
 class SweptVarnish(unittest.TestCase):
     def setUp(self) -> None:
-        """Leaves a swept copy whose first check the origin has failed."""
-        self.cluster, self.path = (
-            Cluster(self.enterContext(contextlib.ExitStack()), "varnish"),
-            f"/{self.id()}",
-        )
-        eventually("both are cached", lambda: self.read().is_hit and self.read("-probe").is_hit)
-        self.page = PAGES[self.path]
-        self.page.requests.clear()
+        self.cluster = Cluster(self.enterContext(contextlib.ExitStack()), "varnish")
+        self.probe, *self.paths = (f"/{self.id()}/{number}" for number in range(20))
+        for path in self.probe, *self.paths:
+            self.warm(path)
         # An intake sweeps if it goes on with a bare majority after a reboot.
         self.cluster.apply({"fault": "kill", "where": "frankfurt", "role": "intake", "for_ms": 600_000})
         self.cluster.apply({"fault": "kill", "where": "paris", "role": "intake", "for_ms": 100})
-        eventually("a sweep comes", lambda: "soft-purged" in self.read("-probe").cache_status)
-        self.page.status = 503
-        self.assertEqual(self.read().status, 503)
-        self.page.status = 200
+        eventually("a sweep comes", lambda: "soft-purged" in self.read(self.probe).cache_status)
 
-    def read(self, suffix: str = "") -> Reply:
-        return send(port_of(self.cluster.edge), "GET", self.path + suffix, {"Host": "p0.example"})
+    def read(self, path: str) -> Reply:
+        return send(port_of(self.cluster.edge), "GET", path, {"Host": "p0.example"})
+
+    def warm(self, path: str) -> None:
+        eventually(f"{path} is a hit", lambda: self.read(path).is_hit)
+
+    def keeps_a_body(self) -> bool:
+        """The origin fails each copy's first check, and then changes the page under its ETag.
+
+        The cache may be unconfirmed for a moment, and then rightly fetches a page whole. So there are several.
+        """
+        for path in self.paths:
+            self.warm(self.probe)
+            PAGES[path].status = 503
+            self.assertEqual(self.read(path).status, 503)
+            PAGES[path].version, PAGES[path].status, PAGES[path].headers["ETag"] = 2, 200, '"1"'
+            reply = self.read(path)
+            self.assertEqual(reply.status, 200)
+            if reply.body == b"1":
+                return True
+        return False
 
     def test_an_origin_that_fails_the_check_after_a_sweep_costs_no_body(self) -> None:
-        self.assertEqual(self.read().status, 200)
-        self.assertTrue(
-            all(each["If-None-Match"] for each in self.page.requests), "the body was fetched again"
-        )
+        self.assertTrue(self.keeps_a_body(), "every body was fetched again")
 
     @known_issue("the ETag has saved the old page")
     def test_a_swept_copy_is_not_saved_by_an_unchanged_etag(self) -> None:
         """A sweep may stand in for a hard purge that the intakes have lost."""
-        # An unconfirmed cache would fetch the page whole.
-        eventually("it is confirmed", lambda: self.read("-probe").is_hit)
-        self.page.version, self.page.headers["ETag"] = 2, '"1"'
-        self.assertEqual(self.read().body, b"2", "the ETag has saved the old page")
+        self.assertFalse(self.keeps_a_body(), "the ETag has saved the old page")
 
 
 class UnconfirmedReboots(Unconfirmed):
