@@ -10,4 +10,6 @@
 
 **Cost.** A slow origin that refuses at once is probed as eagerly as a quick one.
 
+**What remains.** Another tester's origin took 6 s to refuse as well, and was held back for 33 s. An attempt let the rate grow quickly once a success had been sent after the last refusal. In simulation that cut the 29 s to between 7 and 14 s. But an origin that served 10 requests a second was then sent 41 to 52 throughout its overload, in place of 13, so it was dropped. The expected failure is `known_issue_an_origin_that_refuses_slowly_…`, and the test beside it bounds the delay.
+
 **Test.** `an_origin_with_slow_pages_gets_them_all_soon_after_an_overload` in `crates/throttle/tests/healthy.rs`.

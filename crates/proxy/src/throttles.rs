@@ -100,8 +100,9 @@ impl Throttles {
 
     fn traits(&self, read: &ReaderRequest) -> Traits {
         let folders = read.origin_uri.path().rsplit_once('/').map_or("", |(folders, _)| folders);
+        let mut inner = folders.splitn(7, '/').skip(2);
         Traits {
-            folders: [2, 3].map(|place| self.hasher.hash_one(folders.split('/').nth(place))),
+            folders: std::array::from_fn(|_| self.hasher.hash_one(inner.next())),
             page: self.hasher.hash_one(read.page()),
             path: self.hasher.hash_one((read.url.host().as_str(), read.origin_uri.path())),
             section: self

@@ -14,6 +14,8 @@ const LIMIT_LIFE: Duration = Duration::from_secs(300);
 const PROBE_GAP: Duration = Duration::from_secs(1);
 /// Replies are quick for a shorter time whenever every edge has paused at once.
 const CALM: Duration = Duration::from_secs(5);
+/// An origin that takes longer than this with no queue cannot give half of its rate under the limit.
+const SLOW: Duration = LEAST_PATIENCE.saturating_mul(2);
 
 #[derive(Default)]
 pub struct BacklogLimit {
@@ -25,6 +27,8 @@ pub struct BacklogLimit {
     /// When this round began, and `reached` as it was then.
     began: (Time, Time),
     replies: u32,
+    /// The least that replies have taken in a round in which they kept up. So much is no sign of a queue.
+    least_latency: Option<Duration>,
     was_full: bool,
     /// Whether the last round spoke for beginning or ending the limit. It takes two, since one may span a pause.
     wanted_change: bool,
@@ -36,7 +40,12 @@ impl BacklogLimit {
     pub fn has_room(&self, now: Time, last_sent: Time) -> bool {
         let is_full = |(rate, _)| f64::from(self.in_flight) >= LEAST_PATIENCE.as_secs_f64() * rate;
         // A quick reply shows that the queue is gone, whatever is still in flight.
-        !self.limit.is_some_and(is_full) || now - self.reached <= PROBE_GAP || now - last_sent >= PROBE_GAP
+        !self.limit.is_some_and(is_full) || self.is_quick(now) || now - last_sent >= PROBE_GAP
+    }
+
+    fn is_quick(&self, now: Time) -> bool {
+        let usual = self.least_latency.filter(|&latency| latency <= SLOW).unwrap_or_default();
+        now - self.reached <= PROBE_GAP.max(usual + usual / 4)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -54,7 +63,7 @@ impl BacklogLimit {
             Feedback::TimedOut => return,
             _ => (self.reached, self.replies) = (self.reached.max(sent), self.replies + 1),
         }
-        if now - self.reached > PROBE_GAP {
+        if !self.is_quick(now) {
             self.last_slow = now;
         }
         let time = now - self.began.0;
@@ -63,6 +72,9 @@ impl BacklogLimit {
         }
         let rate = f64::from(self.replies) / time.as_secs_f64();
         let speed = (self.reached - self.began.1).div_duration_f64(time);
+        if self.limit.is_none() && self.began.0 > Time::ZERO && (0.9..1.1).contains(&speed) {
+            self.least_latency = Some((now - self.reached).min(self.least_latency.unwrap_or(Duration::MAX)));
+        }
         // A rise in demand inflates the first forecast of a new request's wait, and a burst that is over the second.
         let wait = (f64::from(self.in_flight) / rate).min((now - self.reached).as_secs_f64() / speed);
         let wants_change = match self.limit {
@@ -73,7 +85,7 @@ impl BacklogLimit {
                 // grows, shrinks or is near the timeout.
                 let is_just_slow = rate < known / 2.0
                     && (0.75..1.25).contains(&speed)
-                    && (LEAST_PATIENCE * 2..timeout / 2).contains(&(now - self.reached));
+                    && (SLOW..timeout / 2).contains(&(now - self.reached));
                 let has_recovered = rate > known * 2.0 && now - self.last_slow > CALM;
                 now - since > LIMIT_LIFE || self.began.1 > since && (is_just_slow || has_recovered)
             }

@@ -32,17 +32,17 @@ pub struct Traits {
     pub path: u64,
     /// The first segment of the path, which may have a backend of its own.
     pub section: u64,
-    /// The next two folders of the path, since many sites begin every path alike.
-    pub folders: [u64; 2],
+    /// The next folders of the path, since many sites begin every path alike. The last stands for all the rest.
+    pub folders: [u64; 5],
     /// The reader's address.
     pub reader: u64,
     pub user_agent: u64,
 }
 
 impl Traits {
-    const COUNT: usize = 7;
+    const COUNT: usize = 10;
     /// The places of the section and of the folders within it.
-    const NESTED: [usize; 3] = [2, 5, 6];
+    const NESTED: [usize; 6] = [2, 5, 6, 7, 8, 9];
 
     /// Each with its place, so that equal values of two traits differ.
     fn all(self) -> [(usize, u64); Self::COUNT] {
@@ -55,6 +55,9 @@ impl Traits {
             (4, self.page),
             (5, within(1)),
             (6, within(2)),
+            (7, within(3)),
+            (8, within(4)),
+            (9, within(5)),
         ]
     }
 }

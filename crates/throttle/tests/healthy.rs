@@ -42,7 +42,7 @@ fn lost(rate: f64, seconds: u32, seed: u64, change: impl Fn(&mut Request, &mut R
                 section: rng.u64(..8),
                 reader: rng.u64(..),
                 user_agent: 0,
-                folders: [0; 2],
+                folders: [0; _],
             };
             let mut request = Request { traits, reply: Feedback::Served, came_s: next_s, takes_s: QUICK_S };
             change(&mut request, &mut rng);
@@ -137,7 +137,7 @@ fn dead_sections_cost_the_others_nothing() {
 
 #[test]
 fn nor_does_a_folder_that_dies_within_the_one_section_of_a_site() {
-    for depth in 0..2 {
+    for depth in 0..Traits::default().folders.len() {
         assert_loses_at_most(0.0, 120, |request, rng| {
             (request.traits.section, request.traits.folders[depth]) = (0, rng.u64(1..4));
             if rng.u8(..5) < 3 {
@@ -186,7 +186,7 @@ fn an_origin_that_succeeds_gets_every_request_however_its_latency_rises() {
             }
             let turn = throttle.try_send(
                 now,
-                Traits { page, path: page, section: 0, reader: 0, user_agent: 0, folders: [0; 2] },
+                Traits { page, path: page, section: 0, reader: 0, user_agent: 0, folders: [0; _] },
             );
             in_flight.insert(now + Duration::from_millis(page * rise_ms), turn.expect("it is sent at once"));
         }
@@ -204,7 +204,7 @@ fn assert_all_are_sent(rate: impl Fn(f64) -> f64, mut takes_s: impl FnMut(f64) -
         }
         let turn = throttle.try_send(
             now,
-            Traits { page, path: page, section: 0, reader: 0, user_agent: 0, folders: [0; 2] },
+            Traits { page, path: page, section: 0, reader: 0, user_agent: 0, folders: [0; _] },
         );
         let turn = turn.unwrap_or_else(|| panic!("a request is held back after {second} s"));
         in_flight.insert((now + Duration::from_secs_f64(takes_s(second)), page), turn);
@@ -290,6 +290,66 @@ fn an_origin_with_slow_pages_gets_them_all_soon_after_an_overload() {
             throttle.settle(now, due.remove(), Feedback::Served);
         }
     }
+}
+
+/// Of 100 requests a second, how many are sent in each second. `answer` has the second, and says how long it takes.
+fn sent_by_second(seconds: usize, mut answer: impl FnMut(f64) -> (Feedback, f64)) -> Vec<u32> {
+    let (mut throttle, mut in_flight, mut sent) = (Throttle::new(TIMEOUT), BTreeMap::new(), vec![0; seconds]);
+    for tick in 0..100 * seconds {
+        let (now, page) = (Time::from_nanos(1 << 40) + POLL_INTERVAL * tick as u32, tick as u64);
+        throttle.enqueue(now, Traits { page, path: page, ..Traits::default() }, page);
+        for (page, turn) in throttle.poll(now, |_| 1) {
+            let Some(turn) = turn else { continue };
+            let (reply, takes_s) = answer(tick as f64 / 100.0);
+            let reply = if takes_s > TIMEOUT.as_secs_f64() { Feedback::TimedOut } else { reply };
+            in_flight.insert((now + Duration::from_secs_f64(takes_s).min(TIMEOUT), page), (turn, reply));
+            sent[tick / 100] += 1;
+        }
+        while let Some(due) = in_flight.first_entry().filter(|first| first.key().0 <= now) {
+            let (turn, reply) = due.remove();
+            throttle.settle(now, turn, reply);
+        }
+    }
+    sent
+}
+
+fn mean(seconds: &[u32]) -> f64 {
+    f64::from(seconds.iter().sum::<u32>()) / seconds.len() as f64
+}
+
+#[test]
+fn an_origin_whose_pages_take_a_second_or_three_gets_them_all_soon_after_it_has_queued_them() {
+    for takes_s in [0.5, 0.9, 1.2, 1.5, 2.0, 2.9, 4.0] {
+        let mut busy_until = 0f64;
+        let sent = sent_by_second(240, |second| {
+            busy_until = if (10.0..180.0).contains(&second) { busy_until.max(second) + 0.05 } else { second };
+            (Feedback::Served, busy_until.min(second.max(180.0)) - second + takes_s)
+        });
+        let (swamped, recovered) = (mean(&sent[90..180]), mean(&sent[205..]));
+        assert!(swamped < 30.0 && recovered > 99.0, "{takes_s} s: {swamped} and then {recovered}");
+    }
+}
+
+/// Pages and refusals take 6 s, and from second 10 the origin serves only ten a second for so long.
+fn sent_to_an_origin_that_refuses_slowly(trouble_s: usize) -> Vec<u32> {
+    let mut room_at = 0f64;
+    sent_by_second(trouble_s + 70, |second| {
+        let is_served = second >= room_at || !(10..10 + trouble_s).contains(&(second as usize));
+        room_at = if is_served { room_at.max(second - 1.0).min(second) + 0.1 } else { room_at };
+        (if is_served { Feedback::Served } else { FAILED }, 6.0)
+    })
+}
+
+#[test]
+fn an_origin_that_refuses_slowly_is_spared_and_gets_every_request_within_35_seconds_of_its_recovery() {
+    let sent = sent_to_an_origin_that_refuses_slowly(60);
+    assert!(mean(&sent[25..70]) < 15.0 && mean(&sent[105..]) > 99.0, "{sent:?}");
+}
+
+#[test]
+#[should_panic(expected = "it is still held back")]
+fn known_issue_an_origin_that_refuses_slowly_is_held_back_long_after_its_recovery() {
+    assert!(mean(&sent_to_an_origin_that_refuses_slowly(60)[85..]) > 99.0, "it is still held back");
 }
 
 #[test]

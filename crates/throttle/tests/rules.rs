@@ -17,7 +17,7 @@ fn any(rng: &mut Rng) -> Traits {
         section: rng.u64(..),
         reader: rng.u64(..),
         user_agent: 0,
-        folders: [0; 2],
+        folders: [0; _],
     }
 }
 
@@ -54,7 +54,7 @@ fn pages_that_always_fail_slow_no_other_even_of_their_section_and_reader() {
     for feedback in [FAILED, LIMITED] {
         only_the_failing_are_held_back(
             feedback,
-            |_| Traits { page: 1, path: 8, section: 100, reader: 200, user_agent: 0, folders: [0; 2] },
+            |_| Traits { page: 1, path: 8, section: 100, reader: 200, user_agent: 0, folders: [0; _] },
             sound,
         );
         only_the_failing_are_held_back(
@@ -76,7 +76,7 @@ fn a_reader_who_is_rate_limited_or_causes_errors_slows_no_other() {
     only_the_failing_are_held_back(LIMITED, |it| Traits { section: 4, reader: 1, ..it }, same_page);
     only_the_failing_are_held_back(
         LIMITED,
-        |_| Traits { page: 2, path: 8, section: 4, reader: 1, user_agent: 0, folders: [0; 2] },
+        |_| Traits { page: 2, path: 8, section: 4, reader: 1, user_agent: 0, folders: [0; _] },
         same_page,
     );
     only_the_failing_are_held_back(FAILED, |it| Traits { reader: 1, ..it }, same_page);

@@ -166,7 +166,7 @@ impl Fleet {
                         page,
                         path: page,
                         section: page % 8,
-                        folders: [0; 2],
+                        folders: [0; _],
                         reader: !rng.u64(..self.addresses),
                         user_agent: rng.u64(..).trailing_zeros().into(),
                     };
