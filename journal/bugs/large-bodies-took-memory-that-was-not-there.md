@@ -6,11 +6,13 @@
 
 **Cause.** A count of live allocations showed up to 13 bodies of 7 MiB. While the process was under its limit, bodies had their full shares, however little was left. Each burst took them before the next measurement.
 
-**Fix.** A body over 64 KiB is admitted only into what the last measurement left free, less what has been promised since. Copies leave room for the largest body. To turn off huge pages or the allocator's delay did not help, at 208 and 236 MiB.
+**Fix.** A body over 64 KiB is admitted only into what the last measurement left free, less what has been promised since. To turn off huge pages or the allocator's delay did not help, at 208 and 236 MiB.
+
+**A second cause.** The test still peaked at 204. A trace of each measurement showed paused readers holding bodies that had taken the last free memory. The copies that those had displaced then came back up to their least share, 12 MiB, which nothing had set aside. Bodies could also take the margin that is meant for everything else. Now they get neither. With only the margin kept from them, a part of a run reached 195.
 
 **What remains.** The test goes by the kernel's peak of resident pages. No cgroup caps the process, so socket buffers are not counted.
 
-**Cost.** An edge that is at its limit keeps up to 7% of it free. In a burst there, some large bodies are passed on and not stored.
+**Cost.** An edge that is at its limit keeps 10 MiB and a sixteenth of it free. In a burst there, some large bodies are passed on and not stored.
 
 **Test.** `bodies_from_the_origin_and_the_disk_together_…` in `crates/proxy/src/cache/headroom.rs`, and that ignored one in `crates/larkspur/tests/disk/memory.rs`.
 

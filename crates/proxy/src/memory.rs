@@ -18,7 +18,7 @@ use crate::shares::Shares;
 const GROWTH_BYTES_PER_MS: usize = 2 << 20;
 const LEAST_INTERVAL_MS: usize = 5;
 const MOST_INTERVAL_MS: usize = 500;
-/// What the process may grow by before the next look, and so the least that it aims below the limit.
+/// What the process may grow by before the next look, and so how far it aims below the limit.
 const MARGIN_BYTES: usize = LEAST_INTERVAL_MS * GROWTH_BYTES_PER_MS;
 /// Huge pages make hits cheaper, but one byte makes 2 MiB resident. So they end this near to the limit.
 const HUGE_PAGE_MARGIN_BYTES: usize = 128 << 20;
@@ -42,22 +42,24 @@ impl Resident {
 
 /// Starts a thread that calls [`Proxy::fit`] for as long as the process runs.
 pub fn govern(proxy: Arc<Proxy>, workers: Vec<Handle>) -> io::Result<()> {
-    let Shares { process, largest_body, .. } = proxy.shares;
-    // A body is admitted only into memory that is free, so copies leave room for the largest.
-    let margin = MARGIN_BYTES.max(largest_body + largest_body / 8);
-    let (resident, limit) = (Resident::open()?, process - margin);
+    // A reader may hold a body for minutes, while the copies that it displaced come back up to their least share.
+    let spare = proxy.shares.least_copies;
+    let (resident, limit) = (Resident::open()?, proxy.shares.process - MARGIN_BYTES - spare);
     let watch = move || {
+        let headroom = &proxy.budget.headroom;
+        // Bodies get none of the margin, since everything else goes on growing meanwhile.
+        let measure = || headroom.measure(limit, || resident.bytes());
         loop {
-            let bytes = resident.bytes();
+            let mut bytes = measure();
             let mut interval_ms = limit.saturating_sub(bytes) / GROWTH_BYTES_PER_MS;
-            if bytes > limit {
+            if bytes + headroom.wanted() > limit {
                 release_free_pages(&workers);
-                interval_ms = 0;
+                (bytes, interval_ms) = (measure(), 0);
             }
             if bytes + HUGE_PAGE_MARGIN_BYTES > limit {
                 let _ = rustix::thread::disable_transparent_huge_pages(true);
             }
-            proxy.fit(proxy.budget.headroom.measure(process, || resident.bytes()) + margin);
+            proxy.fit_leaving(bytes + MARGIN_BYTES, spare + headroom.wanted());
             std::thread::sleep(Duration::from_millis(
                 interval_ms.clamp(LEAST_INTERVAL_MS, MOST_INTERVAL_MS) as u64
             ));
@@ -86,9 +88,14 @@ impl Proxy {
     /// Fits the store into what a process of this size leaves of `memory_mib`. Once the store has nothing more to give
     /// up, new work gets a quarter of its usual shares.
     pub fn fit(&self, resident_bytes: usize) {
+        self.fit_leaving(resident_bytes, 0);
+    }
+
+    /// Copies also leave `free_bytes` unused, as far as they can.
+    fn fit_leaving(&self, resident_bytes: usize, free_bytes: usize) {
         let Shares { process, copies, least_copies, .. } = self.shares;
         let room = (self.store.bytes() + process).saturating_sub(resident_bytes);
-        self.store.set_capacity(room.clamp(least_copies, copies));
+        self.store.set_capacity(room.saturating_sub(free_bytes).clamp(least_copies, copies));
         let divisor = if room < least_copies { 4 } else { 1 };
         self.budget.arriving.resize(self.shares.arriving_bodies / divisor);
         self.budget.lingering.resize(self.shares.lingering_bodies / divisor);

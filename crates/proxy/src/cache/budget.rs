@@ -1,20 +1,17 @@
 //! The memory of bodies outside the store: those still arriving, and those that readers hold after eviction.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_service::pool::{FairPool, PoolShare};
 use larkspur_types::Fingerprint;
 use parking_lot::Mutex;
 
-use super::headroom::{BodyHeadroom, Promise};
+use super::headroom::{BodyHeadroom, Promise, soon};
 use crate::shares::Shares;
 
 /// Up to this size a body costs a slow reader's connection no more than its buffers do.
 const SMALL_BYTES: usize = 64 << 10;
-const LENDING_POLL: Duration = Duration::from_millis(5);
-const LENDING_POLLS: u32 = 100;
 
 /// Each pool is shared out by publisher, so that one publisher's slow downloads leave room for another's.
 pub struct MemoryBudget {
@@ -42,7 +39,6 @@ impl MemoryBudget {
             max_bytes: self.max_object_bytes,
             leases: Some((self.arriving.open(publisher), self.lingering.open(publisher))),
             headroom: self.headroom.clone(),
-            promises: Vec::new(),
         };
         partial.reserve(length.unwrap_or(0).try_into().ok()?).then_some(partial)
     }
@@ -58,17 +54,9 @@ impl MemoryBudget {
         if size <= SMALL_BYTES {
             return Some(BodyLoan::default());
         }
-        let (mut share, mut polls) = (self.lingering.open(publisher), 0..LENDING_POLLS);
-        loop {
-            if share.has_room(size)
-                && let Some(promise) = self.headroom.promise(size)
-                && share.grow(size)
-            {
-                return Some(BodyLoan(Some((share, promise))));
-            }
-            polls.next()?;
-            tokio::time::sleep(LENDING_POLL).await;
-        }
+        let mut share = self.lingering.open(publisher);
+        soon(|| share.has_room(size) && share.grow(size)).await.then_some(())?;
+        Some(BodyLoan(Some((share, self.headroom.promise(size).await?))))
     }
 }
 
@@ -90,7 +78,6 @@ pub struct PartialBody {
     /// For arriving and for lingering, until the body is whole.
     leases: Option<(PoolShare<Fingerprint>, PoolShare<Fingerprint>)>,
     headroom: BodyHeadroom,
-    promises: Vec<Promise>,
 }
 
 impl PartialBody {
@@ -98,15 +85,24 @@ impl PartialBody {
         &self.bytes
     }
 
-    /// False if there is no room.
-    pub fn push(&mut self, chunk: &[u8]) -> bool {
-        let (needed, granted) = (self.bytes.len() + chunk.len(), self.granted_bytes());
-        if needed > granted && !self.reserve((2 * granted).min(self.max_bytes).max(needed)) {
-            return false;
+    /// Gives `None` if there is no room for so many more bytes. If they need a new allocation, keep its promise until
+    /// that is full.
+    pub fn room_for(&mut self, bytes: usize) -> impl Future<Output = Option<Option<Promise>>> + use<> {
+        let (needed, granted) = (self.bytes.len() + bytes, self.granted_bytes());
+        let has_share = needed <= granted || self.reserve((2 * granted).min(self.max_bytes).max(needed));
+        let size = self.granted_bytes();
+        let headroom = (size > self.bytes.capacity().max(SMALL_BYTES)).then(|| self.headroom.clone());
+        async move {
+            has_share.then_some(())?;
+            let Some(headroom) = headroom else { return Some(None) };
+            headroom.promise(size).await.map(Some)
         }
+    }
+
+    /// Call it once there is [room](Self::room_for).
+    pub fn push(&mut self, chunk: &[u8]) {
         self.bytes.reserve_exact(self.granted_bytes() - self.bytes.len());
         self.bytes.extend_from_slice(chunk);
-        true
     }
 
     /// Whether this body keeps its publisher from fetching another as large.
@@ -122,7 +118,6 @@ impl PartialBody {
         if bytes.len() < bytes.capacity() {
             bytes = bytes.clone();
         }
-        self.promises.clear();
         let lingering = self.leases.take().map(|(_, lingering)| lingering);
         WholeBody::new(bytes, || lingering)
     }
@@ -135,11 +130,9 @@ impl PartialBody {
     fn reserve(&mut self, size: usize) -> bool {
         let Some((arriving, lingering)) = &mut self.leases else { return false };
         let more = size - arriving.amount();
-        let mut promise = || self.headroom.promise(more).map(|promise| self.promises.push(promise)).is_some();
         size <= self.max_bytes
             && (size <= SMALL_BYTES || lingering.has_room(size))
             && arriving.has_room(more + size / 2)
-            && (size <= SMALL_BYTES || promise())
             && arriving.grow(more)
     }
 }
@@ -201,7 +194,8 @@ mod tests {
     fn receive(budget: &MemoryBudget, publisher: &str, size: usize) -> Option<WholeBody> {
         let publisher = Fingerprinter::new([0; 32]).publisher(publisher).everything();
         let mut partial = budget.admit(publisher, Some(size as u64))?;
-        partial.push(&vec![0; size]).then(|| partial.finish())
+        partial.push(&vec![0; size]);
+        Some(partial.finish())
     }
 
     #[test]

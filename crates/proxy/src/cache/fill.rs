@@ -107,35 +107,47 @@ impl Fill {
 
     /// Collects the body for as long as any reader holds this fill, or the cache wants it and has room to spare.
     pub async fn collect(self: &Arc<Self>, source: &mut Chunks, is_wanted: impl Fn() -> bool) -> Filled {
-        loop {
-            let next = source.next().await;
-            let mut filled = None;
-            self.progress.send_modify(|progress| {
-                let (end, outcome) = match next {
-                    None => {
-                        let content = progress.partial.finish();
-                        let end = FillEnd::Complete(content.bytes.clone());
-                        let is_late = self.has_late_headers.load(Relaxed);
-                        (end, if is_late { Filled::LateHeaders } else { Filled::Complete(content) })
-                    }
-                    Some(Ok(chunk))
-                        if Arc::strong_count(self) > 1
-                            || is_wanted() && !progress.partial.is_in_the_way() =>
-                    {
-                        if progress.partial.push(&chunk) {
-                            return;
-                        }
-                        (FillEnd::Overflowed, Filled::Overflowed(chunk))
-                    }
-                    Some(Ok(_)) if is_wanted() => (FillEnd::Broken, Filled::InTheWay),
-                    Some(_) => (FillEnd::Broken, Filled::Broken),
-                };
-                (progress.end, filled) = (Some(end), Some(outcome));
+        let mut _promise = None;
+        let (end, filled) = loop {
+            let chunk = match source.next().await {
+                Some(Ok(chunk)) => chunk,
+                Some(Err(_)) => break (FillEnd::Broken, Filled::Broken),
+                None => return self.finish(),
+            };
+            let mut room = None;
+            self.progress.send_if_modified(|FillProgress { partial, end, .. }| {
+                // This is under the lock that readers open the body by, so none joins one that is being given up.
+                if Arc::strong_count(self) > 1 || is_wanted() && !partial.is_in_the_way() {
+                    room = Some(partial.room_for(chunk.len()));
+                } else {
+                    *end = Some(FillEnd::Broken);
+                }
+                false
             });
-            if let Some(filled) = filled {
-                return filled;
+            let Some(room) = room else {
+                break (FillEnd::Broken, if is_wanted() { Filled::InTheWay } else { Filled::Broken });
+            };
+            match room.await {
+                Some(None) => {}
+                Some(promise) => _promise = promise,
+                None => break (FillEnd::Overflowed, Filled::Overflowed(chunk)),
             }
-        }
+            self.progress.send_modify(|progress| progress.partial.push(&chunk));
+        };
+        self.progress.send_modify(|progress| progress.end = Some(end));
+        filled
+    }
+
+    fn finish(&self) -> Filled {
+        let mut filled = Filled::LateHeaders;
+        self.progress.send_modify(|progress| {
+            let content = progress.partial.finish();
+            progress.end = Some(FillEnd::Complete(content.bytes.clone()));
+            if !self.has_late_headers.load(Relaxed) {
+                filled = Filled::Complete(content);
+            }
+        });
+        filled
     }
 
     /// Passes the rest to the present readers without keeping it. One who keeps the others waiting is left behind.
@@ -274,5 +286,32 @@ mod tests {
     async fn a_reader_who_is_busy_with_the_buffered_part_has_not_stalled() {
         assert_eq!(download(STALL_TIMEOUT * 2 / 3).await.unwrap(), 160 << 10);
         assert!(download(STALL_TIMEOUT * 3).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_process_makes_room_for_a_body_or_else_passes_it_to_all_of_its_readers() {
+        const BYTES: usize = 3 << 20;
+        for makes_room in [true, false] {
+            let budget = MemoryBudget::new(Shares::of(128));
+            budget.headroom.measure(BYTES, || BYTES);
+            let partial =
+                budget.admit(Fingerprint::from_hash(0), Some(BYTES as u64)).expect("it has a share");
+            let fill = Fill::new(partial, Arc::default());
+            let read =
+                |_| Arc::clone(&fill).chunks().unwrap().map(|chunk| chunk.unwrap().len()).collect::<Vec<_>>();
+            let readers = tokio::spawn(join_all([0; 2].map(read)));
+            let mut source = stream::iter([Ok(Bytes::from(vec![0; BYTES]))]).boxed();
+            let evict = async {
+                sleep(Duration::from_millis(50)).await;
+                let freed = if makes_room { budget.headroom.wanted() } else { 0 };
+                budget.headroom.measure(BYTES, || BYTES - freed);
+            };
+            let (filled, _) = tokio::join!(fill.collect(&mut source, || true), evict);
+            assert_eq!(matches!(filled, Filled::Complete(_)), makes_room);
+            if let Filled::Overflowed(chunk) = filled {
+                fill.relay(chunk, source).await;
+            }
+            assert!(readers.await.unwrap().iter().all(|pieces| pieces.iter().sum::<usize>() == BYTES));
+        }
     }
 }
