@@ -6,6 +6,7 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::common::eventually;
 use crate::rig::Rig;
@@ -53,7 +54,8 @@ fn a_burst_of_slow_downloads_from_the_disk_does_not_hold_every_file_in_memory() 
 fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000_purges_a_second() {
     const MEMORY_MIB: usize = 192;
     let mut rig = Rig::with_options(4, &["--publishers", "12000"]);
-    rig.set_publisher("p0 --purges-per-s 100000");
+    // After a stall the purges catch up in a burst.
+    rig.set_publisher("p0 --purges-per-s 1000000");
     store_files(&mut rig, MEMORY_MIB);
     let (rig, began) = (&rig, Instant::now());
     let read = |numbers: std::iter::StepBy<std::ops::Range<usize>>| {
@@ -77,7 +79,7 @@ fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000
         }
     });
     println!("{} MiB at the peak, in {:?}", rig.peak_mib(), began.elapsed());
-    assert!(rig.peak_mib() <= MEMORY_MIB * 105 / 100);
+    assert!(rig.peak_mib() <= MEMORY_MIB);
 }
 
 #[test]
@@ -91,15 +93,22 @@ fn copies_that_are_evicted_as_soon_as_they_are_read_from_the_disk_are_still_reva
         rig.read(path);
         rig.until_written(count);
     }
-    // On a busy machine a read of the disk may run out of time. The bug spoils hundreds of reads in every pass.
+    let lapses = |details: &Value| {
+        [&details["disk_errors"], &details["cache_forwarded"]["unconfirmed"]].map(|it| it.as_u64().unwrap())
+    };
     eventually("a pass revalidates every copy", || {
         rig.until_ready(true);
+        let before = lapses(&rig.details());
         rig.origin.lock().conditional_requests = 0;
         scope(|scope| {
             for paths in paths.chunks(10) {
                 scope.spawn(|| paths.iter().for_each(|path| _ = rig.read(path)));
             }
         });
-        rig.origin.lock().conditional_requests == paths.len()
+        let (after, revalidated) = (rig.details(), rig.origin.lock().conditional_requests);
+        // A pass is repeated only if the edge has reported a late read of the disk, or has been unconfirmed.
+        let was_stalled = lapses(&after) != before || after["gate_serving"] == false;
+        assert!(revalidated == paths.len() || was_stalled, "only {revalidated} were revalidated");
+        revalidated == paths.len()
     });
 }

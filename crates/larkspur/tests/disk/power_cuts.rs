@@ -33,12 +33,40 @@ fn after_a_power_cut_each_copy_is_revalidated_once_and_after_a_clean_reboot_none
     assert_eq!((rig.fetches(|| rig.fill(0..10)), rig.scan(0..10)), (10, 0));
     assert_eq!(rig.origin.lock().conditional_requests - before, 10);
     assert_eq!(SUPERSEDED.map(|path| rig.read(path)), [2; 3]);
-    // A stop is not clean if a busy disk takes too long to sync.
-    eventually("a clean reboot costs nothing", || {
+    // A stop is repeated only if the edge says that it was not clean, as when a busy disk takes too long to sync.
+    let unclean_stops = |rig: &Rig| {
+        fs::read_to_string(rig.file("output.log")).unwrap().matches("cannot close the disk").count()
+    };
+    eventually("a stop is clean", || {
+        let before = unclean_stops(&rig);
         rig.stop(Signal::TERM);
+        let is_clean = unclean_stops(&rig) == before;
         rig.start();
-        rig.scan(0..10) == 0
+        let fetches = rig.scan(0..10);
+        assert!(fetches == 0 || !is_clean, "a clean reboot cost {fetches} fetches");
+        is_clean
     });
+}
+
+#[test]
+#[should_panic(expected = "the other variant is fetched again")]
+fn known_issue_a_crash_just_after_one_variant_is_replaced_costs_the_others() {
+    let mut rig = Rig::new(4);
+    rig.read_as(true, "de", "/30/a");
+    rig.change("/30/a");
+    rig.set_cache_control("/30/a", "max-age=0, stale-if-error=86400");
+    rig.read("/30/a");
+    rig.stop(Signal::TERM);
+    let checkpoint = fs::read(rig.file("data/checkpoint")).unwrap();
+    rig.start();
+    assert_eq!(rig.read_as(true, "de", "/30/a").0, 1);
+    rig.change("/30/a");
+    assert_eq!(rig.read("/30/a"), 3);
+    rig.until_written(1);
+    rig.stop(Signal::KILL);
+    fs::write(rig.file("data/checkpoint"), checkpoint).unwrap();
+    rig.start();
+    assert_eq!(rig.read_as(true, "de", "/30/a").0, 1, "the other variant is fetched again");
 }
 
 #[test]

@@ -250,9 +250,13 @@ impl Rig {
     }
 
     pub fn metric(&self, name: &str) -> u64 {
-        let status: Value =
+        self.details()[name].as_u64().unwrap()
+    }
+
+    pub fn details(&self) -> Value {
+        let mut status: Value =
             self.client.get(format!("{}/status", self.edge(true).2)).send().unwrap().json().unwrap();
-        status["details"][name].as_u64().unwrap()
+        status["details"].take()
     }
 }
 
