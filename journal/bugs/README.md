@@ -2,6 +2,7 @@
 
 Each entry says who found it, how it showed, its cause, its fix and its test.
 
+- [A 304 came before a purged trailer](a-304-came-before-a-purged-trailer.md)
 - [A 304 gave one variant to all of Varnish's readers](a-304-narrowed-vary-in-varnish.md)
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
 - [A 304 revived a Varnish copy with a tag in its trailer, and four other faults of modules](a-304-revived-a-copy-with-a-trailer.md)
@@ -68,6 +69,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A copy from 0.4.0 ignored purges after 64 reboots](an-upgraded-copy-ignored-purges-after-64-reboots.md)
 - [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
 - [A copy outlived a publisher that the cache never heard of](a-publisher-that-came-and-went.md)
+- [A crash cost a page's other variants](a-crash-cost-a-pages-other-variants.md)
 - [A crash of the intakes lost a new edge's name](a-crash-lost-a-new-edges-name.md)
 - [A crawler's 403 removed the built-in edge's stale copy](a-crawlers-403-removed-the-edges-copy.md)
 - [A cut copy of the file kept the whole one out](a-cut-copy-spoilt-the-whole-one.md)
@@ -100,6 +102,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A frame of unknown age was taken for a new one](unknown-age-taken-for-new.md)
 - [A frame that was fetched again was dated anew](a-cleared-frame-was-dated-anew.md)
 - [A frozen Varnish or nginx was shown as serving](frozen-cache-shown-as-serving.md)
+- [A full edge stopped collapsing readers of large pages](a-full-edge-stopped-collapsing.md)
 - [A full disk counted as up, and hoarded purges](a-full-disk-counted-as-up.md)
 - [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
 - [A full queue hid a dead cache from a new agent](a-full-queue-hid-a-dead-cache-from-a-new-agent.md)
@@ -267,6 +270,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A site's own header passed as harmless](a-sites-header-passed-as-harmless.md)
 - [A slow install revived a token](a-slow-install-revived-a-token.md)
 - [A slow page was fetched twice through a shield](a-slow-page-was-fetched-twice.md)
+- [A slow refusal lost a one-time link](a-slow-refusal-lost-a-one-time-link.md)
 - [A slow start set the streams' clocks back](a-slow-start-set-the-clocks-back.md)
 - [A small edge cut off paused private downloads](a-small-edge-cut-off-private-downloads.md)
 - [A small step of the clock ended a whole origin lease](small-clock-step-ended-the-origin-lease.md)
@@ -467,6 +471,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Purges that were altered on their way missed, or purged everything](purges-that-were-altered-on-their-way.md)
 - [Random configs failed by chance](random-configs-failed-by-chance.md)
 - [Ranges fetched a large file from its start again and again](ranges-refetched-a-file-from-its-start.md)
+- [Readers of a 403 waited for two fetches](readers-of-a-403-waited-twice.md)
 - [Readers got tag headers from Varnish and nginx](readers-got-tag-headers.md)
 - [Readers of a built-in edge hung on a frozen shield](a-frozen-shield.md)
 - [Readers of a changed page waited for a slow disk](readers-waited-for-a-slow-sync.md)
@@ -613,3 +618,4 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A short run of an intake passed for a lost one](a-short-run-passed-for-a-lost-one.md)
 - [Refused requests shared an ID across restarts](refused-requests-shared-an-id.md)
 - [A burst is slower than in 0.5.0](a-burst-is-slower-than-in-0.5.0.md)
+- [The limit on an origin's queue outlasted the queue](a-queues-limit-outlasted-the-queue.md)

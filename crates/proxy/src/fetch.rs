@@ -288,8 +288,8 @@ impl FetchJob {
         let was_in_vain =
             wants_part || has_conditions || flight.is_joined() || self.kind == FetchKind::Regain;
         // One reader's refusal tells nothing of the page either.
-        let is_for_all = larkspur_policy::displaces(answer.reply.status.into(), CopyStanding::Unpurged);
-        let is_marked = is_page && is_for_all && was_in_vain;
+        let is_refusal = !larkspur_policy::displaces(answer.reply.status.into(), CopyStanding::Unpurged);
+        let is_marked = is_page && if is_refusal { flight.is_joined() } else { was_in_vain };
         if is_page {
             self.drop_superseded(answer.reply.status);
         }
@@ -299,7 +299,7 @@ impl FetchJob {
                 return (FlightOutcome::Void, None);
             }
             if is_marked {
-                proxy.store.mark_unshared(read, Unshared { until, stamp, had_credentials });
+                proxy.store.mark_unshared(read, Unshared { until, stamp, had_credentials, is_refusal });
             }
         }
         let origin_status = answer.origin_status;
@@ -324,7 +324,8 @@ impl FetchJob {
         let head_start =
             if matches!(cause, Unstored::Size) { Duration::ZERO } else { late_range::HEAD_START };
         let asked = async { Ok(self.unstored_response(self.asker().as_sent().await?)) };
-        match late_range::choose(in_hand, head_start, asked).await {
+        let latency = proxy.clock.now() - flight.fetch().began();
+        match late_range::choose(in_hand, head_start, latency, asked).await {
             Ok(response) => (outcome, Some(response)),
             Err(failure) => (self.failed(failure), None),
         }
@@ -400,7 +401,8 @@ async fn receive(proxy: &Proxy, read: &ReaderRequest, arriving: Arriving) {
         let now = proxy.clock.now();
         let stamp = proxy.begin_fetch(read, now).finish(object.stamp.keys(), None);
         let had_credentials = credentials::are_in(&read.headers);
-        proxy.store.mark_unshared(read, Unshared { until: now + UNSHARED_FOR, stamp, had_credentials });
+        let mark = Unshared { until: now + UNSHARED_FOR, stamp, had_credentials, is_refusal: false };
+        proxy.store.mark_unshared(read, mark);
     }
     let _ =
         object.body.set(if let Filled::Complete(content) = &filled { Some(content.clone()) } else { None });

@@ -22,7 +22,7 @@ use crate::rules::{conditional, fields};
 const MOST_SKIPPED_BYTES: u64 = 1 << 20;
 /// How long a private reply is read in search of its part, before the origin is asked again.
 pub const HEAD_START: Duration = Duration::from_millis(250);
-/// How long a reply that cannot be cut is kept. The origin may be waiting for it to end.
+/// How long a reply that cannot be cut is kept, beyond twice the time that it took to come. The origin may be waiting for it to end.
 const HOLD: Duration = Duration::from_secs(2);
 
 /// What the edge may act on in a request whose reply it does not store. Conditions are for the origin to judge
@@ -56,6 +56,7 @@ pub fn is_at_hand(request: &HeaderMap, reply: &OriginReply) -> bool {
 pub async fn choose(
     mut in_hand: Response,
     head_start: Duration,
+    latency: Duration,
     asked: impl Future<Output = Result<Response, OriginFailure>>,
 ) -> Result<Response, OriginFailure> {
     let mut asked = pin!(asked);
@@ -74,8 +75,10 @@ pub async fn choose(
         };
         *chunks = part.boxed();
         second
-    } else if let Ok(second) = timeout(HOLD, &mut asked).await {
+    } else if let Ok(second) = timeout(HOLD + 2 * latency, &mut asked).await {
         second.ok()
+    } else if fields::length(in_hand.headers()).is_some_and(|length| length <= MOST_SKIPPED_BYTES) {
+        None
     } else {
         drop(in_hand);
         return asked.await;

@@ -11,8 +11,9 @@ use larkspur_policy::{Forward, Occasion, Reason};
 use larkspur_types::Time;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use crate::body::ProxyBody;
 use crate::cache::{Object, Resource};
 use crate::children::sparing_origin;
 use crate::fetch::{FetchJob, FetchKind};
@@ -27,6 +28,8 @@ use crate::{Proxy, resumption};
 
 /// If a fetch seems lost, a reader who has waited less than this starts over. Others get an error.
 const TIME_FOR_ANOTHER_TRY: Duration = Duration::from_secs(1);
+/// How long a reader who takes no body waits for the end of another's, before it asks the origin itself.
+const TIME_FOR_TRAILERS: Duration = Duration::from_secs(2);
 
 enum MissStep {
     Answer(Response),
@@ -51,6 +54,16 @@ struct Miss {
     saw_failure: bool,
     /// Whether the last look found a copy.
     has_copy: bool,
+    trailers: Trailers,
+}
+
+/// A body of no stated length may end with tags that were purged. A reader who gets that body sees it break off, but a
+/// 304 or a head cannot be taken back.
+enum Trailers {
+    NotAwaited,
+    Awaited(Arc<Object>),
+    /// From now on the reader takes no body that is still arriving for another.
+    GivenUp,
 }
 
 /// `None` if the request must be routed again, since its origin may have changed while it waited.
@@ -68,6 +81,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
         variant: None,
         saw_failure: false,
         has_copy: false,
+        trailers: Trailers::NotAwaited,
     };
     let mut recalled = miss.proxy.recall(&miss.read).await;
     if let Some(response) = recalled.as_ref().and_then(|resource| miss.hit_from_disk(resource)) {
@@ -83,7 +97,9 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
             MissStep::Join(flight) => miss.follow(&flight, None).await,
             MissStep::Lead(flight, own) => miss.follow(&flight, Some(own)).await,
         };
-        if let Some(response) = response {
+        if let Some(response) = response
+            && miss.outwait_trailers().await
+        {
             miss.proxy.outlast_crash(&miss.read).await;
             return Some(response);
         }
@@ -123,6 +139,17 @@ impl Miss {
             Some(own) => self.take_own(outcome, own.await.ok()),
             None => self.take_shared(outcome),
         }
+    }
+
+    /// Whether the last reply that was made from a copy may be sent.
+    async fn outwait_trailers(&mut self) -> bool {
+        let Trailers::Awaited(object) = &self.trailers else { return true };
+        let is_kept = matches!(timeout(TIME_FOR_TRAILERS, object.body.wait()).await, Ok(Some(_)));
+        if !is_kept {
+            self.trailers = Trailers::GivenUp;
+            self.reader.stop_joining();
+        }
+        is_kept
     }
 
     /// Answers from a copy just read from the disk, which needs neither the lock on the flights nor a place to wait.
@@ -179,12 +206,16 @@ impl Miss {
             return MissStep::Answer(self.fail(OriginFailure::Overloaded));
         }
 
+        let is_refusal = resource.unshared(&read.headers, now).map(|mark| mark.is_refusal);
         let kind = match held {
-            None if resource.is_unshared(&read.headers, now) => FetchKind::AsSent,
+            None if is_refusal == Some(false) => FetchKind::AsSent,
             _ if resource.lacks_page() => FetchKind::Regain,
             _ => FetchKind::Whole,
         };
-        let step = if kind == FetchKind::AsSent || held.is_some_and(|held| held.freshness.is_single_use()) {
+        let step = if kind == FetchKind::AsSent
+            || is_refusal == Some(true)
+            || held.is_some_and(|held| held.freshness.is_single_use())
+        {
             gate::ReaderStep::FetchAlone
         } else if let Some(flight) = flights.get(&key) {
             flight.step_for(&mut self.reader, now)
@@ -245,7 +276,7 @@ impl Miss {
 
     /// A reader with no place to wait can have only a body that is whole.
     fn may_open(&self, object: &Object) -> bool {
-        self.place.is_some() || object.content().is_some()
+        self.place.is_some() && !matches!(self.trailers, Trailers::GivenUp) || object.content().is_some()
     }
 
     fn collapsed(&self, response: Response, origin_status: Option<StatusCode>) -> Response {
@@ -269,6 +300,11 @@ impl Miss {
             None => reply::from_object(object, method, headers, now, cache_status)?,
             Some(child) => child.share(object, headers, now)?,
         };
+        let is_bodiless = matches!(response.body(), ProxyBody::Whole(_));
+        if is_bodiless && object.content().is_none() && fields::length(&object.headers).is_none() {
+            self.trailers = Trailers::Awaited(Arc::clone(object));
+            return Some(response);
+        }
         Some(self.wait_for_body(object, response))
     }
 
@@ -288,7 +324,11 @@ impl Miss {
         let own = match own {
             // A shared body is fetched at the origin's pace.
             Some(own) if !matches!(outcome, FlightOutcome::Shared { .. }) => {
-                Some(own.map(|body| self.proxy.slow_readers.watch_reply(self.peer, &self.read, body)))
+                let has_spare = || self.proxy.origins.has_spare(&self.read);
+                match self.proxy.slow_readers.admit_reply(self.peer, &self.read, own, has_spare) {
+                    None => return Some(self.refuse()),
+                    admitted => admitted,
+                }
             }
             own => own,
         };
@@ -365,6 +405,15 @@ impl Miss {
         let (detail, held) = self.proxy.fallback(&self.read, now).filter(|(_, held)| self.may_open(held))?;
         self.reply_from(&held, now, Some(reply::stale(detail, Occasion::Failed)))
             .inspect(|_| _ = self.proxy.metrics.stale.inc())
+    }
+
+    /// The origin has answered, so no stale copy may stand in.
+    fn refuse(&self) -> Response {
+        let forward = self.forward(None);
+        self.describe(
+            forward,
+            sparing_origin(ErrorReply::of(OriginFailure::Overloaded, forward.reason).response()),
+        )
     }
 
     fn fail(&mut self, failure: OriginFailure) -> Response {

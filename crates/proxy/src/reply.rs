@@ -139,9 +139,7 @@ pub fn unless_reader_has(mut response: Response, request: &HeaderMap) -> Respons
 fn cut(mut response: Response, range: &HeaderValue) -> Response {
     let length = match response.body() {
         ProxyBody::Whole(bytes) => Some(bytes.len() as u64),
-        ProxyBody::Stream(_) | ProxyBody::Trailed(..) => {
-            response.headers().get(CONTENT_LENGTH).and_then(|value| fields::number(value.as_bytes()))
-        }
+        ProxyBody::Stream(_) | ProxyBody::Trailed(..) => fields::length(response.headers()),
     };
     let Some(length) = length else { return response };
     match range::select(range.as_bytes(), length) {

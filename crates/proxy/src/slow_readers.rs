@@ -1,7 +1,8 @@
 //! Requests to origins that a reader keeps open: unfinished uploads, unread replies, and requests that it has left. A
 //! reader chooses the publisher and the pace, so the publishers' shares do not bound these. One client may hold less than
 //! half of the room for requests in these ways, which leaves some for every publisher's misses. All clients
-//! together may hold three quarters of a publisher's share.
+//! together may hold three quarters of a publisher's share. Only long downloads that were admitted before that
+//! was reached may go beyond it, since none can be told from a prompt one until it pauses.
 
 use std::io;
 use std::net::SocketAddr;
@@ -21,12 +22,16 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::body::{Chunks, ProxyBody};
 use crate::origin::fetch_bytes;
 use crate::read::ReaderRequest;
+use crate::reply::Response;
+use crate::rules::fields;
 use crate::waiting::{pool_within, size_within};
 
 /// A body that ends within this time is never turned away for lack of room.
 const GRACE: Duration = Duration::from_millis(250);
 /// Requests whose readers have left share one part in this many of the room, and such fetches another.
 const DEPARTED_PARTS: usize = 6;
+/// A longer reply is likely to outlast [`GRACE`].
+const LONG_BYTES: u64 = 1 << 20;
 
 pub struct SlowReaders {
     stalls: Stalls,
@@ -122,7 +127,46 @@ impl SlowReaders {
         ProxyBody::Stream(self.watch_chunks(peer, read, chunks))
     }
 
+    /// The same for the reply to a read. A long one is `None` if it could not pause now, and its reader then gets a
+    /// refusal in place of a download that breaks off. It holds no room until it does pause.
+    pub fn admit_reply(
+        self: &Arc<Self>,
+        peer: SocketAddr,
+        read: &ReaderRequest,
+        reply: Response,
+        has_spare: impl FnOnce() -> bool,
+    ) -> Option<Response> {
+        let (head, body) = reply.into_parts();
+        let body = match body {
+            ProxyBody::Stream(chunks) if fields::length(&head.headers) > Some(LONG_BYTES) => {
+                let (weight, refusal) = (self.weight(read), CancellationToken::new());
+                let mut share = self.stalled_by_publisher.open(read.publisher.everything());
+                self.turn_away_if_full(
+                    &self.stalls.enter(peer, weight, refusal.clone()),
+                    &mut share,
+                    weight,
+                    &refusal,
+                );
+                (!refusal.is_cancelled() && has_spare()).then_some(())?;
+                ProxyBody::Stream(self.watch(peer, read, chunks, Some(self.room_bytes.load(Relaxed))))
+            }
+            body => self.watch_reply(peer, read, body),
+        };
+        Some(Response::from_parts(head, body))
+    }
+
     pub fn watch_chunks(self: &Arc<Self>, peer: SocketAddr, read: &ReaderRequest, chunks: Chunks) -> Chunks {
+        self.watch(peer, read, chunks, None)
+    }
+
+    /// A reply that was admitted into a room of some size gives way only if its client is greedy by that size.
+    fn watch(
+        self: &Arc<Self>,
+        peer: SocketAddr,
+        read: &ReaderRequest,
+        chunks: Chunks,
+        admitted_into: Option<usize>,
+    ) -> Chunks {
         struct ReplySource {
             chunks: Chunks,
             awaits_origin: bool,
@@ -137,7 +181,15 @@ impl SlowReaders {
             while end.run_until_cancelled(sleep(GRACE)).await.is_some() {
                 if watched.upgrade().is_some_and(|source| !source.lock().awaits_origin) {
                     let stall = readers.stall(peer, weight, end.clone());
-                    readers.turn_away_if_full(&stall, &mut share, weight, &end);
+                    if let Some(room_bytes) = admitted_into {
+                        stall.give_way_beyond(
+                            room_bytes.max(readers.room_bytes.load(Relaxed)) / 3,
+                            usize::MAX,
+                        );
+                        share.overdraw(weight);
+                    } else {
+                        readers.turn_away_if_full(&stall, &mut share, weight, &end);
+                    }
                     end.cancelled().await;
                 }
             }

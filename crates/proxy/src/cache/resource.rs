@@ -33,6 +33,8 @@ pub struct Unshared {
     pub stamp: Stamp,
     /// A reply to credentials tells nothing of what guests will get.
     pub had_credentials: bool,
+    /// It may have been for one reader, so others still ask for the whole page. They only do not wait for each other.
+    pub is_refusal: bool,
 }
 
 fn hides(newer: &Object, older: &Object) -> bool {
@@ -88,11 +90,12 @@ impl Resource {
 
     /// Whether a shield should fetch the page whole. Even an old mark shows that this may be in vain.
     pub fn lacks_page(&self) -> bool {
-        self.is_missing && self.unshared.is_none()
+        self.is_missing && self.unshared.as_ref().is_none_or(|mark| mark.is_refusal)
     }
 
-    pub fn is_unshared(&self, request: &HeaderMap, now: Time) -> bool {
-        self.unshared.as_ref().is_some_and(|mark| {
+    /// The mark, if it holds for this request.
+    pub fn unshared(&self, request: &HeaderMap, now: Time) -> Option<&Unshared> {
+        self.unshared.as_deref().filter(|mark| {
             now < mark.until
                 && mark.stamp.may_store()
                 && (!mark.had_credentials || credentials::are_in(request))

@@ -42,6 +42,9 @@ use crate::shares::Shares;
 /// An unwanted body up to this size costs less to read than a new connection would.
 const MAX_DISCARDED_BYTES: usize = 64 << 10;
 
+/// Long downloads leave one part in this many of a publisher's share for its other requests.
+const SPARE_PARTS: usize = 32;
+
 /// An origin's reply, with a valid `Date` and without hop-by-hop headers.
 pub struct OriginReply {
     /// The far end of its connection.
@@ -100,6 +103,14 @@ impl OriginClient {
     /// Sets the memory for requests in progress.
     pub fn resize(&self, bytes: usize) {
         self.connections.memory.resize(bytes);
+    }
+
+    /// Whether the request's publisher could make a few more, beyond those that it has in progress.
+    pub fn has_spare(&self, read: &ReaderRequest) -> bool {
+        let publisher = read.publisher.everything();
+        [&self.slots, &self.connections.memory]
+            .iter()
+            .all(|pool| pool.open(publisher).has_room(pool.held_by(&publisher).div_ceil(SPARE_PARTS)))
     }
 
     /// Whether connections to the request's origin have stopped opening.

@@ -3,8 +3,9 @@
 use std::time::SystemTime;
 
 use http::header::{
-    AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, COOKIE, EXPIRES, PRAGMA,
-    PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, SET_COOKIE, TE, TRAILER, TRANSFER_ENCODING, UPGRADE, VARY,
+    AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, CONTENT_LENGTH, COOKIE, EXPIRES,
+    PRAGMA, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, SET_COOKIE, TE, TRAILER, TRANSFER_ENCODING, UPGRADE,
+    VARY,
 };
 use http::{HeaderMap, HeaderName, HeaderValue};
 use larkspur_keys::Tag;
@@ -52,6 +53,10 @@ pub fn separator(name: &HeaderName) -> &'static [u8] {
 
 pub fn date(headers: &HeaderMap, name: HeaderName) -> Option<SystemTime> {
     httpdate::parse_http_date(single(headers, name)?.to_str().ok()?).ok()
+}
+
+pub fn length(headers: &HeaderMap) -> Option<u64> {
+    number(headers.get(CONTENT_LENGTH)?.as_bytes())
 }
 
 /// `None` if the header is absent or repeated.

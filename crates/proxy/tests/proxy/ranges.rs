@@ -1,7 +1,10 @@
 //! Ranges of pages that the edge does not have.
 
+use std::time::Duration;
+
 use larkspur_proxy::EdgeSettings;
 use tokio::io::AsyncReadExt;
+use tokio::time::sleep;
 
 use crate::outages::answer_all;
 use crate::rig::{FRESH, Rig, patient};
@@ -20,9 +23,10 @@ const DOWNLOAD: &str = "Cache-Control: private\nAccept-Ranges: bytes\nETag: \"1\
 
 #[tokio::test]
 async fn nor_does_a_request_for_the_end_of_a_file_or_a_resumed_download() {
-    for request in ["Range: bytes=-2", "Range: bytes=2-\nIf-Range: \"1\""] {
+    let (end, resume) = ("Range: bytes=-2", "Range: bytes=2-\nIf-Range: \"1\"");
+    for (request, headers) in [(end, "Cache-Control: private"), (end, DOWNLOAD), (resume, DOWNLOAD)] {
         let rig = Rig::with(patient()).await;
-        let (got, _) = rig.read(request, "/", 200, DOWNLOAD).await;
+        let (got, _) = rig.read(request, "/", 200, headers).await;
         assert_eq!(rig.metric("origin_requests"), 1, "the edge has used up the link");
         assert_eq!((got.status, &got.body[..]), (206, &b"ad"[..]));
     }
@@ -58,6 +62,24 @@ async fn a_resume_of_another_version_gets_the_whole_file_though_its_link_is_used
     rig.asked().await.reply(200, DOWNLOAD, "film").await;
     let got = answer_all(&rig, vec![reader], 410, "").await.remove(0);
     assert_eq!((got.status, &got.body[..]), (200, &b"film"[..]));
+}
+
+#[tokio::test]
+async fn a_link_that_works_once_is_not_lost_to_an_origin_that_is_slow_to_refuse() {
+    let resume = async |file: String, latency, refusal_latency| {
+        let rig = Rig::with(patient()).await;
+        let (reader, first) = (rig.send("GET", "/", "Range: bytes=2-\nIf-Range: \"0\""), rig.asked().await);
+        sleep(Duration::from_secs(latency)).await;
+        let sent = file.clone();
+        tokio::spawn(async move { first.reply(200, DOWNLOAD, &sent).await });
+        let second = rig.asked().await;
+        sleep(Duration::from_secs(refusal_latency)).await;
+        second.reply(410, "", "").await;
+        let got = reader.await.unwrap();
+        (got.status, got.body == file)
+    };
+    let got = tokio::join!(resume("film".into(), 0, 4), resume("x".repeat(2 << 20), 6, 3));
+    assert_eq!(got, ((200, true), (200, true)));
 }
 
 #[tokio::test]
@@ -142,7 +164,7 @@ async fn further_ranges_go_to_the_origin_once_a_body_has_given_way_to_another() 
     }
     // The edge hangs up at the first byte that comes after its reader has gone.
     while tokio::io::AsyncWriteExt::write_all(&mut origins[1].stream, b"x").await.is_ok() {
-        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        sleep(Duration::from_millis(2)).await;
     }
     assert!(rig.read("Range: bytes=2-3", "/second", 206, FRESH).await.1.unwrap().contains("range"));
 }

@@ -6,6 +6,7 @@ use larkspur_proxy::EdgeSettings;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::outages::answer_all;
 use crate::rig::{DATED, FRESH, Got, Rig, patient, tag, until};
 
 #[tokio::test]
@@ -47,6 +48,26 @@ async fn one_readers_403_leaves_the_copy_that_stands_in_for_an_error() {
     rig.miss("/", "Cache-Control: max-age=10, stale-if-error=3600\nAge: 20", "old").await;
     assert_eq!(rig.read("User-Agent: crawler", "/", 403, "").await.0.status, 403);
     assert_eq!(rig.read("User-Agent: browser", "/", 503, "").await.0.body, "old", "the stale copy is gone");
+}
+
+#[tokio::test]
+async fn readers_stop_waiting_for_each_others_403_and_the_page_is_stored_once_it_comes() {
+    let rig = Rig::with(patient()).await;
+    let first = vec![rig.get("/"), rig.get("/")];
+    rig.until_forwarded(2).await;
+    answer_all(&rig, first, 403, "").await;
+    let readers = try_join_all([0, 1].map(|_| rig.send("GET", "/", "Range: bytes=1-")));
+    for asked in [rig.asked().await, rig.asked().await] {
+        assert!(!asked.head.contains("range"));
+        asked.reply(200, FRESH, "page").await;
+    }
+    assert!(readers.await.unwrap().iter().all(|got| got.body == "age"));
+    rig.hit("/").await;
+    rig.purge(tag("t"), false);
+    let (later, requests) = (vec![rig.get("/"), rig.get("/")], rig.metric("origin_requests"));
+    rig.until_forwarded(6).await;
+    answer_all(&rig, later, 200, FRESH).await;
+    assert_eq!(rig.metric("origin_requests"), requests + 1);
 }
 
 #[tokio::test]
@@ -142,4 +163,26 @@ async fn an_origins_errors_are_counted() {
         rig.read("", &format!("/{status}"), status, "").await;
     }
     assert_eq!(rig.metric("origin_errors"), 2);
+}
+
+#[tokio::test]
+async fn no_304_or_head_comes_from_a_body_that_may_yet_end_with_a_purged_tag() {
+    let join = async |(method, request), end: Option<&str>| {
+        let rig = Rig::with(patient()).await;
+        let (first, mut origin) = (rig.stream("/"), rig.asked().await);
+        origin.start(200, "Cache-Control: max-age=3600\nETag: \"old\"\nTransfer-Encoding: chunked").await;
+        let _first = first.await.unwrap();
+        rig.purge(tag("late"), false);
+        let joiner = rig.send(method, "/", request);
+        until(|| rig.metric("cache_hits") == 1).await;
+        if let Some(trailer) = end {
+            origin.write(&format!("0\r\n{trailer}\r\n")).await;
+        }
+        answer_all(&rig, vec![joiner], 200, "ETag: \"new\"").await[0].header("etag").to_owned()
+    };
+    for request in [("GET", "If-None-Match: \"old\""), ("HEAD", "")] {
+        let purged = Some("Surrogate-Key: late\r\n");
+        let got = tokio::join!(join(request, purged), join(request, None), join(request, Some("")));
+        assert_eq!(<[_; 3]>::from(got), ["\"new\"", "\"new\"", "\"old\""], "{request:?}");
+    }
 }

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use http::Request;
+use futures_util::future::join_all;
+use http::{Request, Response};
 use larkspur_proxy::EdgeSettings;
 use tokio::io::AsyncBufReadExt;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use crate::connections::{plain_http2, send};
-use crate::rig::{FRESH, Rig, patient};
+use crate::rig::{Asked, FRESH, Rig, patient};
+
+const FILE_BYTES: usize = 2 << 20;
 
 #[tokio::test]
 async fn a_post_invalidates_its_page_though_its_reader_has_left() {
@@ -76,7 +80,7 @@ async fn a_client_that_leaves_many_posts_is_refused_more_and_misses_go_on() {
 async fn one_connections_unread_replies_give_up_their_fetches() {
     for method in ["GET", "POST"] {
         let rig = Rig::with(EdgeSettings { max_fetches: 30, ..EdgeSettings::default() }).await;
-        let socket = tokio::net::TcpStream::connect(rig.edge).await.unwrap();
+        let socket = TcpStream::connect(rig.edge).await.unwrap();
         let handshake =
             h2::client::Builder::new().initial_window_size(1).handshake::<_, bytes::Bytes>(socket);
         let (mut greedy, connection) = handshake.await.unwrap();
@@ -99,30 +103,76 @@ async fn one_connections_unread_replies_give_up_their_fetches() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "the download goes on")]
-async fn known_issue_a_paused_private_download_is_cut_off_if_memory_runs_short() {
+/// Begins a private download from `127.0.0.HOST`. Its reply has the head, and the origin has sent none of the body.
+async fn begin_download(rig: &Rig, host: u8, page: u8) -> (Response<h2::RecvStream>, Asked<TcpStream>) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+    let (mut reader, connection) =
+        h2::client::handshake(socket.connect(rig.edge).await.unwrap()).await.unwrap();
+    tokio::spawn(connection);
+    let request = Request::get(format!("http://p0.example/{page}")).body(()).unwrap();
+    let (reply, mut origin) = (reader.send_request(request, true).unwrap().0, rig.asked().await);
+    origin.start(200, &format!("Cache-Control: private\nContent-Length: {FILE_BYTES}")).await;
+    (reply.await.unwrap(), origin)
+}
+
+fn send_file(mut origin: Asked<TcpStream>) {
+    tokio::spawn(async move { origin.write(&"x".repeat(FILE_BYTES)).await });
+}
+
+async fn finish_download(mut reply: Response<h2::RecvStream>) {
+    let body = reply.body_mut();
+    while let Some(chunk) = body.data().await {
+        body.flow_control().release_capacity(chunk.expect("the download goes on").len()).unwrap();
+    }
+}
+
+/// Downloads begin, and only then pause. `host` gives each one's address. Returns how many were not refused.
+async fn pause_while_memory_runs_short(downloads: u8, host: fn(u8) -> u8) -> usize {
     let rig = Rig::with(EdgeSettings { max_fetches: 30, ..patient() }).await;
-    let (file, mut paused) = ("x".repeat(2 << 20), Vec::new());
-    for page in 0..15 {
-        let socket = tokio::net::TcpStream::connect(rig.edge).await.unwrap();
-        let (mut reader, connection) = h2::client::handshake(socket).await.unwrap();
-        tokio::spawn(connection);
-        let request = Request::get(format!("http://p0.example/{page}")).body(()).unwrap();
-        let (reply, _) = reader.send_request(request, true).unwrap();
-        let (asked, file) = (rig.asked().await, file.clone());
-        tokio::spawn(async move { asked.reply(200, "Cache-Control: private", &file).await });
-        paused.extend(Some(reply.await.unwrap()).filter(|reply| reply.status() != 503));
+    let mut begun = Vec::new();
+    for page in 0..downloads {
+        begun.extend(Some(begin_download(&rig, host(page), page).await).filter(|it| it.0.status() != 503));
     }
     rig.proxy.fit(usize::MAX);
-    // The edge looks for unread replies four times in this pause.
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (paused, origins): (Vec<_>, Vec<_>) = begun.into_iter().unzip();
+    origins.into_iter().for_each(send_file);
+    // The edge looks for unread replies eight times in this pause.
+    tokio::time::sleep(Duration::from_secs(2)).await;
     rig.proxy.fit(0);
     rig.miss("/", FRESH, "page").await;
-    for body in paused.iter_mut().map(|reply| reply.body_mut()) {
-        while let Some(chunk) = body.data().await {
-            body.flow_control().release_capacity(chunk.expect("the download goes on").len()).unwrap();
-        }
+    join_all(paused.into_iter().map(finish_download)).await.len()
+}
+
+#[tokio::test]
+async fn a_long_private_download_is_refused_before_its_head_or_may_pause_even_if_memory_runs_short() {
+    let (crowd, one_address) = tokio::join!(
+        pause_while_memory_runs_short(15, |page| 2 + page),
+        pause_while_memory_runs_short(10, |_| 1)
+    );
+    assert_eq!((crowd, one_address), (14, 10));
+}
+
+/// One address may not hold so much, and nothing showed at their heads that these would pause.
+#[tokio::test]
+#[should_panic(expected = "the download goes on")]
+async fn known_issue_many_downloads_of_one_address_are_cut_off_if_they_pause_together() {
+    pause_while_memory_runs_short(15, |_| 1).await;
+}
+
+#[tokio::test]
+async fn downloads_that_wait_for_their_origin_give_way_to_none_that_pauses() {
+    let (rig, mut prompt) = (Rig::with(EdgeSettings { max_fetches: 60, ..patient() }).await, Vec::new());
+    for page in 0..27 {
+        prompt.push(begin_download(&rig, 1, page).await);
     }
-    assert!((10..15).contains(&paused.len()), "{} have begun", paused.len());
+    let (paused, origin) = begin_download(&rig, 2, 27).await;
+    send_file(origin);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    for (reply, origin) in prompt {
+        assert_eq!(reply.status(), 200);
+        send_file(origin);
+        finish_download(reply).await;
+    }
+    finish_download(paused).await;
 }

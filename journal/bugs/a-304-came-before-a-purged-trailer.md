@@ -1,0 +1,13 @@
+# A 304 came before a purged trailer
+
+**Found by** a model tester of the caches.
+
+**How it showed.** A page was still arriving at a built-in edge, and its tag came in an unannounced trailer. After that tag's purge was `done`, a browser that had the old page got 304, and a `HEAD` got the old `ETag`.
+
+**Cause.** A reader who joins such a body is protected only by its breaking off. These replies have no body.
+
+**Fix.** If the body has no stated length, a reply without it waits for its end. If the copy is not kept, or after 2 s, the reader asks the origin alone.
+
+**Cost.** That wait and that request, only while a page with no length is arriving. Such a read is counted as a hit as well.
+
+**Test.** `no_304_or_head_comes_from_a_body_…` in `crates/proxy/tests/proxy/sharing.rs`.
