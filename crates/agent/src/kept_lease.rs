@@ -27,8 +27,9 @@ use crate::origin_lease::OriginLease;
 
 /// Within one page, so that a process which is killed has written all of it or none.
 const RECORD_BYTES: usize = 256;
-/// After writing the table, its thread rests this many times as long.
-const REST_FACTOR: u32 = 200;
+/// Writes of the table are paced by its size. A slow disk must not add to the time in which a crash loses the newest.
+const WRITTEN_BYTES_PER_S: f64 = 1e6;
+const SHORTEST_REST: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Record {
@@ -82,9 +83,8 @@ impl KeptLease {
         let end_ns = if off_for < LEASE_BORROWED_WITHIN { last.end_ns.saturating_sub(lost_ns) } else { 0 };
         let (table_path, (tables, queue)) = (lock.with_added_extension("table"), mpsc::channel());
         let written = table_path.clone();
-        std::thread::Builder::new()
-            .name("kept-table".into())
-            .spawn(move || write_tables(&written, &queue))?;
+        let write = move |bytes: &[u8]| files::replace(&written, bytes, files::PRIVATE);
+        std::thread::Builder::new().name("kept-table".into()).spawn(move || write_tables(&queue, write))?;
         let kept = Self {
             record: Record { incarnation, end_ns, wall_offset_ns, ..last },
             file: (path.into(), file),
@@ -187,22 +187,23 @@ fn checksum(network: u64, version: u64, snapshot: &[u8]) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((network, version, snapshot))
 }
 
-fn write_tables(path: &Path, queue: &mpsc::Receiver<(u64, Arc<Publishers>)>) {
+fn write_tables(queue: &mpsc::Receiver<(u64, Arc<Publishers>)>, write: impl Fn(&[u8]) -> Result<()>) {
     let mut rests_until = Instant::now();
     while let Ok(mut newest) = queue.recv() {
         while let Ok(newer) = queue.recv_timeout(rests_until.saturating_duration_since(Instant::now())) {
             newest = newer;
         }
-        let (began, (network, table)) = (Instant::now(), newest);
+        let (network, table) = newest;
         let (version, snapshot) = (table.version(), table.snapshot().public);
         let head = [network, version, checksum(network, version, &snapshot)].map(u64::to_le_bytes);
-        if let Err(error) = files::replace(path, &[head.as_flattened(), &snapshot].concat(), files::PRIVATE) {
+        if let Err(error) = write(&[head.as_flattened(), &snapshot].concat()) {
             tracing::warn!(
                 error = format!("{error:#}"),
                 "after a crash in a split, this edge will answer 503"
             );
         }
-        rests_until = Instant::now() + (began.elapsed() * REST_FACTOR).min(Duration::from_secs(60));
+        let rest = Duration::from_secs_f64(snapshot.len() as f64 / WRITTEN_BYTES_PER_S);
+        rests_until = Instant::now() + rest.max(SHORTEST_REST);
     }
 }
 
@@ -246,6 +247,20 @@ mod tests {
             next.borrow(&LivePublishers::default());
             next.discard();
             assert_eq!(next.lease.is_valid(clock.now()), is_valid, "{case:?}");
+        }
+    }
+
+    #[test]
+    fn a_slow_write_does_not_put_off_the_next_table() {
+        let ((tables, queue), (done, written)) = (mpsc::channel(), mpsc::channel());
+        let write_slowly = move |_: &[u8]| {
+            std::thread::sleep(Duration::from_millis(300));
+            Ok(done.send(())?)
+        };
+        std::thread::spawn(move || write_tables(&queue, write_slowly));
+        for version in 1..=2 {
+            tables.send((7, Publishers::from_snapshot(version, &[], &[]).unwrap().into())).unwrap();
+            written.recv_timeout(Duration::from_secs(30)).unwrap();
         }
     }
 

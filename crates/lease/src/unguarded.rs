@@ -22,13 +22,15 @@ const REPEAT_INTERVAL: Duration = ABOUT_INTERVAL.checked_div(4).expect("that is 
 const REPEATS_AT_ONCE: usize = 4;
 /// Of one server. A repeat of an older one only holds receipts until that server is heard again.
 const MAX_ENDED: usize = 8;
+/// Of one server. The rest keep receipts open if one is dropped.
+const MAX_HOLDS: usize = 32;
 
 struct Hold {
     last_word: Sighting,
     heard: Time,
     /// When the other intakes last heard of it.
     told: Time,
-    /// Another process of its server has spoken since, and reports the cache itself if need be.
+    /// Another process of its server has found the cache guarded, or has taken the hold over from this one.
     is_succeeded: bool,
 }
 
@@ -69,7 +71,8 @@ impl Unguarded {
             if holder == incarnation {
                 ends = !is_unguarded && sent > hold.last_word.nonce.sent;
             } else {
-                hold.is_succeeded |= hold.last_word.about.ended != Some(incarnation);
+                // A report of an unguarded cache may be a repeat of a much older process's, so it shows nothing of the others.
+                hold.is_succeeded |= !is_unguarded && hold.last_word.about.ended != Some(incarnation);
             }
         }
         if ends {
@@ -80,8 +83,18 @@ impl Unguarded {
 
     /// Takes a process's newest ask, which reports an unguarded cache.
     pub fn hold(&mut self, now: Time, last_word: Sighting) {
-        let process = (last_word.edge, last_word.nonce.incarnation);
-        self.holds.insert(process, Hold { last_word, heard: now, told: now, is_succeeded: false });
+        let (edge, incarnation) = (last_word.edge, last_word.nonce.incarnation);
+        if let Some(former) = last_word.about.ended.and_then(|ended| self.holds.get_mut(&(edge, ended))) {
+            former.is_succeeded = true;
+        }
+        self.holds
+            .insert((edge, incarnation), Hold { last_word, heard: now, told: now, is_succeeded: false });
+        let of_server = self.holds.range((edge, 0)..=(edge, u64::MAX));
+        if of_server.clone().count() > MAX_HOLDS
+            && let Some((&oldest, _)) = of_server.min_by_key(|(_, hold)| hold.heard)
+        {
+            self.holds.remove(&oldest);
+        }
     }
 
     fn end(&mut self, edge: EdgeId, last: Nonce) {

@@ -441,6 +441,37 @@ fn an_intake_that_was_away_when_a_hold_ended_does_not_bring_it_back() {
 }
 
 #[test]
+fn a_former_agents_hold_that_an_intake_brings_back_does_not_end_the_present_one() {
+    let mut net = Net::new(3);
+    let edge = add_unguarded_cache(&mut net);
+    net.run(secs(2));
+    let outdated = net[0].intake().unwrap().holds();
+    net.crash(0);
+    for _ in 0..2 {
+        net.restart(edge);
+        net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+        net.run(secs(11));
+    }
+    net.crash(edge);
+    // This intake learns of the present hold again, but not that the former one has ended.
+    net.restart(1);
+    net.run(secs(12));
+    net.hold_if(|packet| packet.to == 0);
+    net.restart(0);
+    net.with_intake(0, |intake, _, _| intake.recall_holds(outdated));
+    net.run(secs(1));
+    net.heal();
+    net.run(secs(10));
+    let purge = saved_purge(&mut net);
+    net.run(secs(15));
+    for intake in 0..3 {
+        assert!(!net.with_intake(intake, |intake, now, _| intake.receipt(now, purge, None, 0)).done);
+    }
+    net.restart(edge);
+    net.run_until(secs(15), |net| !is_held(net, purge));
+}
+
+#[test]
 fn it_outlasts_a_restart_of_its_agent_and_late_asks_of_the_former_process() {
     let mut net = Net::new(3);
     let edge = add_unguarded_cache(&mut net);
