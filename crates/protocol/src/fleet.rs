@@ -22,7 +22,7 @@ use larkspur_wire::{
     ANY_TABLE, About, Departure, HolderId, Nonce, OriginHolder, PURGES_LATE, Sighting, Symptom,
 };
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use self::hearing::Hearing;
 use self::lag::Lag;
@@ -111,6 +111,14 @@ pub struct SilentServers {
     servers: Vec<SilentServer>,
     /// How many it knows, silent or not.
     known: u32,
+    /// Agents that said goodbye while their caches ran.
+    #[serde(deserialize_with = "none_if_missing")]
+    stopped_agents: Vec<SilentServer>,
+}
+
+/// The message of release 0.5.0 ends before this field, and that release does not read on to it.
+fn none_if_missing<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<SilentServer>, D::Error> {
+    Ok(Vec::deserialize(field).unwrap_or_default())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -250,8 +258,12 @@ impl Fleet {
     }
 
     pub fn silent(&self, now: Time) -> SilentServers {
-        let servers = self.unexplained(now).map(|(&edge, it)| it.last_word(now, edge)).collect();
-        SilentServers { servers, known: self.count() as u32 }
+        let last_word = |(&edge, server): (&EdgeId, &KnownServer)| server.last_word(now, edge);
+        SilentServers {
+            servers: self.unexplained(now).map(last_word).collect(),
+            known: self.count() as u32,
+            stopped_agents: self.absent_for(|why| why == Absence::AgentStopped).map(last_word).collect(),
+        }
     }
 
     pub fn hears(&self, now: Time, (edge, incarnation): HolderId) -> bool {
@@ -288,10 +300,21 @@ impl Fleet {
     }
 
     /// The silence keeps its length, so that every intake forgets the server at the same time.
-    pub fn recall(&mut self, now: Time, silent: SilentServers, is_revoked: impl Fn(&EdgeId) -> bool) {
+    pub fn recall(
+        &mut self,
+        now: Time,
+        silent: SilentServers,
+        is_revoked: impl Fn(&EdgeId) -> bool,
+        is_given_up: impl Fn(HolderId) -> bool,
+    ) {
         self.others_known = silent.known;
         for server in silent.servers.into_iter().filter(|server| !is_revoked(&server.edge)) {
             self.recall_one(now, server);
+        }
+        for agent in silent.stopped_agents {
+            if !is_revoked(&agent.edge) && !is_given_up((agent.edge, agent.nonce.incarnation)) {
+                self.recall_stopped_agent(now, agent);
+            }
         }
     }
 

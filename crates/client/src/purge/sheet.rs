@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io::Read;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use csv::{ReaderBuilder, StringRecord};
 
@@ -84,19 +84,28 @@ pub fn key_column(text: &str, kind: GivenKind) -> Result<Vec<Cell>> {
         _ => !first[column].contains(['.', '/']),
     };
     // With no heading, what looks like further columns may be the rest of a URL. A program that quotes would have quoted
-    // a comma, but a semicolon may be no delimiter to it.
+    // a comma, but a semicolon may be no delimiter to it, unless one comes before a quoted cell.
     let may_be_one_column = !has_heading
         && kind == GivenKind::Url
         && column == 0
-        && (delimiter == b';' || delimiter == b',' && !text.contains('"'));
+        && (delimiter == b';' && !text.contains(";\"") || delimiter == b',' && !text.contains('"'));
     let start = |row: &StringRecord| row.position().map_or(0, |position| position.byte() as usize);
     // These rows have been read once without an error.
     let untrimmed = HashMap::<_, _>::from_iter(
         records(text.as_bytes(), delimiter).flatten().map(|row| (start(&row), row)),
     );
     let cell = |row: &StringRecord| {
-        let whole = may_be_one_column.then(|| unquoted_cells(&text[start(row)..])).flatten();
-        Cell { line: line(row), text: trimmed(whole.unwrap_or(&untrimmed[&start(row)][column]), kind).into() }
+        let own = &untrimmed[&start(row)][column];
+        let whole =
+            (may_be_one_column && has_path(own)).then(|| unquoted_cells(&text[start(row)..])).flatten();
+        // As a wildcard, the star of `Ritz 5*` would empty the page's whole folder.
+        let rest = whole.and_then(|whole| whole.strip_prefix(own.trim_start())).unwrap_or_default();
+        ensure!(
+            !rest.split_once(' ').is_some_and(|(_, words)| words.contains('*')),
+            "line {}: cannot tell whether {rest:?} is part of its URL: give the column of URLs the heading \"url\"",
+            line(row)
+        );
+        Ok(Cell { line: line(row), text: trimmed(whole.unwrap_or(own), kind).into() })
     };
     let (full, empty): (Vec<_>, Vec<_>) =
         rows[usize::from(has_heading)..].iter().partition(|row| !row[column].is_empty());
@@ -110,7 +119,12 @@ pub fn key_column(text: &str, kind: GivenKind) -> Result<Vec<Cell>> {
             );
         }
     }
-    Ok(full.into_iter().map(cell).collect())
+    full.into_iter().map(cell).collect()
+}
+
+/// A host's name has no delimiter in it.
+fn has_path(url: &str) -> bool {
+    url.split_once("://").map_or(url, |(_, rest)| rest).contains(['/', '?'])
 }
 
 /// The first line as it was written, up to any quoted cell. `None` if it begins with one.

@@ -17,8 +17,12 @@ use crate::meaning::{self, LiteralKind};
 const DEFAULT_PAGE: usize = 100;
 /// A larger number is of milliseconds.
 const MAX_UNIX_SECONDS: f64 = 1e11;
-/// No publisher has this ID, so nobody gets a receipt for what is issued to it. That would say `done` of a lost purge.
-const NOBODY: &str = "/";
+
+/// Whom the ID of a refused request is issued to. No publisher's ID has a slash, so nobody gets a receipt for it.
+/// That would say `done` of a lost purge.
+fn when_refused(publisher: &str) -> String {
+    format!("/{publisher}")
+}
 
 /// How far each publisher's hard and soft purges were done at one moment.
 pub(super) struct DoneSoFar {
@@ -111,7 +115,11 @@ impl History {
         asker: Option<&Caller>,
         text: &str,
     ) -> Result<PurgeListing, ApiError> {
-        let is_issued = |network, publisher: &str| self.ids.verify(network, publisher, text).is_some();
+        let id = parse_id(text).ok_or(ApiError::NO_SUCH_PURGE)?;
+        let is_issued = |network, publisher: &str| {
+            let verify = |holder: &str| self.ids.verify(network, holder, text).is_some();
+            verify(publisher) || id.frames == 0 && verify(&when_refused(publisher))
+        };
         let network = self.recorder.network();
         let publisher = publisher.or_else(|| {
             let table = self.publishers.current();
@@ -122,13 +130,12 @@ impl History {
                 .find(|id| is_issued(network, id))
                 .cloned()
         });
-        let id = parse_id(text).ok_or(ApiError::NO_SUCH_PURGE)?;
         let publisher = publisher.ok_or(ApiError::NotFound(
             "no known publisher was given that ID; if it is from before a restore or an upgrade, name its publisher",
         ))?;
         // Only its record can show that an ID is from before a restore.
         let found = self.find(&publisher, id, |network| is_issued(network, &publisher)).await?;
-        if found.is_none() && !is_issued(network, &publisher) {
+        if found.is_none() && self.ids.verify(network, &publisher, text).is_none() {
             return Err(ApiError::NO_SUCH_PURGE);
         }
         let mut found = found.ok_or(ApiError::NotFound(
@@ -176,7 +183,10 @@ impl History {
                 if is_former { done.iter().any(|it| it.0 > 0) } else { id.is_within(done) }
             });
             ListedPurge {
-                id: self.ids.issue(network, if acknowledged { &request.publisher } else { NOBODY }, id),
+                id: match acknowledged {
+                    true => self.ids.issue(network, &request.publisher, id),
+                    false => self.ids.issue(network, &when_refused(&request.publisher), id),
+                },
                 at: timestamp(record.spot.at_ms),
                 acknowledged,
                 done: acknowledged && (done_ms.is_some() || is_done),
@@ -197,7 +207,11 @@ impl History {
             next: next.map(hex::encode),
             kept_since: timestamp(outcome.kept_since_ms),
             complete: outcome.doubts.is_empty(),
-            warnings: outcome.doubts.into_iter().map(|doubt| self.word(roster, doubt)).collect(),
+            warnings: outcome
+                .doubts
+                .into_iter()
+                .map(|doubt| word(roster, doubt, |stream, at_ms| self.city(roster, stream, at_ms)))
+                .collect(),
         }
     }
 
@@ -205,51 +219,56 @@ impl History {
         let present = || roster.members.get(usize::from(stream)).map(|member| member.city.clone());
         self.recorder.city(stream, at_ms).or_else(present).unwrap_or_default()
     }
+}
 
-    fn word(&self, roster: &Roster, doubt: Incompleteness) -> String {
-        let city_before = |stream, at_ms: u64| self.city(roster, stream, at_ms.saturating_sub(1));
-        match doubt {
-            Incompleteness::Silent { stream, has_copy: true } => format!(
-                "the intake in {} did not answer, so the latest purges that it took may be missing",
-                roster.members[usize::from(stream)].city
-            ),
-            Incompleteness::Silent { stream, has_copy: false } => format!(
-                "the intake in {} did not answer, and no copy of its history is at hand, so all that it took is missing",
-                roster.members[usize::from(stream)].city
-            ),
-            Incompleteness::Crashed { stream, restarted } => format!(
-                "the intake in {} failed, and was back at {}; the last purges that it took before that may be missing",
-                city_before(stream, restarted),
-                timestamp(restarted)
-            ),
-            Incompleteness::Removed { stream, removed } => format!(
-                "the intake in {} was removed at {} without handing its history over; the last purges that it took may be missing",
-                city_before(stream, removed),
-                timestamp(removed)
-            ),
-            Incompleteness::Missing { stream, first, last } => format!(
-                "no intake has a record of what the one in {} took {}, since it was lost or never written",
-                city_before(stream, last),
-                match first {
-                    0 => format!("before {}", timestamp(last)),
-                    _ => format!("at times from {} to {}", timestamp(first), timestamp(last)),
-                }
-            ),
-            Incompleteness::Restored { began } => format!(
-                "the network was restored from a backup, and any purges from before {} are missing",
-                timestamp(began)
-            ),
-            Incompleteness::Dropped { first, last } => format!(
-                "some purges from {} to {} were dropped from the history for lack of room",
-                timestamp(first),
-                timestamp(last)
-            ),
-            Incompleteness::Abridged { first, last } => format!(
-                "some requests from {} to {} were too long to keep whole, and may match",
-                timestamp(first),
-                timestamp(last)
-            ),
-        }
+fn word(roster: &Roster, doubt: Incompleteness, city_at: impl Fn(u8, u64) -> String) -> String {
+    let city_before = |stream, at_ms: u64| city_at(stream, at_ms.saturating_sub(1));
+    // `roster` may be from before the search, and so lack an intake that has been added since.
+    let present_city = |stream: u8| match roster.members.get(usize::from(stream)) {
+        Some(member) => member.city.clone(),
+        None => "a city that was just added".into(),
+    };
+    match doubt {
+        Incompleteness::Silent { stream, has_copy: true } => format!(
+            "the intake in {} did not answer, so the latest purges that it took may be missing",
+            present_city(stream)
+        ),
+        Incompleteness::Silent { stream, has_copy: false } => format!(
+            "the intake in {} did not answer, and no copy of its history is at hand, so all that it took is missing",
+            present_city(stream)
+        ),
+        Incompleteness::Crashed { stream, restarted } => format!(
+            "the intake in {} failed, and was back at {}; the last purges that it took before that may be missing",
+            city_before(stream, restarted),
+            timestamp(restarted)
+        ),
+        Incompleteness::Removed { stream, removed } => format!(
+            "the intake in {} was removed at {} without handing its history over; the last purges that it took may be missing",
+            city_before(stream, removed),
+            timestamp(removed)
+        ),
+        Incompleteness::Missing { stream, first, last } => format!(
+            "no intake has a record of what the one in {} took {}, since it was lost or never written",
+            city_before(stream, last),
+            match first {
+                0 => format!("before {}", timestamp(last)),
+                _ => format!("at times from {} to {}", timestamp(first), timestamp(last)),
+            }
+        ),
+        Incompleteness::Restored { began } => format!(
+            "the network was restored from a backup, and any purges from before {} are missing",
+            timestamp(began)
+        ),
+        Incompleteness::Dropped { first, last } => format!(
+            "some purges from {} to {} were dropped from the history for lack of room",
+            timestamp(first),
+            timestamp(last)
+        ),
+        Incompleteness::Abridged { first, last } => format!(
+            "some requests from {} to {} were too long to keep whole, and may match",
+            timestamp(first),
+            timestamp(last)
+        ),
     }
 }
 
@@ -283,4 +302,21 @@ fn parse_time(text: &str, now_ms: u64) -> Result<u64, ApiError> {
         let forms = "2027-01-06T09:30:00Z, a date, seconds since 1970, or an age such as 15m";
         ApiError::BadRequest(format!("cannot read the time {}; write it as {forms}", quote(text)))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_intake_that_was_added_during_the_search_is_owned_up_to() {
+        let roster = Roster::founding([("lima".into(), ([127, 0, 0, 1], 7400).into())]);
+        for (stream, place) in [(0, "in lima did not"), (1, "just added did not")] {
+            for has_copy in [false, true] {
+                let warning =
+                    word(&roster, Incompleteness::Silent { stream, has_copy }, |_, _| String::new());
+                assert!(warning.contains(place), "{warning}");
+            }
+        }
+    }
 }

@@ -148,12 +148,15 @@ fn names(pattern: &[u8]) -> Option<Option<Vec<String>>> {
         };
         let spelling: String = spelling.chars().map(read).collect();
         let is_separator = |letter: char| letter == ANCHOR || letter == ',' || letter.is_ascii_whitespace();
+        // A page that has several names in a row also has the first, so such a list may end as it likes.
+        let is_name = |word: &&str| !word.is_empty() && !word.contains(ANYTHING);
+        let is_list =
+            !spelling.starts_with(JOINTS) && spelling.split(is_separator).filter(is_name).count() > 1;
         // `^cat_` and `node:` are only the starts of names.
         if !spelling.ends_with(is_separator)
             && (spelling.trim_start_matches(ANYTHING).starts_with(is_separator)
                 && !spelling.ends_with(ANYTHING)
-                || spelling.ends_with(JOINTS)
-                || spelling.ends_with('/'))
+                || !is_list && (spelling.ends_with(JOINTS) || spelling.ends_with('/')))
         {
             return None;
         }

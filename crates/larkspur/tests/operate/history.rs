@@ -206,6 +206,39 @@ fn a_run_that_could_not_open_its_history_is_owned_up_to_after_the_repair() {
 }
 
 #[test]
+fn refused_requests_are_found_by_ids_that_no_restart_repeats() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let mut daemons = site.start_all();
+    let mut ids = Vec::new();
+    for tag in ["before", "after"] {
+        let url = format!("http://{}:7402/v1/purges", site.ip(0));
+        // An intake that has already noticed the pause refuses the purge outright, and lists nothing.
+        eventually("a refusal is listed", || {
+            site.await_status(0, |status| status["ready"] == true);
+            daemons[1..3].iter().for_each(|it| send_signal(it.0.id(), Signal::STOP));
+            client().post(&url).bearer_auth(&token).json(&json!({"tags": [tag]})).send().unwrap();
+            daemons[1..3].iter().for_each(|it| send_signal(it.0.id(), Signal::CONT));
+            let listing = client().get(format!("{url}?tag={tag}")).bearer_auth(&token).send().unwrap();
+            let listed = listing.json::<Value>().unwrap()["purges"][0].clone();
+            ids.extend(listed["id"].as_str().filter(|_| listed["acknowledged"] == false).map(String::from));
+            listed["acknowledged"] == false
+        });
+        daemons[0].0.kill().unwrap();
+        daemons[0].0.wait().unwrap();
+        daemons[0] = site.start(NODES[0]);
+    }
+    assert_ne!(ids[0], ids[1]);
+    site.await_status(0, |status| status["ready"] == true);
+    for (id, tag) in ids.iter().zip(["tag before", "tag after"]) {
+        eventually("its publisher finds it", || site.look_up(0, &token, id) == 200);
+        eventually("so does an operator", || site.history(&format!("--id {id}")).1.contains(tag));
+        let receipt = client().get(format!("http://{}:7402/v1/purges/{id}", site.ip(0))).bearer_auth(&token);
+        assert_eq!(receipt.send().unwrap().status(), 404);
+    }
+}
+
+#[test]
 fn an_operator_finds_a_removed_publishers_purge_by_its_id() {
     let site = Site::init();
     let token = site.add_publisher();

@@ -10,7 +10,7 @@ use larkspur_types::position::Position;
 use larkspur_wire::{HolderId, ServerName, Symptom};
 use rustc_hash::FxHashSet;
 
-use super::{Absence, Fleet, KeptServer, KnownServer};
+use super::{Absence, Fleet, KeptServer, KnownServer, SilentServer};
 use crate::status::MissingServer;
 
 /// As many as the largest fleet. Past that, those that have been silent for longest are dropped.
@@ -30,6 +30,17 @@ impl Fleet {
             |it: &KnownServer| !it.about.asks_origins && !Symptom::CacheDown.is_in(it.about.health);
         if let Some(server) = self.take(edge).filter(may_have_readers) {
             self.absent.insert(edge, (Absence::AgentStopped, server));
+        }
+    }
+
+    /// Takes another intake's word of such a goodbye. Its own word of a server comes first, unless only its file has that.
+    pub(super) fn recall_stopped_agent(&mut self, now: Time, word: SilentServer) {
+        let is_outdated = |(why, known): &(Absence, KnownServer)| {
+            *why == Absence::Remembered && known.nonce.incarnation == word.nonce.incarnation
+        };
+        if !self.homes.contains_key(&word.edge) && self.absent.get(&word.edge).is_none_or(is_outdated) {
+            self.changes += 1;
+            self.absent.insert(word.edge, (Absence::AgentStopped, KnownServer::recalled(now, word)));
         }
     }
 

@@ -11,7 +11,7 @@ use larkspur_lease::{EdgeProcess, OriginAsk, Recognition};
 use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions, Progress};
 use larkspur_wire::{
-    Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, Fence, FleetNews, Glimpse, Grant,
+    Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, Departure, Fence, FleetNews, Glimpse, Grant,
     GrantBatch, LeaseAsk, Nonce, Pulse, ShortGrant, Sighting, Sightings, SignedAsk, SignedGrant, Wants,
     in_datagrams,
 };
@@ -257,7 +257,8 @@ impl Intake {
     }
 
     pub fn recall_servers(&mut self, now: Time, servers: SilentServers) {
-        self.fleet.recall(now, servers, |edge| self.node.cx.revoked.contains(edge));
+        let is_given_up = |id| self.origins.departure(id) == Some(Departure::GivenUp);
+        self.fleet.recall(now, servers, |edge| self.node.cx.revoked.contains(edge), is_given_up);
     }
 
     /// Takes the servers that the last process kept, `age` ago.

@@ -219,6 +219,62 @@ fn a_cache_whose_agent_stops_is_missing_unless_it_stopped_first() {
 }
 
 #[test]
+fn a_new_process_learns_of_an_agent_that_stopped_before_it_began() {
+    for has_old_file in [false, true] {
+        let mut net = Net::new(3);
+        let [agent] = net.add_city("north");
+        net[agent].uses_origins = false;
+        net.restart(agent);
+        net.run(secs(3));
+        let (kept, _) = net.with_intake(2, |intake, now, _| intake.kept_servers_after(now, None));
+        net.leave(agent);
+        net.run(secs(5));
+        net.restart(2);
+        if has_old_file {
+            net.with_intake(2, |intake, now, _| intake.remember_servers(now, kept, secs(5)));
+        }
+        let sent =
+            postcard::to_stdvec(&net.with_intake(1, |intake, now, _| intake.silent_servers(now)).unwrap());
+        let sent = sent.unwrap();
+        net.with_intake(2, |intake, now, _| {
+            // Release 0.5.0 sends only an empty list of silent servers and its count.
+            intake.recall_servers(now, postcard::from_bytes(&sent[..2]).unwrap());
+            intake.recall_servers(now, postcard::from_bytes(&sent).unwrap());
+            intake.settle_servers(now, true);
+        });
+        assert_eq!(missing(&net, 2), [("north".into(), true)]);
+        net.restart(agent);
+        net.run(secs(5));
+        assert_eq!((servers(&net, 2), missing(&net, 2)), (1, vec![]));
+    }
+}
+
+/// A give-up is kept for as long as the server's origin lease would have lasted.
+#[test]
+#[should_panic(expected = "it is listed again")]
+fn known_issue_a_long_absent_intake_lists_a_given_up_server_if_all_restart_as_it_returns() {
+    let mut net = Net::new(3);
+    let [gone, _] = net.add_city("north");
+    net.run(secs(3));
+    let (kept, _) = net.with_intake(2, |intake, now, _| intake.kept_servers_after(now, None));
+    [2, gone].into_iter().for_each(|node| net.crash(node));
+    net.run(secs(10));
+    let name = ServerName::Enrolled(crate::network::edge_keys(gone).id);
+    let (ids, _) = net.with_intake(0, |intake, now, _| intake.lease_holders(now, name));
+    net.with_intake(0, |intake, now, _| intake.take_word(now, 1, OperatorsWord::AreOff(ids)));
+    net.run(secs(2));
+    assert_eq!([0, 1].map(|intake| servers(&net, intake)), [1; 2]);
+    net.step = ms(50);
+    net.run(secs(90 * 60));
+    (0..3).for_each(|intake| net.restart(intake));
+    net.with_intake(2, |intake, now, _| intake.remember_servers(now, kept, secs(90 * 60)));
+    net.run(secs(10));
+    net.with_intake(2, |intake, now, _| intake.settle_servers(now, false));
+    net.run(secs(10));
+    assert_eq!(servers(&net, 2) as usize + missing(&net, 2).len(), 1, "it is listed again");
+}
+
+#[test]
 fn a_new_process_counts_as_pending_the_servers_that_its_last_one_knew() {
     let mut net = Net::new(3);
     net.add_city::<1>("north");
