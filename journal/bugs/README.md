@@ -619,5 +619,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The history was not copied round a cut link](the-history-took-no-detour.md)
 - [A short run of an intake passed for a lost one](a-short-run-passed-for-a-lost-one.md)
 - [Refused requests shared an ID across restarts](refused-requests-shared-an-id.md)
+- [`explain` crashed an intake while another was added](explain-crashed-an-intake.md)
+- [A title was read as part of its URL, and a list of tags as a pattern](titles-passed-for-urls.md)
+- [An intake's last records are lost with its disk](last-records-are-lost-with-a-disk.md)
+- [A new network's first receipts take 10 s](first-receipts-are-slow.md)
 - [A burst is slower than in 0.5.0](a-burst-is-slower-than-in-0.5.0.md)
 - [The limit on an origin's queue outlasted the queue](a-queues-limit-outlasted-the-queue.md)

@@ -21,8 +21,11 @@ another takes its address, or an operator gives it up or revokes it. Receipts le
 server that is retired without a clean stop now needs `larkspur node give-up` to leave the page.
 
 **What is left.** A server that first appeared after the last write is forgotten if all intakes then crash. An intake that
-is cut off during a give-up may go on showing the server until the command is repeated there. An intake with an empty disk
-does not learn of agents that stopped before it came.
+is cut off during a give-up may go on showing the server until the command is repeated there.
+
+**Stopped agents.** An intake with an empty disk did not learn of agents that had stopped before it came. They now follow the
+list of silent servers in the same answer, where 0.5.0 does not read them. The test is
+`a_new_process_learns_of_an_agent_that_stopped_before_it_began`.
 
 **Tests.** `intakes_that_restart_together_remember_a_silent_city_until_it_is_given_up` and
 `an_intake_does_not_bring_back_a_server_that_was_given_up_while_it_was_off`, on real processes. Three scripted tests in
