@@ -1,11 +1,13 @@
 """Each way in which Traffic Server can serve a stale copy by itself."""
 
+import gzip
 import http.client
 import subprocess
 import threading
 import time
+import uuid
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
 
 import traffic_server
@@ -13,7 +15,7 @@ from rig import HANGS_UP, PAGES, PATIENCE_S, Origin, OriginServer, Page, Reply, 
 from shielded import serving
 from sites import Site
 from traffic_server import Config
-from traffic_server_case import PLAIN, Case, scripted
+from traffic_server_case import COMPRESSING, PLAIN, Case, scripted
 
 LUA_HITS = """function do_remap()
     ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
@@ -34,6 +36,33 @@ LUA_LINGERING = """function do_remap() ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE
 end) end"""
 LUA_PASSING = """ts.http.resp_cache_transformed(0) ts.http.resp_cache_untransformed(1)
 ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data, is_last end)"""
+
+
+def no_names() -> dict[str, int | str]:
+    """Records with which no name resolves."""
+    return {
+        "dns.nameservers": f"127.0.0.1:{free_port()}",
+        "dns.resolv_conf": "NULL",
+        "dns.lookup_timeout": 1,
+        "dns.retries": 0,
+        "hostdb.lookup_timeout": 1,
+    }
+
+
+def await_fallback(case: Case, site: Site, publisher: str) -> tuple[str, Page]:
+    host = f"{publisher}.example"
+    path, page = case.page(Cache_Control="max-age=3600, stale-if-error=3600")
+
+    def falls_back() -> bool:
+        page.status = 200
+        site.warm(path, host)
+        page.status = 429
+        case.cluster.purge(publisher, False, urls=[host + path], soft=True)
+        eventually("the purge applies", lambda: not site.get(path, host).is_hit)
+        return site.get(path, host).status == 200
+
+    eventually("the setting is in force", falls_back)
+    return path, page
 
 
 class Fallbacks(Case):
@@ -71,21 +100,6 @@ class Fallbacks(Case):
         for _ in range(3):
             self.assertEqual([site.get(path).status for path in (expired, hard, soft)], [200, 502, 502])
 
-    def await_fallback(self, site: Site, publisher: str) -> tuple[str, Page]:
-        host = f"{publisher}.example"
-        path, page = self.page(Cache_Control="max-age=3600, stale-if-error=3600")
-
-        def falls_back() -> bool:
-            page.status = 200
-            site.warm(path, host)
-            page.status = 429
-            self.cluster.purge(publisher, False, urls=[host + path], soft=True)
-            eventually("the purge applies", lambda: not site.get(path, host).is_hit)
-            return site.get(path, host).status == 200
-
-        eventually("the setting is in force", falls_back)
-        return path, page
-
     def test_a_publishers_choice_of_an_old_page_holds_for_a_crowd_while_the_origin_is_gone(self) -> None:
         self.cluster.publisher("set", "p3", "--serve-stale-s", "3600")
         self.addCleanup(self.cluster.publisher, "set", "p3", "--serve-stale-s", "0")
@@ -93,7 +107,7 @@ class Fallbacks(Case):
             site = self.start(
                 Config(f"map / http://127.0.0.1:{origin.server_port}/", {"exec_thread.limit": 4})
             )
-            path, _ = self.await_fallback(site, "p3")
+            path, _ = await_fallback(self, site, "p3")
         # Readers share a failure for a second.
         ends = time.monotonic() + 3
         with ThreadPoolExecutor(16) as pool:
@@ -107,7 +121,7 @@ class Fallbacks(Case):
         site = self.start(Config(PLAIN, {"cache.read_while_writer.max_retries": 1}))
         # The first reader may itself give up on an earlier one, and so hide no copy from the second.
         for _ in range(20):
-            path, page = self.await_fallback(site, "p4")
+            path, page = await_fallback(self, site, "p4")
             status = self.read_behind_another(site, path, page)
             self.assertEqual(status, 200, "the second reader had no copy to fall back on")
 
@@ -133,7 +147,7 @@ class Fallbacks(Case):
             self.assertEqual(self.lose_write_lock(site, is_purged) == 200, not is_purged)
 
     def lose_write_lock(self, site: Site, is_purged: bool) -> int:
-        (path, page), (pause_path, pause) = self.await_fallback(site, "p6"), self.page(is_purged)
+        (path, page), (pause_path, pause) = await_fallback(self, site, "p6"), self.page(is_purged)
         pause.hold, page.hold, asked = threading.Event(), threading.Event(), len(page.requests)
         # Readers share a failure for a second.
         time.sleep(1.1)
@@ -204,7 +218,7 @@ class Fallbacks(Case):
         self.cluster.publisher("set", "p5", "--serve-stale-s", "3600")
         self.addCleanup(self.cluster.publisher, "set", "p5", "--serve-stale-s", "0")
         site = self.start(Config(f"{PLAIN} @plugin=cache_range_requests.so"))
-        self.await_fallback(site, "p5")
+        await_fallback(self, site, "p5")
         path, page = self.page("file", Cache_Control="max-age=3600, stale-if-error=3600")
         page.text = "0123456789"
         site.warm(path, "p5.example", Range="bytes=2-3")
@@ -305,17 +319,105 @@ class AfterTheLookup(Case):
         script = f"""function do_remap() {LUA_EXPIRING}
             if ts.client_request.header.Lost then ts.client_request.set_url_host("lost.invalid") return 1 end
         end"""
-        records: dict[str, int | str] = {
-            "dns.nameservers": f"127.0.0.1:{free_port()}",
-            "dns.resolv_conf": "NULL",
-            "dns.lookup_timeout": 1,
-            "dns.retries": 0,
-            "hostdb.lookup_timeout": 1,
-        }
-        site, (path, _) = self.start(replace(scripted(PLAIN, script), records=records)), self.page()
+        site, (path, _) = self.start(replace(scripted(PLAIN, script), records=no_names())), self.page()
         site.warm(path)
         eventually(
             "an unpurged copy is served", lambda: site.get(path, Lost="yes", Expired="yes").headers["Warning"]
         )
         self.change(path)
         self.assertEqual(site.get(path, Lost="yes").status, 500)
+
+
+class TransformsLock(Case):
+    """A transform's output needs a write lock of its own. Traffic Server crashes if it waits for that as for the copy's."""
+
+    # A reader with `Fails` then gets an error, and one with `Lost` has an origin whose name does not resolve.
+    SCRIPT = """function do_remap()
+        local asked = ts.client_request.header
+        ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
+            local url = asked.Linger
+            asked.Linger = nil
+            if url then ts.fetch(url) end
+            return asked.Fails and -1 or 0
+        end)
+        ts.hook(TS_LUA_HOOK_READ_RESPONSE_HDR, function()
+            ts.server_response.header.Retries = ts.http.config_int_get(TS_LUA_CONFIG_HTTP_CACHE_MAX_OPEN_WRITE_RETRIES)
+        end)
+        if asked.Transform then
+            ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(data, is_last) return data, is_last end)
+        end
+        if asked.Lost then ts.client_request.set_url_host("lost.invalid") return 1 end
+    end"""
+
+    def start_with_purged_copy(self) -> tuple[Site, str, Page]:
+        self.cluster.publisher("set", "p7", "--serve-stale-s", "3600")
+        self.addCleanup(self.cluster.publisher, "set", "p7", "--serve-stale-s", "0")
+        config = scripted(PLAIN, self.SCRIPT)
+        site = self.start(
+            Config(config.remap, no_names(), "compress.so compress.config", {**config.files, **COMPRESSING})
+        )
+        await_fallback(self, site, "p7")
+        self.pool = self.enterContext(ThreadPoolExecutor(16))
+        lifetime = "max-age=3600, stale-if-error=3600"
+        (path, page), (witness, failing) = (self.page(name, Cache_Control=lifetime) for name in "ab")
+        for it in path, witness:
+            site.warm(it, "p7.example")
+        failing.status = 503
+        self.cluster.purge("p7", False, urls=[f"p7.example{it}" for it in (path, witness)], soft=True)
+        # A read of the page itself would renew it, or leave a failure to share.
+        eventually("the purge applies", lambda: "soft-purged" in site.get(witness, "p7.example").cache_status)
+        return site, path, page
+
+    def find_copy(self, site: Site, path: str, **headers: str) -> Callable[[], Future[Reply]]:
+        """The reader goes on once the result is called."""
+        pause_path, pause = self.page(uuid.uuid4())
+        pause.hold = release = threading.Event()
+        self.addCleanup(release.set)
+        url = f"http://unlisted.test{pause_path}"
+        read = self.pool.submit(site.get, path, "p7.example", Linger=url, **headers)
+        eventually("it has found the copy", lambda: pause.requests)
+
+        def go_on() -> Future[Reply]:
+            release.set()
+            return read
+
+        return go_on
+
+    def take_lock(self, site: Site, path: str, page: Page) -> threading.Event:
+        page.status, page.hold, asked = 503, (release := threading.Event()), len(page.requests)
+        self.addCleanup(release.set)
+        self.pool.submit(site.get, path, "p7.example")
+        eventually("another has the lock", lambda: page.requests[asked:])
+        return release
+
+    def test_a_reader_who_has_lost_the_lock_gets_the_copy_through_compress(self) -> None:
+        site, path, page = self.start_with_purged_copy()
+        loser = self.find_copy(site, path, Accept_Encoding="gzip")
+        failing = [self.find_copy(site, path, Fails="yes") for _ in range(10)]
+        release, read = self.take_lock(site, path, page), loser()
+        # Readers share a failure for a second, so there is one whenever the wait for the lock ends.
+        for fail in failing:
+            fail().result()
+            wait([read], 0.4)
+        release.set()
+        reply = read.result()
+        body = gzip.decompress(reply.body) if reply.headers["Content-Encoding"] else reply.body
+        self.assertEqual((reply.status, body), (200, b"1"))
+
+    def test_a_fallback_that_no_hook_precedes_passes_a_transform(self) -> None:
+        site, path, page = self.start_with_purged_copy()
+        lost = self.find_copy(site, path, Lost="yes", Transform="yes")
+        self.take_lock(site, path, page)
+        reply = lost().result()
+        self.assertEqual((reply.status, reply.body), (200, b"1"))
+
+    def test_a_crowd_gets_a_copy_that_a_304_renews_through_a_transform(self) -> None:
+        site = self.start(scripted(PLAIN, self.SCRIPT))
+        with ThreadPoolExecutor(16) as pool:
+            for number in range(10):
+                site.warm(path := self.page(number)[0])
+                self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+                reads = [pool.submit(site.get, path, Transform="yes") for _ in range(16)]
+                # No test can hand the lock to another between a 304 and its transform. So the setting is checked too.
+                replies = {(it.result().body, it.result().headers["Retries"]) for it in reads}
+                self.assertEqual(replies, {(b"1", "1")})

@@ -17,6 +17,7 @@ use crate::route::RuleShields;
 use crate::settings::PluginSettings;
 use crate::sys::*;
 use crate::transaction::Transaction;
+use crate::write_lock;
 
 struct Plugin {
     settings: PluginSettings,
@@ -136,8 +137,17 @@ unsafe extern "C" fn come_with_bytes(tap: Handle, event: c_int, transfer: Handle
     }
 }
 
-unsafe extern "C" fn come_once_sent(timer: Handle, event: c_int, _: Handle) -> c_int {
-    // SAFETY: the timer ends with its transaction, and Traffic Server calls none that has ended.
+/// The timer ends with its transaction, and Traffic Server calls none that has ended. `handler` must use [`on_timer`].
+unsafe fn start_timer(transaction: Handle, handler: EventHandler, delay_ms: i64) {
+    unsafe {
+        let timer = Transaction::new(transaction).continuation(handler);
+        TSHttpTxnHookAdd(transaction, TS_HTTP_TXN_CLOSE_HOOK, timer);
+        TSContScheduleOnThread(timer, delay_ms, TSEventThreadSelf());
+    }
+}
+
+unsafe fn on_timer(timer: Handle, event: c_int, act: impl FnOnce(&Exchange, &Transaction)) -> c_int {
+    // SAFETY: the timer's transaction has not ended.
     unsafe {
         let handle = TSContDataGet(timer);
         if event - TS_EVENT_HTTP_READ_REQUEST_HDR == TS_HTTP_TXN_CLOSE_HOOK {
@@ -145,10 +155,24 @@ unsafe extern "C" fn come_once_sent(timer: Handle, event: c_int, _: Handle) -> c
             return resume(handle, NextHook::Step);
         }
         if let Some(exchange) = exchange_of(handle).as_ref() {
-            exchange.come_once_sent(&Transaction::new(handle));
+            act(exchange, &Transaction::new(handle));
         }
     }
     0
+}
+
+unsafe extern "C" fn come_once_sent(timer: Handle, event: c_int, _: Handle) -> c_int {
+    unsafe { on_timer(timer, event, Exchange::come_once_sent) }
+}
+
+unsafe extern "C" fn watch_lock(timer: Handle, event: c_int, _: Handle) -> c_int {
+    unsafe {
+        on_timer(timer, event, |_, transaction| {
+            if write_lock::check(transaction) {
+                TSContScheduleOnThread(timer, write_lock::CHECK_MS, TSEventThreadSelf());
+            }
+        })
+    }
 }
 
 unsafe extern "C" fn come_after_pause(timer: Handle, _: c_int, _: Handle) -> c_int {
@@ -168,11 +192,8 @@ unsafe fn resume(transaction: Handle, next: NextHook) -> c_int {
     unsafe {
         match next {
             NextHook::ComeLast(hook) => TSHttpTxnHookAdd(transaction, hook, plugin().last),
-            NextHook::ComeOnceSent => {
-                let timer = Transaction::new(transaction).continuation(come_once_sent);
-                TSHttpTxnHookAdd(transaction, TS_HTTP_TXN_CLOSE_HOOK, timer);
-                TSContScheduleOnThread(timer, 0, TSEventThreadSelf());
-            }
+            NextHook::ComeOnceSent => start_timer(transaction, come_once_sent, 0),
+            NextHook::WatchLock => start_timer(transaction, watch_lock, write_lock::CHECK_MS),
             NextHook::Pause => {
                 let timer = Transaction::new(transaction).continuation(come_after_pause);
                 TSContScheduleOnThread(timer, PAUSE_MS, TSEventThreadSelf());

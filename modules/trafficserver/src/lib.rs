@@ -26,6 +26,7 @@ mod stored;
 mod sys;
 mod trailers;
 mod transaction;
+mod write_lock;
 
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::sync::Arc;

@@ -34,6 +34,7 @@ pub const TS_CACHE_DATA_TYPE_HTTP: c_int = 1;
 pub const TS_HTTP_CNTL_SERVER_NO_STORE: c_int = 4;
 pub const TS_HTTP_CNTL_SKIP_REMAPPING: c_int = 6;
 pub const TS_MILESTONE_SERVER_CLOSE: c_int = 11;
+pub const TS_MILESTONE_CACHE_OPEN_WRITE_END: c_int = 15;
 pub const TS_USER_ARGS_TXN: c_int = 0;
 pub const TSREMAP_NO_REMAP: c_int = 0;
 pub const NO_CALLBACK: c_int = 0;

@@ -140,7 +140,7 @@ impl Transaction {
         self.server_connection().is_none()
     }
 
-    /// Whether the reader's reply comes out of a transform. It shows only at delivery.
+    /// Whether the reader's reply comes out of a transform. It shows only once the reply is chosen.
     pub fn is_transformed(&self) -> bool {
         unsafe { MessageHead::of(self.0, TSHttpTxnTransformRespGet) }.is_some()
     }
@@ -184,8 +184,17 @@ impl Transaction {
 
     /// When a server's body last ended, whole or not. Zero if none has.
     pub fn body_ended_at(&self) -> i64 {
+        self.time_of(TS_MILESTONE_SERVER_CLOSE)
+    }
+
+    /// Whether a write lock has been won or lost.
+    pub fn has_tried_lock(&self) -> bool {
+        self.time_of(TS_MILESTONE_CACHE_OPEN_WRITE_END) != 0
+    }
+
+    fn time_of(&self, milestone: c_int) -> i64 {
         let mut time = 0;
-        unsafe { TSHttpTxnMilestoneGet(self.0, TS_MILESTONE_SERVER_CLOSE, &mut time) };
+        unsafe { TSHttpTxnMilestoneGet(self.0, milestone, &mut time) };
         time
     }
 

@@ -15,10 +15,7 @@ use crate::stand_in::{self, StandIn};
 use crate::stored;
 use crate::sys::*;
 use crate::transaction::Transaction;
-
-/// For the write lock, when it spares the origin a body, and when it may spare the reader an error.
-const LOCK_WAIT_MS: i64 = 200;
-const LOCK_WAIT_FOR_FALLBACK_MS: i64 = 1000;
+use crate::write_lock;
 
 impl Exchange {
     /// It runs again after a failure to get the write lock, and for each redirect that is followed.
@@ -87,6 +84,10 @@ impl Exchange {
         if has_lost_lock && self.has_stand_in(transaction) {
             self.wait = self.hidden.take().map(HiddenCopy::into_wait);
         }
+        if is_hit && (self.was_looked_up || !is_allowed) {
+            // Another reader is likely to hold the lock.
+            write_lock::end_wait(transaction);
+        }
         if is_hit && self.is_for_same_page {
             transaction.copy().iter().for_each(|copy| slices::keep_uncompressed(transaction, copy));
         }
@@ -95,8 +96,14 @@ impl Exchange {
     }
 
     pub(super) fn settle_lookup(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        store_only_template(transaction, transaction.copy());
+        let is_withheld = self.visit.is_refused() && self.served != Served::Hit || self.has_unwanted_copy();
+        let mut next = None;
+        if is_withheld && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_MISS) {
+            next = self.withhold_copy(transaction);
+        }
         self.plan_fetch(transaction);
-        self.await_outcome(transaction)
+        self.await_outcome(transaction).or(next)
     }
 
     /// It must not touch the copy, which Traffic Server frees if the reader hangs up during a pause.
@@ -114,11 +121,6 @@ impl Exchange {
     }
 
     fn plan_fetch(&mut self, transaction: &Transaction) -> Option<()> {
-        store_only_template(transaction, transaction.copy());
-        let is_withheld = self.visit.is_refused() && self.served != Served::Hit || self.has_unwanted_copy();
-        if is_withheld && transaction.lookup_status() != Some(TS_CACHE_LOOKUP_MISS) {
-            self.withhold_copy(transaction);
-        }
         if self.fetch.is_some() || transaction.lookup_status() == Some(TS_CACHE_LOOKUP_HIT_FRESH) {
             return None;
         }
@@ -142,18 +144,17 @@ impl Exchange {
         self.found.as_ref().is_some_and(|found| found.is_unwanted)
     }
 
-    fn withhold_copy(&self, transaction: &Transaction) {
+    fn withhold_copy(&self, transaction: &Transaction) -> Option<NextHook> {
         transaction.set_lookup_status(TS_CACHE_LOOKUP_HIT_STALE);
         let falls_back = self.has_stand_in(transaction);
         fallback::set_open(transaction, falls_back);
-        // A reader who cannot get the write lock asks the origin. With 2, the copy is first judged again.
-        transaction.override_setting("http.cache.open_write_fail_action", if falls_back { 2 } else { 0 });
-        // Without that lock, it could neither revalidate the copy nor fall back on it.
-        if self.visit.is_in_doubt() {
-            let wait_ms = if falls_back { LOCK_WAIT_FOR_FALLBACK_MS } else { LOCK_WAIT_MS };
-            let pause_ms = transaction.setting("http.cache.open_read_retry_time").clamp(1, wait_ms);
-            transaction.override_setting("http.cache.max_open_write_retries", wait_ms / pause_ms);
+        if !self.visit.is_in_doubt() || self.fetch.is_some() || transaction.has_tried_lock() {
+            write_lock::end_wait(transaction);
+            return None;
         }
+        // Without that lock, it could neither revalidate the copy nor fall back on it.
+        write_lock::begin_wait(transaction, falls_back);
+        Some(NextHook::WatchLock)
     }
 }
 

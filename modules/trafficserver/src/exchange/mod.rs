@@ -37,6 +37,8 @@ pub enum NextHook {
     ComeLast(c_int),
     /// The same, and call the exchange once the upstream request is on its way.
     ComeOnceSent,
+    /// The same, and call [`crate::write_lock::check`] until the wait is over.
+    WatchLock,
     /// Hold the transaction at this hook, and call [`Exchange::await_outcome`] shortly.
     Pause,
     Error,

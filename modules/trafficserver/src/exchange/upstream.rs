@@ -14,6 +14,7 @@ use crate::slices;
 use crate::stored;
 use crate::sys::*;
 use crate::transaction::Transaction;
+use crate::write_lock;
 
 impl Exchange {
     pub(super) fn follow_route(&mut self, transaction: &Transaction) -> Option<NextHook> {
@@ -37,6 +38,7 @@ impl Exchange {
         self.judge_body(transaction);
         self.body = None;
         if self.was_looked_up {
+            write_lock::end_wait(transaction);
             self.names.note_key(&transaction.cache_key().unwrap_or_default());
         }
         let (gate, mut request) = (&self.settings.gate, transaction.upstream_request()?);
