@@ -9,9 +9,10 @@
 | An ESI page or an HTTP/1.0 reader at Traffic Server | Data that ended like a last chunk counted as a harmless end | A body counts as arriving until Traffic Server's own parser has ended it |
 | HTTP/1.0 at a Varnish child | Its reply ends when its connection does | The connection is reset. Traffic Server does so too, since sending such readers to the origin had made each fetch a large page for itself |
 | One with `If-None-Match`, at Traffic Server or a Varnish child | A 304 is whole at once | It gets a 200, which can be broken off |
-| A `HEAD` at Traffic Server | The same | It goes to the origin |
+| A `HEAD` at either | The same | It goes to the origin |
+| An ESI page at a Varnish child | A fragment that breaks off leaves the page whole | The page waits for the fragment's end, and goes to the origin if that was dropped |
 
-**Cost.** While a body of unknown length is arriving, a conditional reader gets all of it. So does a reader of a range at a Varnish child.
+**Cost.** While a body of unknown length is arriving, a conditional reader gets all of it. So does a reader of a range at a Varnish child, and an ESI page there sends such a fragment only once it is whole.
 A proxy that turns a reset into an orderly close hides it from an HTTP/1.0 reader, as it would for any broken reply.
 
 **Tests.** `test_no_reader_who_comes_after_the_purge_gets_the_old_page_whole` for both caches, and `test_readers_who_can_be_cut_off_share_the_fetch`.
@@ -20,8 +21,8 @@ A proxy that turns a reset into an orderly close hides it from an HTTP/1.0 reade
 
 | Bug | What was built | What it did |
 |---|---|---|
-| A `HEAD` or an ESI page at a Varnish child still gets the old page | `vcl_hit` passes such a reader while the body is arriving | Both expected failures passed. But 20 readers of one ESI page made 20 requests for an ordinary chunked fragment, and had made 1 |
+| An ESI page at a Varnish child got the old fragment | `vcl_hit` passes it at once | The page was new. But 20 readers of one ESI page made 20 requests for an ordinary chunked fragment, and had made 1 |
 | A joiner's reply breaks off, even if nothing was purged | Traffic Server lets nobody join | The expected failure passed, and no reader shared the fetch of an ordinary large page |
 | The same | A Varnish child does not stream a shield's reply of unknown length | The head of a page that takes 3 s came after 3.2 s, and had come after 0.02 s |
 
-A cache cannot tell such a page from an ordinary one before its trailer, which may also say `private`. So each of these costs every chunked page. Announcing the trailer avoids both bugs.
+A cache cannot tell such a page from an ordinary one before its trailer, which may also say `private`. So each of these costs every chunked page. Announcing the trailer avoids the broken reply.

@@ -2,7 +2,9 @@
 
 import contextlib
 import http.client
+import itertools
 import threading
+import time
 import unittest
 from collections.abc import Iterator
 from unittest import mock
@@ -11,7 +13,7 @@ import sites
 import test_children
 from joiners import WAYS_TO_ASK, ask, is_old_and_whole
 from known_issue import known_issue
-from rig import PAGES, PATIENCE_S, SMALL_WORLD, Cluster, Origin, port_of
+from rig import PAGES, PATIENCE_S, SMALL_WORLD, Cluster, Origin, eventually, port_of
 
 PLAIN_ANSWER = Origin.do_GET
 
@@ -44,13 +46,17 @@ class Trailers(unittest.TestCase):
         cluster = Cluster(self.enterContext(contextlib.ExitStack()), "varnish", f"{SMALL_WORLD} --shield oc")
         cluster.gate = cluster.gate_of(next(edge for edge in cluster.edges if edge.get("cache")))
         shield = next(port_of(edge) for edge in cluster.edges if not edge.get("cache"))
-        vcl = f"""backend shield {{ .host = "127.0.0.1:{shield}"; }}
+        self.cluster, self.shield = cluster, shield
+        sites.Site(shield, cluster.folder).warm("/ready")
+        self.child = self.start_child()
+
+    def start_child(self) -> sites.Site:
+        vcl = f"""backend shield {{ .host = "127.0.0.1:{self.shield}"; }}
             sub vcl_backend_fetch {{ larkspur.try_shield(shield); }}
             sub vcl_backend_response {{ set beresp.do_esi = bereq.url ~ "-whole$"; }}"""
-        child = self.enterContext(sites.varnish(sites.beside(cluster), vcl))
-        for server in sites.Site(shield, cluster.folder), child:
-            server.warm("/ready")
-        self.cluster, self.child = cluster, child
+        child = self.enterContext(sites.varnish(sites.beside(self.cluster), vcl))
+        child.warm("/ready")
+        return child
 
     def test_the_page_is_whole_and_a_purge_of_its_tag_reaches_it(self) -> None:
         cluster, child = self.cluster, self.child
@@ -75,34 +81,42 @@ class Trailers(unittest.TestCase):
         self.cluster.purge(tags=["late"])
         self.assertEqual(self.child.get(path).body[:3], b"new")
 
-    def gets_old_page(self, way: str, attempt: int = 0) -> bool:
-        """Whether a reader does who comes after the purge of a tag that is yet to arrive."""
-        path = f"/trailed/{way}/{attempt}"
+    def gets_old_page(self, way: str, first: sites.Site) -> bool:
+        """Whether the child's reader does who comes after the purge of a tag that is yet to arrive for `first`."""
+        path = f"/trailed/{way}/{first.port}"
         PAGES[path].text, PAGES[path].headers["ETag"] = "new", '"new"'
         PAGES[f"{path}-whole"].text = f'<p><esi:include src="{path}"/>'
-        with holding_trailers():
-            ask(self, self.child, path)
+        with holding_trailers() as may_end:
+            ask(self, first, path)
             with mock.patch.object(Origin, "do_GET", PLAIN_ANSWER):
                 self.cluster.purge(tags=["late"])
-                joiner = (
-                    ask(self, self.child, f"{path}-whole")
-                    if way == "fragment"
-                    else ask(self, self.child, path, way)
-                )
-        return is_old_and_whole(joiner)
+                if way != "fragment":
+                    joiner = ask(self, self.child, path, way)
+                else:
+                    joiner = ask(self, self.child, f"{path}-whole")
+                    # Nothing shows when the page has asked for its fragment. If that is later, this only shows less.
+                    time.sleep(0.3)
+                may_end.set()
+                return is_old_and_whole(joiner)
 
     def test_no_reader_who_comes_after_the_purge_gets_the_old_page_whole(self) -> None:
-        self.assertEqual([way for way in WAYS_TO_ASK if self.gets_old_page(way)], [])
+        ways = [*WAYS_TO_ASK, "head", "fragment"]
+        for place, first in ("child", self.child), ("shield", self.start_child()):
+            old = [way for way in ways if self.gets_old_page(way, first)]
+            self.assertEqual(old, [], f"they joined at the {place}")
 
-    @known_issue("a HEAD has the old page's headers")
-    def test_a_head_that_comes_after_the_purge_has_the_new_headers(self) -> None:
-        is_old = any(self.gets_old_page("head", attempt) for attempt in range(20))
-        self.assertFalse(is_old, "a HEAD has the old page's headers")
+    def test_esi_pages_share_the_fetch_of_a_fragment_that_is_arriving(self) -> None:
+        def is_shared(attempts: Iterator[int]) -> bool:
+            path = f"/untrailed/{next(attempts)}"
+            PAGES[f"{path}-whole"].text = f'<p><esi:include src="{path}"/>'
+            PAGES[path].text, PAGES[path].unfinished_until = "part", (end := threading.Event())
+            ask(self, self.child, path)
+            pages = [ask(self, self.child, f"{path}-whole") for _ in range(4)]
+            end.set()
+            self.assertEqual({page.read() for page in pages}, {b"<p>part"})
+            return len(PAGES[path].requests) == 1
 
-    @known_issue("an ESI page has the old fragment")
-    def test_an_esi_page_that_comes_after_the_purge_has_the_new_fragment(self) -> None:
-        is_old = any(self.gets_old_page("fragment", attempt) for attempt in range(20))
-        self.assertFalse(is_old, "an ESI page has the old fragment")
+        eventually("they share it", is_shared, itertools.count())
 
     @known_issue("the joiner's reply broke off")
     def test_a_reader_who_joins_a_page_with_tags_in_its_trailer_gets_it_whole(self) -> None:

@@ -166,6 +166,18 @@ extern "C" fn vmod_guard_lookup(ctx: Ctx, vcl: Vcl) {
     Ptr(req.http0).whole_lines().filter(is_capability).for_each(|line| hash(ctx, line));
 }
 
+/// A shield's trailer may show that the page was purged before this reader came. Neither a `HEAD` nor an ESI page can be
+/// broken off then. The page waits for the outcome, since it could not end sooner anyway.
+fn must_avoid_trailer(task: Ptr<ClientTask>) -> bool {
+    let (req, is_fragment) = (task.req, task.req.esi_level > 0);
+    task.settings.is_some_and(|settings| settings.reading.tries_shield)
+        && (is_fragment || Ptr(req.http).method() == b"HEAD")
+        && StoredObject::new(req.wrk, req.objcore).is_some_and(|object| {
+            object.may_have_trailer()
+                && (object.is_unfinished(is_fragment) || object.is_any(OC_F_DYING | OC_F_FAILED))
+        })
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn vmod_prepare_fetch(ctx: Ctx) -> VCL_BOOL {
     let Some(mut task) = ClientTask::of(ctx, VCL_MET_MISS | VCL_MET_HIT) else { return 0 };
@@ -177,6 +189,9 @@ extern "C" fn vmod_prepare_fetch(ctx: Ctx) -> VCL_BOOL {
     task.has_spurned_hit = task.last_hit == digest;
     if ctx.method == VCL_MET_HIT {
         task.last_hit = digest;
+    }
+    if ctx.method == VCL_MET_HIT && must_avoid_trailer(task) {
+        return 0;
     }
     if ctx.method == VCL_MET_HIT && task.has_fresh_object {
         return 1;

@@ -9,6 +9,12 @@ use crate::task::{Ptr, some, text};
 /// That header begins with the size that the object's others had before any 304, in this many hexadecimal digits.
 pub const SIZE_DIGITS: usize = 6;
 
+// Their header is not installed.
+unsafe extern "C" {
+    fn HSH_RefBoc(object: *const objcore) -> *mut boc;
+    fn HSH_DerefBoc(worker: *mut worker, object: *mut objcore);
+}
+
 #[derive(Clone, Copy)]
 pub struct StoredObject {
     worker: *mut worker,
@@ -30,6 +36,21 @@ impl StoredObject {
         let is_arriving = !unsafe { (&raw const (*self.core.0).boc).read_volatile() }.is_null();
         fence(Ordering::Acquire);
         (is_arriving || self.is_any(OC_F_DYING)) && self.value(c"\x0fContent-Length:").is_empty()
+    }
+
+    /// Whether its fetch has yet to end. With `waits`, it first waits for that.
+    pub fn is_unfinished(self, waits: bool) -> bool {
+        // SAFETY: the reference keeps the state of the fetch, which only an unfinished one gives out.
+        unsafe {
+            if HSH_RefBoc(self.core.0).is_null() {
+                return false;
+            }
+            if waits {
+                ObjWaitState(self.core.0, BOS_FINISHED);
+            }
+            HSH_DerefBoc(self.worker, self.core.0);
+        }
+        !waits
     }
 
     pub fn status(self) -> u16 {
