@@ -25,7 +25,7 @@ If a holder of the purge returns, it [sends it again](../../docs/developers/reco
 **What still empties a cache.** A restore, an absence beyond the logs, and frames that most logs have lost to damage. In each the server is known to have missed purges, which may be hard.
 
 **The attempt on forks was undone.** A server that left a fork swept too, and jumped to the intakes' newest frame. That kept the bodies, but a model tester showed that it skipped a hard purge which the logs still held: with an unchanged `ETag`, the old page was a hit after `done`. A server does not know where the branches part, so it cannot read on from there. Forks still empty a cache.
-The same harm remains if a forked stream is behind a restarted server's bookmark and its intake has fallen silent.
+The same harm for a restarted server [was fixed by reading the stream again](a-sweep-skipped-a-forks-hard-purge.md).
 
 **Tests.** `the_loss_of_most_disks_costs_a_sweep_and_empties_no_cache`, `a_sweep_costs_a_revalidation_and_no_body`, and a former expected failure whose name ends in `_keeps_its_copies`. The model of disks fails without `OutdatedMajoritySweeps`.
 

@@ -168,7 +168,10 @@ fn write((event, skipped): (Event, u64)) {
             warn!(topic, skipped, "invalidated the copies that were fetched before it knew where to start");
         }
         Event::PlaceLost => {
-            warn!(topic, skipped, "revalidates each copy once, since the intakes lack its last purges")
+            warn!(
+                topic,
+                skipped, "checks each copy and reads the logs again, since they lack its last purges"
+            )
         }
         Event::EpochOpened { epoch } => info!(topic, epoch, skipped, "recovered, and opened an epoch"),
         Event::NetworkEntered { network, has_drawn: true } => {

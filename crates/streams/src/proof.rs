@@ -76,7 +76,6 @@ struct Doubted {
     after: Position,
     follows: Option<Link>,
     came: Time,
-    is_sweep: bool,
 }
 
 /// What becomes of a frame that an edge is offered.
@@ -292,8 +291,7 @@ impl Proof {
     /// all up to it had been sealed when the peer spoke.
     pub(super) fn presume(&mut self, now: Time, tip: Tip) {
         if tip.position > self.proven.prefix() && self.wanted.range(..=tip.position).next().is_none() {
-            self.doubted
-                .insert(tip, Doubted { after: Position(0), follows: None, came: now, is_sweep: false });
+            self.doubted.insert(tip, Doubted { after: Position(0), follows: None, came: now });
             self.edition += 1;
         }
     }
@@ -311,12 +309,7 @@ impl Proof {
         is_fresh: bool,
         is_in_chunk: bool,
     ) -> Reception {
-        let doubted = Doubted {
-            after: frame.span().after,
-            follows: frame.follows(),
-            came: now,
-            is_sweep: frame.is_sweep(),
-        };
+        let doubted = Doubted { after: frame.span().after, follows: frame.follows(), came: now };
         self.doubt(doubted, tip, !is_fresh && frame.skipped == 0, is_in_chunk)
     }
 
@@ -326,7 +319,7 @@ impl Proof {
         AppliedRun { after, follows, tip, .. }: AppliedRun,
     ) -> Reception {
         assert!(tip.position <= self.vouched, "a later vouch could name a frame inside the run");
-        self.doubt(Doubted { after, follows, came: now, is_sweep: false }, tip, true, true)
+        self.doubt(Doubted { after, follows, came: now }, tip, true, true)
     }
 
     fn doubt(&mut self, mut doubted: Doubted, tip: Tip, may_join_run: bool, is_in_chunk: bool) -> Reception {
@@ -405,14 +398,13 @@ impl Proof {
             let found = self.doubted.remove(&tip);
             let rivals = self.forget(Tip::all_at(tip.position), |_, _| true);
             self.notice_lies(now, rivals);
-            let Some(Doubted { after, follows, is_sweep, .. }) = found else {
+            let Some(Doubted { after, follows, .. }) = found else {
                 self.want(now, tip);
                 break;
             };
             self.wanted.extract_if(after.next()..=tip.position, |_, _| true).count();
             if let Some(link) = follows.filter(|_| self.proven.contains(Span::at(after))) {
-                // A sweep stands in for whatever the edge has missed before it.
-                let own = self.link_at_end(after).or(is_sweep.then_some(link));
+                let own = self.link_at_end(after);
                 self.junctions.push(Junction { tip: Tip { position: after, link }, own, is_covered: true });
             }
             self.add_proven(after, tip);

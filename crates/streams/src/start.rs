@@ -6,7 +6,7 @@
 //!
 //! An edge whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
 //! hear that the network has come as far as its landmark. The landmark's links then tell whether it has the same past.
-//! If it is ahead only in streams whose intakes are silent, it sweeps its cache and goes on from where those stand.
+//! If it is ahead only in streams whose intakes are silent, nothing shows where their pasts part, so it reads those again.
 
 use larkspur_base::NetworkId;
 use larkspur_base::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
@@ -14,8 +14,8 @@ use larkspur_frame::trailer::Tip;
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions};
 
+use crate::Streams;
 use crate::witness::Witness;
-use crate::{Stream, Streams};
 
 /// How far a cache has applied every purge.
 #[derive(Clone, Debug)]
@@ -40,24 +40,15 @@ impl Bookmark {
         if position.0.wrapping_sub(landmark.0) < 1 << DISTANCE_BITS { position } else { landmark }
     }
 
-    /// Takes the `vouched` frame in place of its own in each stream where it is ahead. `None` if the intake of such a
-    /// stream is at work. That one is using positions again, for purges that may be hard and must not be skipped.
-    fn moved_to(&self, vouched: &Positions, streams: &Streams) -> Option<Self> {
-        let is_ahead = |index: u8| self.landmark[usize::from(index)] > vouched[usize::from(index)];
-        if streams.iter().any(|(index, stream)| is_ahead(index) && !stream.is_silent) {
-            return None;
-        }
-        let place = |(index, stream): (u8, &Stream)| {
-            let at = usize::from(index);
-            if is_ahead(index) {
-                (vouched[at], stream.last_named.map(|tip| Witness::of(tip.link)))
-            } else {
-                (self.landmark[at], self.witnesses.get(at).copied().flatten())
-            }
+    /// Goes back to the beginning of each stream whose landmark lies beyond a junction that could not be checked, since
+    /// the intakes' past may part from its own anywhere before that. Returns those junctions.
+    pub fn rewind(&mut self, streams: &Streams) -> Positions {
+        let rewind = |(at, junction): (usize, Option<Position>)| {
+            let Some(junction) = junction.filter(|&it| it < self.landmark[at]) else { return Position(0) };
+            (self.positions[at], self.landmark[at], self.witnesses[at]) = (Position(0), Position(0), None);
+            junction
         };
-        let (landmark, witnesses): (PerIntake<_>, _) = streams.iter().map(place).unzip();
-        let landmark = Positions::from_iter(landmark);
-        Some(Self { network: self.network, positions: landmark.clone(), landmark, witnesses })
+        streams.unchecked_junctions().enumerate().map(rewind).collect()
     }
 
     /// Between two emptyings of the cache, any mix of words from its bookmarks is true, or will be refuted.
@@ -178,8 +169,6 @@ pub enum Start {
 /// What becomes of a bookmark.
 pub enum Resumption {
     From(Box<Bookmark>),
-    /// It has been moved to the intakes' own frames in some streams, so a sweep must stand in for all before those.
-    AfterSweep(Box<Bookmark>),
     /// The cache must be emptied. The edge goes on as a new one.
     Refused,
 }
@@ -208,7 +197,7 @@ impl Start {
         network: NetworkId,
         held: &Positions,
         is_goal: bool,
-        streams: &Streams,
+        streams: &mut Streams,
     ) -> Option<Resumption> {
         let Self::Resuming { bookmark, heard, first_goal } = self else { return None };
         if bookmark.network != network {
@@ -221,7 +210,10 @@ impl Start {
         let resumption = if heard.covers(&bookmark.landmark) {
             Resumption::From(bookmark.clone())
         } else if is_goal && now - *first_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR {
-            bookmark.moved_to(held, streams).map(Box::new).map_or(Resumption::Refused, Resumption::AfterSweep)
+            match streams.doubt_if_silent(&bookmark.landmark, held) {
+                true => Resumption::From(bookmark.clone()),
+                false => Resumption::Refused,
+            }
         } else {
             return None;
         };

@@ -39,8 +39,8 @@ struct ForkCheck {
     /// The first and the last of an unbroken series of vouches that have left it so.
     doubts: Option<(Time, Time)>,
     has_forked: bool,
-    /// It has read on past a junction that it could not check.
-    needs_sweep: bool,
+    /// The lowest junction that it could not check, and that no later vouch will let it check.
+    unchecked: Option<Position>,
 }
 
 pub struct Stream {

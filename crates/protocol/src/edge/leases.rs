@@ -292,7 +292,7 @@ impl Edge {
             self.handle_lost_time(now, host);
         }
         self.node.hear_vouch(asked, now, &vouch);
-        self.apply_arrivals(now, host);
+        self.apply_arrivals(host);
         self.review_bookmark(now, &demand.positions, true, host);
         self.node.catch_up.set_goal(now, asked, demand.positions.clone());
         if grant.date.is_some() || self.wants(now) == Wants::Goal {

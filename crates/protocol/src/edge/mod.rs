@@ -53,6 +53,8 @@ pub struct Edge {
     landmark: Landmark,
     /// How far the cache has applied each stream under an earlier process.
     inherited: Positions,
+    /// In a stream that it reads again, a sweep stands in for the frames up to here that the logs have discarded.
+    swept: Positions,
     past: Past,
     pool: Option<std::sync::Arc<dyn larkspur_streams::PayloadPool>>,
     next_tick: Time,
@@ -86,6 +88,7 @@ impl Edge {
             },
             landmark: Landmark::of(bookmark.as_ref()),
             inherited,
+            swept: Positions::default(),
             pool: None,
             start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
@@ -158,14 +161,14 @@ impl Edge {
         if is_on_own_way {
             self.node.multicast.hurry(now);
         }
-        self.apply_arrivals(now, host);
+        self.apply_arrivals(host);
         self.adopt_confirmation(now, host);
     }
 
     /// From its [`crate::ChunkWorker`].
     pub fn handle_note(&mut self, now: Time, note: Note, host: &mut impl EdgeHost) {
         self.node.handle_note(now, note);
-        self.apply_arrivals(now, host);
+        self.apply_arrivals(host);
         self.adopt_confirmation(now, host);
     }
 

@@ -3,7 +3,7 @@
 use larkspur_base::{Event, Skip};
 use larkspur_frame::{Frame, Payload};
 use larkspur_push::LONG_GAP_FRAMES;
-use larkspur_streams::{Bookmark, Dates, HeldPrefixes, Holding, Landmark, Resumption, Start, Stream};
+use larkspur_streams::{Bookmark, Dates, HeldPrefixes, Holding, Resumption, Start, Stream};
 use larkspur_types::position::{Position, Positions};
 use larkspur_types::{Purge, Time};
 use larkspur_wire::{Digest, OverlayRole, Profile, StreamDigest};
@@ -19,26 +19,18 @@ impl Edge {
         is_goal: bool,
         host: &mut impl EdgeHost,
     ) {
-        let bookmark =
-            match self.start.review_bookmark(now, self.node.network(), held, is_goal, &self.node.streams) {
-                Some(Resumption::From(bookmark)) => bookmark,
-                Some(Resumption::AfterSweep(bookmark)) => {
-                    sweep(now, host);
-                    self.landmark = Landmark::of(Some(&bookmark));
-                    self.inherited = bookmark.positions.clone();
-                    self.node.catch_up.reserved = bookmark.positions.clone();
-                    self.node.cx.events.emit(now, Event::PlaceLost);
-                    bookmark
-                }
-                Some(Resumption::Refused) => return self.take_last_resort(now, Skip::UnknownBookmark, host),
-                None => return,
-            };
-        self.node.streams.resume(&bookmark.landmark, &bookmark.witnesses);
-        self.started = Some(now);
+        match self.start.review_bookmark(now, self.node.network(), held, is_goal, &mut self.node.streams) {
+            Some(Resumption::From(bookmark)) => {
+                self.node.streams.resume(&bookmark.landmark, &bookmark.witnesses);
+                self.started = Some(now);
+            }
+            Some(Resumption::Refused) => self.take_last_resort(now, Skip::UnknownBookmark, host),
+            None => {}
+        }
     }
 
     /// Applies the frames that have come, but for those that the cache has from an earlier process.
-    pub(super) fn apply_arrivals(&mut self, now: Time, host: &mut impl EdgeHost) {
+    pub(super) fn apply_arrivals(&mut self, host: &mut impl EdgeHost) {
         for stream in self.node.arriving() {
             host.expect(stream, self.knows_holdings().then(|| self.holding(stream)));
         }
@@ -48,30 +40,41 @@ impl Edge {
                 host.apply(frame, arrival.dates);
             }
         }
-        self.sweep_if_owed(now, host);
     }
 
-    /// Has the cache check every copy once with its origin, if the edge may have missed purges that it cannot fetch.
-    pub(super) fn sweep_if_owed(&mut self, now: Time, host: &mut impl EdgeHost) {
-        if self.node.streams.take_sweep() {
-            sweep(now, host);
-        }
-    }
-
-    /// Empties the cache if the edge holds frames of a history that the intakes do not have. It goes on as a new
-    /// process, since intakes have noted its old positions as progress.
+    /// Begins again if the edge may hold frames of a history that the intakes do not have. It goes on as a new process,
+    /// since intakes have noted its old positions as progress. Only a landmark lets it keep its copies.
     pub(super) fn leave_fork(&mut self, now: Time, host: &mut impl EdgeHost) {
-        if self.node.streams.has_forked() && !self.node.table.is_installing() {
-            let (mut config, network) = (self.node.cx.config().clone(), self.network());
-            config.incarnation = self.node.cx.rng.u64(..);
-            self.past.table = self.table_claim();
-            host.withdraw_confirmation();
-            self.void_origin_lease(now, host);
-            self.take_last_resort(now, Skip::UnknownBookmark, host);
-            self.begin_again(now, config, true);
-            self.node.set_network(network);
-            host.enter_network(network, true);
+        let streams = &self.node.streams;
+        let has_forked = streams.has_forked();
+        if !has_forked && streams.unchecked_junctions().all(|it| it.is_none())
+            || self.node.table.is_installing()
+        {
+            return;
         }
+        let (mut config, network) = (self.node.cx.config().clone(), self.network());
+        config.incarnation = self.node.cx.rng.u64(..);
+        self.past.table = self.table_claim();
+        host.withdraw_confirmation();
+        self.void_origin_lease(now, host);
+        let mut swept = Positions::default();
+        match self.bookmark().filter(|_| !has_forked && self.landmark.passed.is_some()) {
+            Some(mut bookmark) => {
+                bookmark.positions.raise_to(&self.inherited);
+                let landmark = bookmark.landmark.clone();
+                swept = bookmark.rewind(&self.node.streams);
+                if bookmark.landmark != landmark {
+                    sweep(now, host);
+                    self.node.cx.events.emit(now, Event::PlaceLost);
+                }
+                self.start = Start::new(now, self.node.streams.count(), Some(bookmark));
+            }
+            None => self.take_last_resort(now, Skip::UnknownBookmark, host),
+        }
+        self.begin_again(now, config, true);
+        self.swept = swept;
+        self.node.set_network(network);
+        host.enter_network(network, true);
     }
 
     /// Starts a new edge from the first digest that shows where the streams stand. A peer that has heard nothing itself
@@ -134,6 +137,11 @@ impl Edge {
 
     pub(super) fn review_backlog(&mut self, now: Time, host: &mut impl EdgeHost) {
         let node = &mut self.node;
+        let mut needless = self.swept.clone();
+        needless.lower_to(node.catch_up.gone());
+        if !node.streams.covers(&needless) {
+            node.streams.skip_to(&needless);
+        }
         node.catch_up.review(now, &node.streams, &mut node.cx.events);
         if let Some(target) = node.catch_up.last_resort(&node.streams).or_else(|| node.streams.unprovable()) {
             // A new edge's first word can come from a node that is behind the logs, and was then no start at all.

@@ -6,7 +6,7 @@ use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId};
 use larkspur_tier::{CopyTerms, FrameChain, HeldStream, Holdings, TierKeys};
 
 use crate::bare_majorities::{await_service, restore_unnoticed};
-use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
+use crate::network::{Disk, Net, NodeId, Ticket, kind, ms, secs};
 
 /// Intake 0 goes on so many times with intake 1, which only the first edge sees. Then it is put back, and goes on with
 /// intake 2, which only the second sees. Returns both edges, and a purge that the first lacks.
@@ -97,6 +97,54 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
             assert!(net[second].host.last_resorts().is_empty() || does_third_return);
         }
     }
+}
+
+/// Restarts the edge that has followed the forgotten branch. A sweep would keep the old page if its `ETag` had stayed, so
+/// the edge must apply the purge itself or drop its copies.
+fn assert_resumes_with_the_hard_purge(mut net: Net, edge: NodeId, purge: Ticket) {
+    net.run(secs(15));
+    net.resume(edge, net[edge].edge().unwrap().bookmark());
+    net.heal();
+    net.run_until(secs(30), |net| net.is_serving(edge));
+    let is_emptied = !net[edge].host.last_resorts().is_empty();
+    assert!(net.has_applied(edge, purge) || is_emptied, "only a sweep stands in for the purge");
+}
+
+#[test]
+fn no_sweep_stands_in_for_a_forks_purge_that_the_logs_hold() {
+    for times in [1, 3] {
+        for sequel in ["silence", "a restart", "many restarts", "a skip with a sweep"] {
+            println!("{times} times, then {sequel}");
+            let (mut net, [first, _], purge) = fork(times);
+            net[1].host.disk = Disk::empty(3);
+            net.restart(1);
+            net.run(secs(12));
+            match sequel {
+                "silence" => net.crash(0),
+                "a restart" => net.restart_process(0),
+                "many restarts" => (0..20).for_each(|_| {
+                    net.restart_process(0);
+                    net.run(ms(300));
+                }),
+                _ => {
+                    net[0].intake_config =
+                        Some(IntakeConfig { wall_time: secs(2000), ..IntakeConfig::new(0) });
+                    net.crash(1);
+                    [0, 2].into_iter().for_each(|intake| net.restart(intake));
+                }
+            }
+            assert_resumes_with_the_hard_purge(net, first, purge);
+        }
+    }
+}
+
+/// The intakes then go on from the longer branch, so its edges find nothing amiss.
+#[test]
+#[should_panic(expected = "only a sweep stands in for the purge")]
+fn known_issue_a_sweep_stands_in_for_a_forks_purge_if_an_intake_brings_back_the_other_branch() {
+    let (mut net, [first, _], purge) = fork(1);
+    net.restart_process(1);
+    assert_resumes_with_the_hard_purge(net, first, purge);
 }
 
 #[test]

@@ -204,6 +204,20 @@ fn an_edge_that_starts_ahead_of_a_majority_with_an_old_disk_keeps_its_copies() {
     assert_eq!(last_emptied(&net, edge), None);
 }
 
+#[test]
+fn so_it_does_if_the_logs_no_longer_reach_back_to_the_streams_beginning() {
+    let mut net = Net::new(3);
+    net.run_with_purges(secs(1), 0, ms(10));
+    net.run_with_purges(secs(70), 0, ms(200));
+    for intake in 0..3 {
+        let disk = &mut net[intake].host.disk;
+        disk.marks.discarded[0] = Position::new(1, 50);
+        disk.frames.retain(|frame| frame.stream != 0 || frame.position > Position::new(1, 50));
+    }
+    let edge = get_ahead_of_a_majority(&mut net, true);
+    assert_eq!(last_emptied(&net, edge), None);
+}
+
 /// Every log loses what it holds. The intakes are left stopped.
 fn lose_every_frame(net: &mut Net) {
     for intake in 0..3 {

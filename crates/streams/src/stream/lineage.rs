@@ -5,15 +5,21 @@
 //! a lease only while it has the same frame there.
 
 use larkspur_base::timing::WORD_TRUSTED_FOR;
-use larkspur_types::position::Position;
+use larkspur_types::position::{Position, Positions};
 use larkspur_types::span::Span;
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::Fence;
 
-use super::Stream;
+use super::{ForkCheck, Stream};
 use crate::Streams;
 use crate::proof::Junction;
 use crate::witness::Witness;
+
+impl ForkCheck {
+    fn leave_unchecked(&mut self, junction: Position) {
+        self.unchecked = Some(self.unchecked.map_or(junction, |it| it.min(junction)));
+    }
+}
 
 impl Stream {
     pub(super) fn check_junctions(&mut self) {
@@ -28,7 +34,9 @@ impl Stream {
                     && tip.position != self.proof.skipped() =>
                 {
                     lineage.is_in_doubt = !is_covered;
-                    lineage.needs_sweep |= is_covered;
+                    if is_covered {
+                        lineage.leave_unchecked(tip.position);
+                    }
                 }
                 _ => lineage.is_in_doubt = false,
             }
@@ -73,7 +81,7 @@ impl Streams {
     /// Whether an edge's positions are known to mean what the intakes mean by them.
     pub fn is_of_one_history(&self) -> bool {
         let mut lineages = self.streams.iter().map(|stream| &stream.lineage);
-        !lineages.any(|it| it.is_in_doubt || it.has_forked || it.needs_sweep)
+        !lineages.any(|it| it.is_in_doubt || it.has_forked || it.unchecked.is_some())
     }
 
     /// Whether they are known not to. The edge has then taken true frames for duplicates.
@@ -81,8 +89,19 @@ impl Streams {
         self.streams.iter().any(|stream| stream.lineage.has_forked)
     }
 
-    /// Whether the edge must check each copy once. Most likely it only held frames that died with their intake.
-    pub fn take_sweep(&mut self) -> bool {
-        self.streams.iter_mut().fold(false, |any, it| any | std::mem::take(&mut it.lineage.needs_sweep))
+    /// Most likely the edge only holds frames that died with their intake. But it may have taken a fork's for duplicates.
+    pub fn unchecked_junctions(&self) -> impl Iterator<Item = Option<Position>> {
+        self.streams.iter().map(|stream| stream.lineage.unchecked)
+    }
+
+    /// Takes the `vouched` frame for an unchecked junction in each stream where a `landmark` is ahead. Returns false if
+    /// the intake of such a stream is at work, since that one is known to be using positions again.
+    pub(crate) fn doubt_if_silent(&mut self, landmark: &Positions, vouched: &Positions) -> bool {
+        let ahead = Vec::from_iter((0..self.streams.len()).filter(|&at| landmark[at] > vouched[at]));
+        let are_silent = ahead.iter().all(|&at| self.streams[at].is_silent);
+        if are_silent {
+            ahead.into_iter().for_each(|at| self.streams[at].lineage.leave_unchecked(vouched[at]));
+        }
+        are_silent
     }
 }
