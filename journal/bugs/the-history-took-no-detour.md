@@ -12,4 +12,4 @@
 
 **Tests.** `an_empty_intake_is_refilled_round_a_cut_link` replaces a test that expected the refill to wait for the heal. The test of stand-ins now cuts the keeper off from everyone, since one cut link no longer needs a stand-in.
 
-**A further bug, which is open.** The new test at first cut the empty intake's links to both peers, where the old one had cut one. That failed in 6 of 8 runs: the intake stayed at version 0 of the table, and so never recovered. The cause is not traced, and it has no expected failure yet. The test now cuts one link, as the old one did.
+With both of its links cut, that test showed [a further bug](an-empty-intake-waited-for-a-silent-log.md).

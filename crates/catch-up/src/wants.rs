@@ -372,6 +372,9 @@ impl WantedChunks {
             let usable = want.ready & !want.failed & if may_read_logs { Mask::MAX } else { !outlook.logs };
             let is_too_old = want.relays == 0 && Some(want.name.first()) < outlook.oldest_from_peers;
             let usable = if is_too_old { usable & outlook.logs } else { usable };
+            // A log's reports may come round a cut link, which its chunks do not cross.
+            let answering = usable & (outlook.live | !outlook.logs);
+            let usable = if answering != 0 { answering } else { usable };
             if usable == 0 {
                 continue;
             }

@@ -252,7 +252,7 @@ fn an_empty_intake_is_refilled_round_a_cut_link() {
     let is_well =
         || Command::new(LARKSPUR).args(["status", &intakes[0].admin]).output().unwrap().status.success();
     eventually(|| is_well().then_some(()).ok_or(json!("it has not started")));
-    let sides = json!([[intakes[0].name], [intakes[1].name]]);
+    let sides = json!([[intakes[0].name], [intakes[1].name, intakes[2].name]]);
     site.testbed
         .fault(&json!({"fault": "partition", "sides": sides, "for_ms": 600_000}).to_string())
         .unwrap();

@@ -262,8 +262,8 @@ fn a_network_is_born_later_than_its_edges_last_one_though_the_clocks_have_gone_b
     }
 }
 
-#[test]
-fn an_edge_that_is_off_when_a_network_is_born_on_clocks_that_went_back_joins_only_without_its_memory() {
+/// Returns an edge that was off meanwhile, and has just started with its memory of the lost network.
+fn restore_on_clocks_that_went_back() -> (Net, NodeId) {
     let mut net = Net::new(3);
     set_clocks(&mut net, secs(86_400));
     restore(&mut net);
@@ -275,6 +275,19 @@ fn an_edge_that_is_off_when_a_network_is_born_on_clocks_that_went_back_joins_onl
     net.restart(edge);
     let now = net[edge].now();
     net[edge].edge_mut().unwrap().recall_roster(now, memory.network, memory.signed_roster.unwrap());
+    (net, edge)
+}
+
+#[test]
+#[should_panic(expected = "it stays unconfirmed")]
+fn known_issue_a_restore_on_clocks_that_went_back_strands_an_edge_that_was_off() {
+    let (mut net, edge) = restore_on_clocks_that_went_back();
+    assert!(net.time_until(secs(20), |net| net.is_serving(edge)).is_some(), "it stays unconfirmed");
+}
+
+#[test]
+fn an_edge_that_is_off_when_a_network_is_born_on_clocks_that_went_back_joins_only_without_its_memory() {
+    let (mut net, edge) = restore_on_clocks_that_went_back();
     net.run_while(secs(20), |net| !net.is_serving(edge));
     net.restart(edge);
     net.run_until(secs(20), |net| net.is_serving(edge));
@@ -293,6 +306,32 @@ fn an_empty_intake_that_reaches_the_others_only_through_a_city_recovers() {
     net.restart(0);
     net.run_until(secs(8), |net| net.state(0) == IntakeState::Accepting);
     net.acknowledged_purge(0);
+}
+
+#[test]
+fn so_it_does_if_the_cities_are_far_apart() {
+    for seed in 0..24 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut net = Net::new(3);
+        let cities = ["intake-0", "intake-1", "intake-2", "north", "south", "west"];
+        cities[rng.usize(..5)..].iter().for_each(|city| _ = net.add_city::<1>(city));
+        for (a, b) in net.ids().flat_map(|a| (0..a).map(move |b| (a, b))) {
+            net.set_delay(a, b, ms(rng.u64(2..60)));
+        }
+        net.run(secs(5));
+        net.acknowledged_change(0, &vec![b'x'; [10, 100_000][seed as usize % 2]]);
+        (1..3).for_each(|other| net.cut(0, other));
+        net.run(secs(5));
+        net.acknowledged_purge(0);
+        net.crash(0);
+        net.run(ms(rng.u64(100..10_000)));
+        net[0].host.disk = Disk::empty(3);
+        net.restart(0);
+        let took =
+            net.time_until(secs(20), |net| net.state(0) == IntakeState::Accepting && net.takes_tokens(0));
+        assert!(took.is_some(), "seed {seed}: {:?}", net.state(0));
+        net.acknowledged_purge(0);
+    }
 }
 
 #[test]
