@@ -36,7 +36,7 @@ A network with no line, as 0.3.0 founded them, takes every loss for its own, whi
 **What went.** `salvage.rs`, `quarantine.rs`, the edges' file of revoked tokens, the question for it, and revoked hashes in the edges' part of the table.
 
 **What remains.** Intakes that have all lost their disks, and are given a file that no command ever wrote from a table, have the same inputs as a new network. Unless an edge shows an earlier table, its tokens work at once.
-That is now an assumption, with the test `with_no_edge_such_a_file_passes_for_a_new_networks_and_its_own_revocations_hold`. The guide's last step, the approval, still marks that network as restored, so searches of the history own up to the gap.
+[Marks and the keys' age](bugs/a-first-file-passed-for-a-new-network.md) have since narrowed that. It became an assumption, with the test `with_no_edge_such_a_file_passes_for_a_new_networks_and_its_own_revocations_hold`. The guide's last step, the approval, still marks that network as restored, so searches of the history own up to the gap.
 
 ## A host's former owners
 

@@ -14,7 +14,7 @@ use larkspur_log::{Folder, Log, LogOptions, LogReader, Storage, TableStore, Vote
 use larkspur_protocol::{Intake, IntakeConfig, Stored, StoredTable};
 use larkspur_runtime::{Protocol, Seams};
 use larkspur_service::{
-    Admin, BoundNode, CancellationToken, Installer, NodeConfig, NodeKeys, TlsFiles, http, workers,
+    Admin, BoundNode, CancellationToken, Installer, NodeConfig, NodeKeys, Secrets, TlsFiles, http, workers,
 };
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
@@ -104,18 +104,18 @@ impl Daemon {
         let (store, stored_table) = open_table(table_storage, &config.role)?;
         let config = &index::with_recorded(config, &stored_table);
         let settings = &config.role;
+        let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let owner::FirstStart { may_be_restore, first_file } = match stored_table.version() {
+            0 => owner::FirstStart::judge(&config.publishers, &Secrets::load(&config.secrets)?, wall_time),
+            _ => owner::FirstStart::default(),
+        };
         let intake_config = IntakeConfig {
             index: config.intake_index().context("[[intakes]] does not list this intake")?,
             trust_disks,
-            wall_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            wall_time,
             has_fresh_keys: config.lab.is_some(),
-            may_be_restore: stored_table.version() == 0
-                && owner::may_be_restore(&config.publishers, &NodeKeys::of(config)?.fingerprint_key.0),
+            may_be_restore,
             origin_lease: Duration::from_secs(settings.origin_lease_s.into()),
-        };
-        let first_file = match intake_config.may_be_restore {
-            true => owner::unmarked_first_file(&config.publishers, &NodeKeys::of(config)?.fingerprint_key.0),
-            false => None,
         };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let mut node = BoundNode::start(config, seams)?;

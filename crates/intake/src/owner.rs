@@ -10,13 +10,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use larkspur_protocol::{IntakeState, MacKey, Stored, StoredTable};
 use larkspur_runtime::Protocol;
-use larkspur_service::{files, publishers_file};
+use larkspur_service::{Secrets, files, publishers_file};
 use rustix::fs::{Access, access};
 
 use crate::machine::IntakeMachine;
 
 const FILE_NAME: &str = "owner";
 const POLL: Duration = Duration::from_millis(100);
+const KEYS_ARE_NEW_FOR: Duration = Duration::from_secs(24 * 3600);
 
 /// The folder is tied to the fingerprint key, since that is never replaced, and its frames mean nothing under another.
 fn name(fingerprint_key: &[u8; 32]) -> String {
@@ -55,23 +56,32 @@ pub fn used_mark_path(publishers: &Path) -> PathBuf {
     publishers.with_added_extension("used")
 }
 
-/// Whether a network that begins now must wait for an approval. Where no mark can be left, the lack of one proves
-/// nothing, so any file with a token waits. A file that cannot be read may be mended, and counts as having one.
-pub fn may_be_restore(publishers: &Path, fingerprint_key: &[u8; 32]) -> bool {
-    needs_approval(publishers, fingerprint_key, can_be_marked(publishers))
+/// What an intake with no table can tell about its publishers file.
+#[derive(Default)]
+pub struct FirstStart {
+    /// Whether a network that begins now must wait for an approval.
+    pub may_be_restore: bool,
+    /// The fingerprint of a file that was never pulled, and that waits only because the lack of a mark proves nothing.
+    pub first_file: Option<u64>,
 }
 
-/// The fingerprint of a file that was never pulled, and that needs an approval only because no mark can be left.
-pub fn unmarked_first_file(publishers: &Path, fingerprint_key: &[u8; 32]) -> Option<u64> {
-    if can_be_marked(publishers) || needs_approval(publishers, fingerprint_key, true) {
-        return None;
+impl FirstStart {
+    /// The lack of a mark proves nothing where none can be left, or if the keys are old enough to have served on other
+    /// machines. Any file with a token then waits. A file that cannot be read may be mended, and counts as having one.
+    pub fn judge(publishers: &Path, secrets: &Secrets, wall_time: Duration) -> Self {
+        let key = &secrets.fingerprint_key.0;
+        let is_old = |created| wall_time.saturating_sub(Duration::from_secs(created)) > KEYS_ARE_NEW_FOR;
+        let trusts_lack = can_be_marked(publishers) && !secrets.created.is_some_and(is_old);
+        let may_be_restore = needs_approval(publishers, key, trusts_lack);
+        let is_unmarked = may_be_restore && !needs_approval(publishers, key, true);
+        // The watcher reports a file that cannot be read.
+        let file = is_unmarked.then(|| publishers_file::read(publishers).ok()).flatten();
+        let file = file.filter(|file| file.revision.is_none_or(|it| it.version == 0));
+        Self { may_be_restore, first_file: file.map(|file| file.fingerprint()) }
     }
-    // The watcher reports a file that cannot be read.
-    let file = publishers_file::read(publishers).ok()?;
-    file.revision.is_none_or(|it| it.version == 0).then(|| file.fingerprint())
 }
 
-fn needs_approval(publishers: &Path, fingerprint_key: &[u8; 32], can_be_marked: bool) -> bool {
+fn needs_approval(publishers: &Path, fingerprint_key: &[u8; 32], trusts_lack: bool) -> bool {
     let lets_anyone_in = || match publishers_file::read(publishers) {
         Ok(file) => {
             file.publishers.operators().len() > 0
@@ -82,7 +92,7 @@ fn needs_approval(publishers: &Path, fingerprint_key: &[u8; 32], can_be_marked: 
     let mark = used_mark_path(publishers);
     match is_named_in(&mark, fingerprint_key) {
         Ok(Some(true)) | Err(_) => true,
-        Ok(_) => !can_be_marked && lets_anyone_in(),
+        Ok(_) => !trusts_lack && lets_anyone_in(),
     }
 }
 
@@ -142,6 +152,22 @@ mod tests {
         assert_eq!(verdicts(1), [false, true]);
         claim(&used_mark_path(&file), &[1; 32]);
         assert_eq!([verdicts(1), verdicts(2)], [[true, true], [false, true]]);
+    }
+
+    #[test]
+    fn only_a_first_file_with_a_token_waits_because_its_keys_are_over_a_day_old() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("publishers.jsonl");
+        let waits = |created, hours: u64| {
+            let secrets = Secrets { created, ..Secrets::generate() };
+            FirstStart::judge(&file, &secrets, Duration::from_secs(hours * 3600)).may_be_restore
+        };
+        let mut line = serde_json::json!({"id": "a", "hosts": ["a.example"], "origin": "http://192.0.2.1"});
+        std::fs::write(&file, line.to_string()).unwrap();
+        assert!(!waits(Some(0), 25));
+        line["tokens"] = ["ab".repeat(32)].into();
+        std::fs::write(&file, line.to_string()).unwrap();
+        assert!(waits(Some(0), 25) && !waits(Some(0), 23) && !waits(None, 25) && !waits(Some(u64::MAX), 25));
     }
 
     #[test]

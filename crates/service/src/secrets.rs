@@ -61,6 +61,8 @@ pub struct Secrets {
     /// While the key is being replaced, one of these is accepted too.
     pub next_intake_key: Option<SecretKey>,
     pub former_intake_key: Option<SecretKey>,
+    /// When `larkspur init` made the network, in seconds since 1970. Releases up to 0.5.0 wrote none.
+    pub created: Option<u64>,
 }
 
 /// The file that one edge holds.
@@ -92,13 +94,13 @@ impl Secrets {
     }
 
     pub fn new(fingerprint_key: SecretKey, intake_key: SecretKey) -> Self {
-        Self { fingerprint_key, intake_key, next_intake_key: None, former_intake_key: None }
+        Self { fingerprint_key, intake_key, next_intake_key: None, former_intake_key: None, created: None }
     }
 
     /// The next of three steps: a new intake key is accepted, then used, and then alone. Nodes that are one step apart
     /// hear each other.
     pub fn next_step(&self) -> Self {
-        let with = |key| Self::new(self.fingerprint_key, key);
+        let with = |key| Self { created: self.created, ..Self::new(self.fingerprint_key, key) };
         match (self.former_intake_key, self.next_intake_key) {
             (None, None) => Self { next_intake_key: Some(SecretKey::generate()), ..with(self.intake_key) },
             (_, Some(next)) => Self { former_intake_key: Some(self.intake_key), ..with(next) },
@@ -111,9 +113,10 @@ impl Secrets {
         #[derive(Deserialize)]
         struct Lasting {
             fingerprint_key: SecretKey,
+            created: Option<u64>,
         }
-        let Lasting { fingerprint_key } = SecretsFile::read(old)?.parse("`fingerprint_key`")?;
-        Ok(Self::new(fingerprint_key, SecretKey::generate()))
+        let Lasting { fingerprint_key, created } = SecretsFile::read(old)?.parse("`fingerprint_key`")?;
+        Ok(Self { created, ..Self::new(fingerprint_key, SecretKey::generate()) })
     }
 
     pub fn load(path: &Path) -> Result<Self> {

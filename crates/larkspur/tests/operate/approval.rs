@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use larkspur_harness::Signal;
+use larkspur_service::Secrets;
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
@@ -96,7 +97,54 @@ fn a_file_that_was_never_pulled_is_held_once_an_edge_has_shown_the_loss() {
     assert!(machines.site.status(1)["publishers_lost_after"].is_null());
 }
 
-/// Nothing tells this from a network's first start, so the guide has the operator revoke in the file first.
+/// As if `init` had run two days ago.
+fn age_the_keys(machines: &Machines) {
+    for name in &NODES[..EDGE] {
+        let path = machines.site.path().join(name).join("secrets.toml");
+        let secrets = Secrets::load(&path).unwrap();
+        Secrets { created: Some(secrets.created.unwrap() - 2 * 24 * 3600), ..secrets }.write(&path).unwrap();
+    }
+}
+
+/// Leaves new machines with the file that the lost ones were installed with, and no edge in reach.
+fn lose_every_machine() -> Machines {
+    let mut machines = Machines::start();
+    let first = machines.file(0);
+    lose_a_revocation(&mut machines, &first);
+    machines.daemons[EDGE] = None;
+    remove_the_marks(&machines);
+    machines
+}
+
+#[test]
+fn a_file_that_was_never_pulled_is_held_on_new_machines_once_the_keys_are_a_day_old() {
+    let mut machines = lose_every_machine();
+    age_the_keys(&machines);
+    machines.start_intakes();
+    try_the_revoked_token_until_it_is_held(&machines);
+    await_the_alarm(&machines, "RESTORED");
+    repeat_the_revocation_and_approve(&machines);
+}
+
+#[test]
+fn a_new_network_whose_keys_are_a_day_old_waits_for_nothing_but_its_approval() {
+    let mut machines = Machines::prepare();
+    age_the_keys(&machines);
+    machines.start_intakes();
+    await_the_alarm(&machines, "RESTORED");
+    machines.approve_publishers();
+    (0..EDGE).for_each(|intake| _ = machines.purge(intake, &machines.tokens[0], "a.example"));
+}
+
+#[test]
+#[should_panic(expected = "the revoked token works again")]
+fn known_issue_a_restore_on_the_first_day_can_pass_for_a_new_network() {
+    let mut machines = lose_every_machine();
+    machines.restart(&[0, 1, 2]);
+    assert_ne!(machines.site.purge(0, &machines.tokens[0]), 200, "the revoked token works again");
+}
+
+/// On the first day nothing tells this from a network's first start, so the guide has the operator revoke in the file first.
 #[test]
 fn on_new_machines_with_no_edge_such_a_file_passes_for_a_new_networks_and_its_own_revocations_hold() {
     let mut machines = Machines::start();
