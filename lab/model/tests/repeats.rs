@@ -62,6 +62,8 @@ fn each_rule_for_logs_is_needed() {
         (LogRule::CopiedForward, IS_KNOWN),
         (LogRule::KeptUntilCopied, IS_KNOWN),
         (LogRule::SweptIfGivenUp, IS_KNOWN),
+        (LogRule::DebtOutlastsProcess, IS_KNOWN),
+        (LogRule::OwedUntilSaved, IS_KNOWN),
         (LogRule::DamagedIsUnread, COVERS_ONLY_WHAT_CAME),
         (LogRule::DroppedIsUnread, COVERS_ONLY_WHAT_CAME),
         (LogRule::OnlyItsOwnBranch, COVERS_ONLY_WHAT_CAME),

@@ -8,7 +8,8 @@ use stateright::{Model, Property};
 use super::{FINISHES, INTAKES};
 
 pub const COVERS_ONLY_WHAT_CAME: &str = "a receipt covers a repeat only once edges have it";
-pub const IS_KNOWN: &str = "until its repeat is saved, some intake or log has each request, or owes a sweep";
+pub const IS_KNOWN: &str = "until its repeat or a sweep is saved, someone has each request, or owes a sweep";
+const PAYS: &str = "a request that every log has given up ends in a sweep, and nothing more is owed";
 
 const BRANCHES: usize = 2;
 
@@ -23,6 +24,10 @@ pub enum LogRule {
     DamagedIsUnread,
     /// A log that gives up a damaged frame saves, in the same write, that it owes a sweep.
     SweptIfGivenUp,
+    /// A start reads that debt from the log.
+    DebtOutlastsProcess,
+    /// The debt ends only once a majority has saved the sweep.
+    OwedUntilSaved,
     /// A start concludes nothing about what its log has dropped.
     DroppedIsUnread,
     /// An intake concludes nothing about a branch that it has not followed.
@@ -45,6 +50,9 @@ struct Reader {
     started_with_damage: bool,
     waiting: [bool; BRANCHES],
     witnessed: [bool; BRANCHES],
+    owes_sweep: bool,
+    /// It has sealed a sweep, which a restart would lose.
+    is_sweeping: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -54,7 +62,8 @@ pub struct Memos {
     repeated: [bool; BRANCHES],
     /// The logs in which the request's frame has rotted.
     damaged: [bool; INTAKES],
-    owes_sweep: bool,
+    /// A majority has saved a sweep, whose later ones stand in for the repeat.
+    is_swept: bool,
 }
 
 impl Memos {
@@ -73,6 +82,8 @@ pub enum LogAction {
     Drop(usize),
     Damage(usize),
     GiveUp(usize),
+    SealSweep(usize),
+    SaveSweep(usize),
     Restart(usize),
     Copy(usize, usize),
     ReadCopy(usize, usize),
@@ -103,6 +114,8 @@ impl Logs {
             // A request of a forgotten branch may be in one log only, so that one fault more loses it.
             LogAction::Damage(_) => !memos.has_forked(),
             LogAction::GiveUp(own) => memos.readers[own].started_with_damage,
+            LogAction::SealSweep(own) => memos.readers[own].owes_sweep,
+            LogAction::SaveSweep(own) => memos.readers[own].is_sweeping,
             LogAction::Restart(_) => true,
             LogAction::Copy(own, request) => {
                 self.has(LogRule::CopiedForward) && memos.readers[own].waiting[request]
@@ -131,7 +144,14 @@ impl Model for Logs {
     fn actions(&self, memos: &Memos, actions: &mut Vec<LogAction>) {
         use LogAction::*;
         for own in 0..INTAKES {
-            actions.extend([Drop(own), Damage(own), GiveUp(own), Restart(own)]);
+            actions.extend([
+                Drop(own),
+                Damage(own),
+                GiveUp(own),
+                SealSweep(own),
+                SaveSweep(own),
+                Restart(own),
+            ]);
             for request in memos.requests() {
                 actions.extend([Copy, ReadCopy, Repeat, Forget].map(|action| action(own, request)));
             }
@@ -146,7 +166,15 @@ impl Model for Logs {
             LogAction::Damage(own) => next.damaged[own] = true,
             LogAction::GiveUp(own) => {
                 next.readers[own].has_dropped = true;
-                next.owes_sweep |= self.has(LogRule::SweptIfGivenUp);
+                next.readers[own].owes_sweep |= self.has(LogRule::SweptIfGivenUp);
+            }
+            LogAction::SealSweep(own) => {
+                next.readers[own].is_sweeping = true;
+                next.readers[own].owes_sweep = self.has(LogRule::OwedUntilSaved);
+            }
+            LogAction::SaveSweep(own) => {
+                (next.readers[own].is_sweeping, next.readers[own].owes_sweep) = (false, false);
+                next.is_swept = true;
             }
             LogAction::Restart(own) => {
                 let reader = &mut next.readers[own];
@@ -154,6 +182,8 @@ impl Model for Logs {
                 reader.started_with_damage = memos.damaged[own];
                 reader.waiting[reader.branch] |= !reader.has_dropped && !reader.started_with_damage;
                 reader.started_after_dropping = reader.has_dropped;
+                reader.owes_sweep &= self.has(LogRule::DebtOutlastsProcess);
+                reader.is_sweeping = false;
             }
             LogAction::Copy(_, request) => next.copied[request] = true,
             LogAction::ReadCopy(own, request) => next.readers[own].waiting[request] = true,
@@ -178,9 +208,13 @@ impl Model for Logs {
                     let has_it = |it: &Reader| it.waiting[request] || it.branch == request && !it.has_dropped;
                     memos.repeated[request]
                         || memos.copied[request]
-                        || memos.owes_sweep
-                        || memos.readers.iter().any(has_it)
+                        || memos.is_swept
+                        || memos.readers.iter().any(|it| has_it(it) || it.owes_sweep || it.is_sweeping)
                 })
+            }),
+            Property::<Self>::sometimes(PAYS, |_, memos| {
+                let is_clear = |it: &Reader| it.has_dropped && !it.owes_sweep && !it.waiting[0];
+                !memos.repeated[0] && !memos.copied[0] && memos.is_swept && memos.readers.iter().all(is_clear)
             }),
             Property::<Self>::sometimes(FINISHES, |logs, memos| {
                 let is_covered = |request| memos.readers.iter().all(|it| logs.covers(it, request));
