@@ -118,6 +118,24 @@ fn retention_that_ends_inside_a_chunk_costs_the_cache_only_if_the_edge_lacks_a_f
     }
 }
 
+#[test]
+#[should_panic(expected = "the cache was emptied")]
+fn known_issue_an_edge_that_returns_after_the_logs_end_loses_its_copies() {
+    assert!(return_at_the_edge_of_retention(1).0.is_empty(), "the cache was emptied");
+}
+
+/// The backlog is about 4 MB, and the edge may read 1 Mbit/s.
+#[test]
+#[should_panic(expected = "it gives no hits after 30 s")]
+fn known_issue_a_long_backlog_keeps_an_edge_from_giving_hits() {
+    let (mut net, edges) = far_cities(1, Tuning { catch_up_mbit_s: 1, ..Tuning::default() });
+    miss_a_minute(&mut net, &edges);
+    assert!(
+        net.time_until(secs(30), |net| net.is_serving(edges[0])).is_some(),
+        "it gives no hits after 30 s"
+    );
+}
+
 /// Most of each hour passes in a jump of all clocks.
 #[test]
 fn an_edge_that_was_away_for_a_day_applies_every_purge_and_keeps_its_cache() {

@@ -42,6 +42,19 @@ fn a_copied_disk_undoes_no_change_since_tokens_and_the_table_wait_for_the_missin
     assert_eq!(net.table(2).public, b"abc");
 }
 
+/// Its intakes see the same as in the test above, where a change would undo an acknowledged one.
+#[test]
+#[should_panic(expected = "the table is frozen")]
+fn known_issue_a_bare_majority_of_sound_disks_takes_no_change_after_a_power_cut() {
+    let mut net = Net::new(3);
+    net.acknowledged_change(0, b"a");
+    net.run(secs(1));
+    (0..3).for_each(|intake| net.crash(intake));
+    [0, 2].into_iter().for_each(|intake| net.restart(intake));
+    net.run(secs(15));
+    assert!(!is_refused_as_frozen(&mut net, 0), "the table is frozen");
+}
+
 #[test]
 fn an_edge_that_has_had_a_lost_change_holds_up_a_bare_majority_through_any_intake_and_after_a_restart() {
     for is_restarted in [false, true] {

@@ -146,6 +146,17 @@ fn so_does_one_from_another_gate_that_grew_from_the_same_checkpoint() {
 }
 
 #[test]
+#[should_panic(expected = "a copy from after its purge is lost")]
+fn known_issue_a_reboot_drops_a_copy_whose_key_was_purged_since_the_checkpoint() {
+    let mut machine = Machine::new(ROOMY);
+    machine.save();
+    machine.purge("a", false);
+    let copy = machine.fill("a");
+    assert_eq!(machine.verdict(&copy), Verdict::Serve);
+    assert_eq!(machine.reboot().verdict(&copy), Verdict::Serve, "a copy from after its purge is lost");
+}
+
+#[test]
 fn boots_that_left_no_checkpoint_lose_only_the_copies_that_purges_match() {
     let mut machine = Machine::new(ROOMY);
     machine.save();
