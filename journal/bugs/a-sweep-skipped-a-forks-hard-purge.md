@@ -12,6 +12,8 @@
 - Otherwise it reads on from its landmark, whose link it knows. That needs no sweep.
 - With no landmark, which lasts until its second lease, it empties its cache.
 
+A first version also took the table afresh, as after a fork. The scripted tests passed, but a real agent then fetched 20 of 20 copies in full, since a new table ends every copy. It now keeps its table.
+
 **Cost.** The first case needs intakes that have lost saved frames. The server is then unconfirmed while it reads up to a day of that stream, and the old purges drop later copies of their keys again. Other bodies are kept.
 
 **What is left.** If an intake returns with a longer branch of the same epoch, the intakes go on from that one. Servers that followed it find every link true, and get only a sweep for the other branch's purges.

@@ -27,6 +27,7 @@ use crate::inquiries::{self, Look};
 use crate::kept_gate::KeptGate;
 use crate::kept_lease::KeptLease;
 use crate::late::LateEffects;
+use crate::lineage::Lineage;
 use crate::machine::{EdgeMachine, Effects, FinishedWork};
 use crate::origin_lease::OriginLease;
 use crate::quota::default_quota;
@@ -78,8 +79,8 @@ pub struct Agent {
     spool_folder: PathBuf,
     look: Option<Look>,
     ended: Option<u64>,
-    /// The file of the [`crate::lineage`] and its witness, once the lock is held.
-    lineage: Option<(PathBuf, PathBuf)>,
+    /// Present once the lock is held.
+    lineage: Option<Lineage>,
     folder_in_memory: Option<PathBuf>,
     /// Where the lock is lost in a reboot, the [`crate::lineage`] is kept beside this file.
     pub(crate) lasting_file: Option<PathBuf>,
@@ -146,11 +147,12 @@ impl Agent {
     /// Returns the last process, if it has ended.
     fn take_lock(&mut self, lock: &Path, gate: Option<&Path>) -> Option<u64> {
         // `machine` is a hash of the boot's ID.
-        let Config { machine, incarnation, .. } = self.node.protocol;
+        let Config { machine, incarnation, address, .. } = self.node.protocol;
         match crate::tenure::take(lock, gate, machine, incarnation) {
             Ok((held, ended)) => {
                 let path = self.lasting_file.as_deref().unwrap_or(lock).with_added_extension("lineage");
-                self.lineage = Some((path, gate.unwrap_or(lock).into()));
+                self.lineage =
+                    Some(Lineage { path, witness: gate.unwrap_or(lock).into(), boot: machine, address });
                 // Only the end of the process may release it.
                 std::mem::forget(held);
                 ended
@@ -164,10 +166,9 @@ impl Agent {
 
     /// Returns the processes that have ended. It comes last, or starts that fail would push out one that had a lease.
     fn extend_lineage(&self) -> Vec<u64> {
-        let Config { machine, incarnation, address, .. } = self.node.protocol;
         let mut outlived = Vec::from_iter(self.ended);
-        if let Some((path, witness)) = &self.lineage {
-            outlived.extend(crate::lineage::extend(path, witness, machine, address, incarnation));
+        if let Some(lineage) = &self.lineage {
+            outlived.extend(lineage.extend(self.node.protocol.incarnation));
         }
         outlived.dedup();
         outlived
@@ -279,6 +280,7 @@ impl Agent {
             observer,
             origin_lease,
             kept_lease: self.kept_lease.clone(),
+            lineage: self.lineage.clone(),
         };
         let mut core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
         if effects.origin_lease.is_some() {

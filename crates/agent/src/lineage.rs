@@ -22,8 +22,24 @@ pub fn folder_in_memory(name: u64) -> Result<PathBuf> {
     Ok(path.into())
 }
 
-/// Adds this process, and returns those that have ended, newest first. `witness` is the gate, or else the lock.
-pub fn extend(path: &Path, witness: &Path, boot: u64, address: SocketAddr, incarnation: u64) -> Vec<u64> {
+/// The file, for a process that holds the lock.
+#[derive(Clone)]
+pub struct Lineage {
+    pub path: PathBuf,
+    /// The gate, or else the lock.
+    pub witness: PathBuf,
+    pub boot: u64,
+    pub address: SocketAddr,
+}
+
+impl Lineage {
+    /// Adds an incarnation of this process, and returns those that have ended, newest first.
+    pub fn extend(&self, incarnation: u64) -> Vec<u64> {
+        extend(&self.path, &self.witness, self.boot, self.address, incarnation)
+    }
+}
+
+fn extend(path: &Path, witness: &Path, boot: u64, address: SocketAddr, incarnation: u64) -> Vec<u64> {
     // A file that is missing or damaged proves less, which only costs time.
     let text = std::fs::read_to_string(path).unwrap_or_default();
     let (boot, address, mut ended) = (boot.to_string(), address.to_string(), Vec::new());

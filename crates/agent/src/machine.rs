@@ -12,11 +12,12 @@ use larkspur_protocol::{
 };
 use larkspur_runtime::{Clock, CoreReport, FreezeWatch, Machine, Observer, SocketOutbox};
 use larkspur_service::{Bulk, Installer, Stopwatch};
-use larkspur_tier::Holdings;
+use larkspur_tier::{HeldStream, Holdings};
 use larkspur_types::Time;
 
 use crate::holdings::{Editions, HoldingsOwner};
 use crate::kept_lease::KeptLease;
+use crate::lineage::Lineage;
 use crate::origin_lease::OriginLease;
 use crate::sink::Sink;
 use crate::vitals::Vitals;
@@ -47,6 +48,7 @@ pub struct Effects {
     /// `None` for a cache that has origins of its own.
     pub origin_lease: Option<OriginLease>,
     pub kept_lease: Option<Arc<parking_lot::Mutex<KeptLease>>>,
+    pub lineage: Option<Lineage>,
 }
 
 /// Work that another thread has finished.
@@ -163,6 +165,19 @@ impl EdgeHost for AgentIo<'_> {
         if has_left {
             self.0.holder.update(&mut Holdings::forget);
             self.0.installer.start_over();
+        }
+    }
+
+    fn change_incarnation(&mut self, incarnation: u64, table: u64) {
+        self.0.holder.update(&mut |holdings| {
+            holdings.forget();
+            holdings.hold_through(HeldStream::Table, table);
+        });
+        // The disk may hang, and a line that comes too late only costs time.
+        if let Some(lineage) = self.0.lineage.clone()
+            && let Err(error) = std::thread::Builder::new().spawn(move || lineage.extend(incarnation))
+        {
+            tracing::warn!(%error, "after a crash, changes may wait for an origin lease");
         }
     }
 

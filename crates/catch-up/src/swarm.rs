@@ -453,6 +453,7 @@ impl Swarm {
             on_host: self.peers.mask(|peer| peer.tier.is_on_host()),
             is_early: relies_on_feeders && self.wants.is_long() && now - reading.began < ALL_READ_WITHIN,
             logs: self.peers.mask(|peer| peer.tier == Tier::Log),
+            reporting: self.peers.mask(|peer| peer.tier == Tier::Log && self.settings.is_intake),
             feeders: self.peers.mask(|it| relies_on_feeders && it.tier.is_feeder()),
         }
     }

@@ -89,6 +89,8 @@ pub(crate) struct Outlook {
     pub slow: Mask,
     pub on_host: Mask,
     pub logs: Mask,
+    /// The logs whose reports stand for offers. Only an intake gets those.
+    pub reporting: Mask,
     /// On a member: the feeders on which it relies. Until all have declined a chunk, it leaves the logs alone.
     pub feeders: Mask,
     /// Those may not know yet that they lack the same chunks.
@@ -373,7 +375,7 @@ impl WantedChunks {
             let is_too_old = want.relays == 0 && Some(want.name.first()) < outlook.oldest_from_peers;
             let usable = if is_too_old { usable & outlook.logs } else { usable };
             // A log's reports may come round a cut link, which its chunks do not cross.
-            let answering = usable & (outlook.live | !outlook.logs);
+            let answering = usable & (outlook.live | !outlook.reporting);
             let usable = if answering != 0 { answering } else { usable };
             if usable == 0 {
                 continue;

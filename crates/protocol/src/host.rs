@@ -28,6 +28,10 @@ pub trait EdgeHost: TableHost {
     /// their versions, and no position that it has named counts any longer. No table is being installed.
     fn enter_network(&mut self, _: NetworkId, _has_left: bool) {}
 
+    /// The edge goes on under this incarnation, whose end a later process must [tell of](crate::Edge::outlive) too. No
+    /// position that it has named counts any longer. That version of the table stays in force.
+    fn change_incarnation(&mut self, _incarnation: u64, _table: u64) {}
+
     /// Kills every copy and every fetch in flight, because frames are being skipped.
     fn invalidate_all(&mut self, cause: Skip);
 

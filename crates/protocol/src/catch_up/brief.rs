@@ -21,8 +21,8 @@ pub(super) enum ToWorker {
     Frames(ChunkName, Vec<Frame>, Vec<(Tip, Signature)>),
 }
 
-/// From a worker to its node, with the network of its last view.
-pub struct Note(pub(super) FromWorker, pub(super) NetworkId);
+/// From a worker to its node, with the network and incarnation of its last view. It speaks of no other's streams.
+pub struct Note(pub(super) FromWorker, pub(super) (NetworkId, u64));
 
 impl Note {
     /// Whether a peer waits for the node's answer. Any other can wait for the node's next turn.
@@ -69,6 +69,7 @@ pub(super) struct WorkerTally {
 /// The node as of the start of a round.
 pub(super) struct WorkerRound {
     pub network: NetworkId,
+    pub incarnation: u64,
     pub view: NodeView,
     /// On an edge that is catching up: the last frame of each gap, where it knows which that is.
     pub named: Vec<(u8, Tip)>,

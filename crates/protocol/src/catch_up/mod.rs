@@ -202,7 +202,7 @@ impl CatchUp {
     ) -> Option<ArrivedChunk> {
         match note.0 {
             FromWorker::Woken => self.is_worker_busy = true,
-            _ if note.1 != cx.outbox.network => {}
+            _ if note.1 != (cx.outbox.network, cx.incarnation()) => {}
             FromWorker::Tally(tally) => self.handle_tally(now, tally, cx),
             FromWorker::Read(name) => self.read(name, streams),
             FromWorker::Unreadable(name) => self.unreadable = Some(name),
@@ -311,6 +311,7 @@ impl CatchUp {
         }
         let round = WorkerRound {
             network: cx.outbox.network,
+            incarnation: cx.incarnation(),
             view,
             named: target.filter(|_| is_edge).map_or_else(Vec::new, |it| named_frames(streams, it)),
             daters,

@@ -34,6 +34,7 @@ pub struct ChunkWorker {
     swarm: Swarm,
     /// As in the last round.
     daters: Vec<Option<Dater>>,
+    incarnation: u64,
     held: Vec<SpanSet>,
     credentials: Credentials,
     signatures: SignatureStore,
@@ -126,6 +127,7 @@ impl ChunkWorker {
         Self {
             swarm: Swarm::new(settings),
             daters: Vec::new(),
+            incarnation: config.incarnation,
             credentials: config.credentials.clone(),
             held: Vec::new(),
             signatures: SignatureStore::default(),
@@ -182,7 +184,7 @@ impl ChunkWorker {
     }
 
     fn note(&mut self, note: FromWorker) {
-        self.notes.push_back(Note(note, self.outbox.network));
+        self.notes.push_back(Note(note, (self.outbox.network, self.incarnation)));
     }
 
     /// Takes an authenticated message, which reached the machine at about `came`.
@@ -301,10 +303,11 @@ impl ChunkWorker {
     fn begin_round(
         &mut self,
         now: Time,
-        WorkerRound { network: id, mut view, named, daters, credentials }: WorkerRound,
+        WorkerRound { network: id, incarnation, mut view, named, daters, credentials }: WorkerRound,
         network: &mut impl Network,
     ) {
-        if id != self.outbox.network {
+        if (id, incarnation) != (self.outbox.network, self.incarnation) {
+            self.incarnation = incarnation;
             self.swarm.start_over();
             (self.unsigned, self.undelivered) = Default::default();
         }

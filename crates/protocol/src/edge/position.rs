@@ -4,6 +4,7 @@ use larkspur_base::{Event, Skip};
 use larkspur_frame::{Frame, Payload};
 use larkspur_push::LONG_GAP_FRAMES;
 use larkspur_streams::{Bookmark, Dates, HeldPrefixes, Holding, Resumption, Start, Stream};
+use larkspur_table::Replica;
 use larkspur_types::position::{Position, Positions};
 use larkspur_types::{Purge, Time};
 use larkspur_wire::{Digest, OverlayRole, Profile, StreamDigest};
@@ -45,36 +46,38 @@ impl Edge {
     /// Begins again if the edge may hold frames of a history that the intakes do not have. It goes on as a new process,
     /// since intakes have noted its old positions as progress. Only a landmark lets it keep its copies.
     pub(super) fn leave_fork(&mut self, now: Time, host: &mut impl EdgeHost) {
-        let streams = &self.node.streams;
-        let has_forked = streams.has_forked();
-        if !has_forked && streams.unchecked_junctions().all(|it| it.is_none())
-            || self.node.table.is_installing()
-        {
+        let has_forked = self.node.streams.has_forked();
+        let is_due = has_forked || self.node.streams.unchecked_junctions().any(|it| it.is_some());
+        if !is_due || self.node.table.is_installing() || self.leaves_by != Time::NEVER {
             return;
         }
         let (mut config, network) = (self.node.cx.config().clone(), self.network());
         config.incarnation = self.node.cx.rng.u64(..);
-        self.past.table = self.table_claim();
         host.withdraw_confirmation();
+        self.end_origin_lease();
         self.void_origin_lease(now, host);
-        let mut swept = Positions::default();
-        match self.bookmark().filter(|_| !has_forked && self.landmark.passed.is_some()) {
-            Some(mut bookmark) => {
-                bookmark.positions.raise_to(&self.inherited);
-                let landmark = bookmark.landmark.clone();
-                swept = bookmark.rewind(&self.node.streams);
-                if bookmark.landmark != landmark {
-                    sweep(now, host);
-                    self.node.cx.events.emit(now, Event::PlaceLost);
-                }
-                self.start = Start::new(now, self.node.streams.count(), Some(bookmark));
-            }
-            None => self.take_last_resort(now, Skip::UnknownBookmark, host),
+        host.change_incarnation(config.incarnation, self.node.table.installed());
+        let Some(mut bookmark) = self.bookmark().filter(|_| !has_forked && self.landmark.passed.is_some())
+        else {
+            self.past.table = self.table_claim();
+            self.take_last_resort(now, Skip::UnknownBookmark, host);
+            self.begin_again(now, config, true);
+            self.node.set_network(network);
+            return host.enter_network(network, true);
+        };
+        bookmark.positions.raise_to(&self.inherited);
+        let landmark = bookmark.landmark.clone();
+        let swept = bookmark.rewind(&self.node.streams);
+        if bookmark.landmark != landmark {
+            sweep(now, host);
+            self.node.cx.events.emit(now, Event::PlaceLost);
         }
+        self.start = Start::new(now, self.node.streams.count(), Some(bookmark));
+        // A new table would end every copy, since its versions would say nothing of what has changed.
+        let table = std::mem::replace(&mut self.node.table, Replica::new(&config));
         self.begin_again(now, config, true);
-        self.swept = swept;
+        (self.node.table, self.swept) = (table, swept);
         self.node.set_network(network);
-        host.enter_network(network, true);
     }
 
     /// Starts a new edge from the first digest that shows where the streams stand. A peer that has heard nothing itself

@@ -35,6 +35,8 @@ pub struct Host {
     pub table: Table,
     /// The end of an edge's origin lease.
     pub origins_until: Time,
+    /// Those that the present process has taken since its start.
+    pub(super) incarnations: Vec<u64>,
     /// When the present process started, in true time.
     pub started: Duration,
     pub(super) now: Duration,
@@ -53,6 +55,7 @@ impl Host {
             log_reads: 0,
             table: Table::default(),
             origins_until: Time::ZERO,
+            incarnations: Vec::new(),
             started: now,
             now,
             outgoing: Vec::new(),
@@ -129,6 +132,10 @@ impl TableHost for Host {
 impl EdgeHost for Host {
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
         self.note(Told::Apply { frame: frame.owned(), dates });
+    }
+
+    fn change_incarnation(&mut self, incarnation: u64, _: u64) {
+        self.incarnations.insert(0, incarnation);
     }
 
     fn invalidate_all(&mut self, cause: Skip) {

@@ -23,6 +23,8 @@ pub struct Machine {
     pub host: Host,
     /// While set, the process does nothing and its packets queue. Its clock runs on.
     pub is_paused: bool,
+    /// Its worker runs on, but gets no new view.
+    pub are_briefs_held: bool,
     pub(super) clock: Clock,
     pub(super) process: Process,
     worker: ChunkWorker,
@@ -50,6 +52,7 @@ impl Machine {
             uses_origins: true,
             lineage: Vec::new(),
             is_paused: false,
+            are_briefs_held: false,
             clock,
             process: Process::Stopped,
             inbox: Vec::new(),
@@ -115,6 +118,7 @@ impl Machine {
 
     pub(super) fn start(&mut self, incarnation: u64, bookmark: Option<Bookmark>) {
         self.config.incarnation = incarnation;
+        self.lineage.splice(..0, self.host.incarnations.drain(..));
         self.host = Host::new(
             Disk {
                 unsynced: None,
@@ -202,6 +206,7 @@ impl Machine {
     fn step_worker(&mut self, now: Time) {
         while let Some(brief) = match &mut self.process {
             Process::Intake(intake) => intake.take_brief(),
+            Process::Edge(_) if self.are_briefs_held => None,
             Process::Edge(edge) => edge.take_brief(),
             Process::Stopped => return,
         } {

@@ -148,6 +148,51 @@ fn known_issue_a_sweep_stands_in_for_a_forks_purge_if_an_intake_brings_back_the_
 }
 
 #[test]
+fn an_edge_that_leaves_a_fork_holds_up_no_change_of_origin_even_after_a_crash() {
+    for crashes in [false, true] {
+        let (mut net, [first, _], _) = fork(3);
+        net.restart_process(1);
+        net.heal();
+        net.run_until(secs(20), |net| !net[first].host.last_resorts().is_empty());
+        net.run(secs(15));
+        assert!(net.has_origin_lease(first));
+        if crashes {
+            net.restart(first);
+        }
+        let version = net.acknowledged_change(0, b"a");
+        net.run_until(secs(20), |net| net.routes_done() >= version);
+    }
+}
+
+/// Its worker goes on applying chunks for the former streams until it gets its next view.
+#[test]
+fn an_edge_that_finds_a_fork_while_it_catches_up_takes_no_chunk_that_was_meant_for_its_former_self() {
+    let (mut net, [first, _], _) = fork(1);
+    net.checks_promises = false;
+    net.run_with_purges(ms(300), 0, ms(10));
+    for _ in 0..2000 {
+        net.submit(2, 140);
+        net.run(ms(5));
+    }
+    net.run(secs(5));
+    net.heal();
+    net.throttle(first, 10.0);
+    let (kept, applied) = (net[first].host.last_resorts(), net[first].host.applied().count());
+    net.run_until(secs(10), |net| net[first].host.applied().count() > applied + 100);
+    net[first].are_briefs_held = true;
+    assert_eq!(net[first].host.last_resorts(), kept, "the script has missed its aim");
+    net.run_until(secs(10), |net| net[first].host.last_resorts() != kept);
+    let applied = net[first].host.applied().count();
+    // Until its next grant, nothing is vouched for.
+    net.drop_if(move |packet| packet.to == first && !packet.is_catch_up());
+    net.run(secs(1));
+    assert!(net[first].host.applied().count() > applied + 100, "the worker was idle");
+    net.heal();
+    net[first].are_briefs_held = false;
+    net.run_until(secs(10), |net| net.is_serving(first));
+}
+
+#[test]
 fn an_edge_that_holds_forgotten_frames_is_not_counted_as_having_applied_their_successors() {
     for times in [1, 3] {
         let (mut net, [first, _], _) = fork(times);
