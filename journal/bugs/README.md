@@ -626,3 +626,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A new network's first receipts take 10 s](first-receipts-are-slow.md)
 - [A burst is slower than in 0.5.0](a-burst-is-slower-than-in-0.5.0.md)
 - [The limit on an origin's queue outlasted the queue](a-queues-limit-outlasted-the-queue.md)
+- [A sweep skipped a fork's hard purge that the logs still held](a-sweep-skipped-a-forks-hard-purge.md)
+- [An empty intake waited for a log that it could not reach](an-empty-intake-waited-for-a-silent-log.md)
+- [A first file on new machines passed for a new network's](a-first-file-passed-for-a-new-network.md)
+- [A server that left a fork left its former self behind](leaving-a-fork-left-its-former-self-behind.md)
