@@ -27,7 +27,7 @@ use crate::inquiries::{self, Look};
 use crate::kept_gate::KeptGate;
 use crate::kept_lease::KeptLease;
 use crate::late::LateEffects;
-use crate::lineage::Lineage;
+use crate::lineage::LineageFile;
 use crate::machine::{EdgeMachine, Effects, FinishedWork};
 use crate::origin_lease::OriginLease;
 use crate::quota::default_quota;
@@ -80,7 +80,7 @@ pub struct Agent {
     look: Option<Look>,
     ended: Option<u64>,
     /// Present once the lock is held.
-    lineage: Option<Lineage>,
+    lineage: Option<LineageFile>,
     folder_in_memory: Option<PathBuf>,
     /// Where the lock is lost in a reboot, the [`crate::lineage`] is kept beside this file.
     pub(crate) lasting_file: Option<PathBuf>,
@@ -152,7 +152,7 @@ impl Agent {
             Ok((held, ended)) => {
                 let path = self.lasting_file.as_deref().unwrap_or(lock).with_added_extension("lineage");
                 self.lineage =
-                    Some(Lineage { path, witness: gate.unwrap_or(lock).into(), boot: machine, address });
+                    Some(LineageFile { path, witness: gate.unwrap_or(lock).into(), boot: machine, address });
                 // Only the end of the process may release it.
                 std::mem::forget(held);
                 ended

@@ -24,7 +24,7 @@ pub fn folder_in_memory(name: u64) -> Result<PathBuf> {
 
 /// The file, for a process that holds the lock.
 #[derive(Clone)]
-pub struct Lineage {
+pub struct LineageFile {
     pub path: PathBuf,
     /// The gate, or else the lock.
     pub witness: PathBuf,
@@ -32,7 +32,7 @@ pub struct Lineage {
     pub address: SocketAddr,
 }
 
-impl Lineage {
+impl LineageFile {
     /// Adds an incarnation of this process, and returns those that have ended, newest first.
     pub fn extend(&self, incarnation: u64) -> Vec<u64> {
         extend(&self.path, &self.witness, self.boot, self.address, incarnation)

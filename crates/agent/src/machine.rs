@@ -17,7 +17,7 @@ use larkspur_types::Time;
 
 use crate::holdings::{Editions, HoldingsOwner};
 use crate::kept_lease::KeptLease;
-use crate::lineage::Lineage;
+use crate::lineage::LineageFile;
 use crate::origin_lease::OriginLease;
 use crate::sink::Sink;
 use crate::vitals::Vitals;
@@ -48,7 +48,7 @@ pub struct Effects {
     /// `None` for a cache that has origins of its own.
     pub origin_lease: Option<OriginLease>,
     pub kept_lease: Option<Arc<parking_lot::Mutex<KeptLease>>>,
-    pub lineage: Option<Lineage>,
+    pub lineage: Option<LineageFile>,
 }
 
 /// Work that another thread has finished.
