@@ -150,10 +150,12 @@ fn known_issue_a_sweep_stands_in_for_a_forks_purge_if_an_intake_brings_back_the_
 #[test]
 fn an_edge_that_leaves_a_fork_holds_up_no_change_of_origin_even_after_a_crash() {
     for crashes in [false, true] {
-        let (mut net, [first, _], _) = fork(3);
-        net.restart_process(1);
+        let (mut net, [first, _], _) = fork(1);
+        net.run_with_purges(ms(300), 0, ms(10));
+        assert!(net.has_origin_lease(first));
         net.heal();
         net.run_until(secs(20), |net| !net[first].host.last_resorts().is_empty());
+        net.restart_process(1);
         net.run(secs(15));
         assert!(net.has_origin_lease(first));
         if crashes {
