@@ -89,11 +89,19 @@ fn of_copy(
     // The history is searched after the slowest edge has answered, but a `done` with no time is from before any was asked.
     let was_done =
         |purge: &ListedPurge| purge.done && purge.done_at.is_none_or(|at| at <= timestamp(asked_ms.start));
-    // A refused request may explain why a copy is still served, but is no evidence of a purge.
+    let cover_among = |is_wanted: &dyn Fn(&ListedPurge) -> bool| {
+        first_match(history.purges.iter().filter(|purge| is_wanted(purge)), |one| covers(one, &copy))
+    };
+    // A refused request may have taken effect, so it explains a copy better than a purge from before the fetch does.
     let is_served = !matches!(copy.state, CopyState::Purged | CopyState::SoftPurged);
-    let counts = |purge: &&ListedPurge| purge.acknowledged || is_served && purge.at > fetched_after;
-    let cover = first_match(history.purges.iter().filter(counts), |one| covers(one, &copy));
-    let by = cover.map(|(purge, one)| format!(" by {} ({})", purge.id, describe(one))).unwrap_or_default();
+    let cover = cover_among(&|purge| purge.at > fetched_after && (purge.acknowledged || is_served))
+        .or_else(|| cover_among(&|purge| purge.at > fetched_after))
+        .or_else(|| cover_among(&|purge| purge.acknowledged));
+    let refused = cover_among(&|purge| !purge.acknowledged).map(|(purge, _)| purge);
+    let by = cover.map_or_else(String::new, |(purge, one)| match purge.acknowledged || is_served {
+        true => format!(" by {} ({})", purge.id, describe(one)),
+        false => format!(", perhaps by {} ({}), which got 503", purge.id, describe(one)),
+    });
     let cover = cover.map(|(purge, _)| purge);
     let near = near_miss(history, cover.map(|cover| cover.at).max(Some(fetched_at)));
     let (verdict, reason, purge) = match (copy.state, cover, near) {
@@ -130,10 +138,15 @@ fn of_copy(
             None,
         ),
         (_, None, None) => {
-            let caveat = if !sees_tags {
-                "No purge that was found covers it, but purges by tag are outside this token's scope"
-            } else {
-                "No purge in the history covers it"
+            let caveat = match refused {
+                _ if !sees_tags => {
+                    "No purge that was found covers it, but purges by tag are outside this token's scope"
+                        .into()
+                }
+                Some(purge) => {
+                    format!("It was fetched after {}, which got 503 and may have taken effect", purge.id)
+                }
+                None => "No purge in the history covers it".into(),
             };
             (CopyVerdict::NotPurged, format!("it serves the copy. {caveat}"), None)
         }
@@ -220,7 +233,10 @@ mod tests {
     fn a_refused_request_is_never_credited_with_a_purge() {
         let fetched_later = finding(CopyState::Served, &[purge(500, None)]);
         assert!(fetched_later.verdict == CopyVerdict::NotPurged && fetched_later.purge.is_none());
+        assert!(fetched_later.reason.contains("after 500, which got 503"), "{}", fetched_later.reason);
         for state in [CopyState::Purged, CopyState::SoftPurged] {
+            let reason = finding(state, &[purge(4000, None), purge(500, Some(600))]).reason;
+            assert!(reason.contains("perhaps by 4000 (everything), which got 503"), "{reason}");
             assert_eq!(finding(state, &[purge(4000, None), purge(3000, Some(3100))]).purge.unwrap(), "3000");
         }
         let still_served = finding(CopyState::Served, &[purge(4000, None)]);

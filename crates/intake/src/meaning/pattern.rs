@@ -25,16 +25,30 @@ const SEPARATOR: char = '\x05';
 /// These join the parts of a name.
 const JOINTS: [char; 4] = ['_', ':', '-', '.'];
 
-/// Whether the text has an anchor or a wildcard, and so is no list of tags.
+/// Whether the text has a wildcard, or an anchor and a group, and so is no list of tags.
 pub fn is_surely_one(text: &[u8]) -> bool {
-    memchr::memchr3(b'^', b'$', b'*', text).is_some()
+    let has_anchor = memchr::memchr2(b'^', b'$', text).is_some() && !has_anchor_in_a_name(text);
+    text.contains(&b'*') || has_anchor && text.contains(&b'(')
 }
 
-/// The words such as `post(1)`, which a client may have joined into a pattern without escaping them.
+/// As a pattern, `user$1` or `a^b` matches nothing.
+fn has_anchor_in_a_name(text: &[u8]) -> bool {
+    let is_in_name = |byte: u8| !b"|()^$?*+\\, ".contains(&byte);
+    let is_escaped = |at: usize| at > 0 && text[at - 1] == b'\\';
+    text.windows(2).enumerate().any(|(at, pair)| match *pair {
+        [b'$', next] => is_in_name(next) && !is_escaped(at),
+        [last, b'^'] => is_in_name(last) && last != b'[' && !is_escaped(at),
+        _ => false,
+    })
+}
+
+/// The words such as `post(1)` and `user$1`, which a client may have joined into a pattern without escaping them.
 pub fn unescaped_tags(pattern: &[u8]) -> impl Iterator<Item = &[u8]> {
     let is_escaped = is_surely_one(pattern) || pattern.contains(&b'\\');
     let words = pattern.split(|byte| b"|, ".contains(byte));
-    words.filter(move |word| !is_escaped && word.contains(&b'(') && word.contains(&b')'))
+    let with_anchors =
+        pattern.split(|byte| b"|, ()".contains(byte)).filter(|word| has_anchor_in_a_name(word));
+    words.filter(move |word| !is_escaped && word.contains(&b'(') && word.contains(&b')')).chain(with_anchors)
 }
 
 /// The tags that a pattern names, or `None` if it names every page.
