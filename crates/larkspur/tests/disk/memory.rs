@@ -54,8 +54,7 @@ fn a_burst_of_slow_downloads_from_the_disk_does_not_hold_every_file_in_memory() 
 fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000_purges_a_second() {
     const MEMORY_MIB: usize = 192;
     let mut rig = Rig::with_options(4, &["--publishers", "12000"]);
-    // After a stall the purges catch up in a burst.
-    rig.set_publisher("p0 --purges-per-s 1000000");
+    rig.set_publisher("p0 --purges-per-s 100000");
     store_files(&mut rig, MEMORY_MIB);
     let (rig, began) = (&rig, Instant::now());
     let read = |numbers: std::iter::StepBy<std::ops::Range<usize>>| {
@@ -66,6 +65,7 @@ fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000
             );
         }
     };
+    let mut purges = 0;
     scope(|scope| {
         let readers =
             [0, 1, 2, 3, 4, 5].map(|first| scope.spawn(move || read((first..1_200_000).step_by(6))));
@@ -75,11 +75,13 @@ fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000
                 drop(downloads.replace(scope.spawn(|| begin_downloads(rig))));
             }
             rig.purge_many(&Vec::from_iter((0..4000).map(|tag| format!("{batch}.{tag}"))));
+            purges += 4000;
             sleep((Duration::from_millis(100) * batch).saturating_sub(began.elapsed()));
         }
     });
-    println!("{} MiB at the peak, in {:?}", rig.peak_mib(), began.elapsed());
-    assert!(rig.peak_mib() <= MEMORY_MIB);
+    let (peak_mib, rate) = (rig.peak_mib(), purges / began.elapsed().as_secs());
+    println!("{peak_mib} MiB at the peak, with {rate} purges a second for {:?}", began.elapsed());
+    assert!(peak_mib <= MEMORY_MIB && rate >= 39_000);
 }
 
 #[test]

@@ -231,8 +231,14 @@ impl Rig {
         });
     }
 
+    /// An intake refuses a heavy publisher with 429 while its push is behind.
     pub fn purge_many(&self, tags: &[String]) {
-        self.call(|intake| self.client.post(format!("{intake}/v1/purges")).json(&json!({"tags": tags})));
+        let url = format!("{}/v1/purges", self.manifest.intakes().next().unwrap().http);
+        eventually("the purges are taken", || {
+            let request = self.client.post(&url).bearer_auth(&self.manifest.publishers[0].token);
+            let reply = request.json(&json!({"tags": tags})).send().unwrap();
+            reply.status() != 429 && reply.error_for_status().unwrap().bytes().is_ok()
+        });
     }
 
     /// What `explain` finds on the shield.
