@@ -24,6 +24,12 @@ pub fn size_within(room: usize) -> usize {
     room - room / 4
 }
 
+/// One publisher may take half here too. All together leave more, since the connections of readers who were refused stay
+/// for a second, and must not take the room for hits.
+fn memory_within(room: usize) -> usize {
+    room / 8 * 5
+}
+
 pub struct Waiting {
     files: FairPool<Fingerprint>,
     memory: FairPool<Fingerprint>,
@@ -35,11 +41,14 @@ pub struct WaitingPlace {
 
 impl Waiting {
     pub fn new(shares: Shares) -> Self {
-        Self { files: pool_within(shares.reader_files), memory: pool_within(shares.readers) }
+        Self {
+            files: pool_within(shares.reader_files),
+            memory: FairPool::with_ratio(memory_within(shares.readers), 4),
+        }
     }
 
     pub fn resize(&self, bytes: usize) {
-        self.memory.resize(size_within(bytes));
+        self.memory.resize(memory_within(bytes));
     }
 
     pub fn admit(&self, read: &ReaderRequest) -> Option<WaitingPlace> {
