@@ -49,6 +49,15 @@ fn a_restarted_edge_counts_once_it_has_been_able_to_reach_an_intake_itself() {
     assert_eq!(absences(&[&from_all], "sydney-0"), []);
 }
 
+/// A simulated edge needs only half a second, so `fast` would not notice if joining became four times as slow.
+#[test]
+#[should_panic(expected = "a slow join is excused")]
+fn known_issue_an_edge_that_starts_in_a_split_is_excused_for_longer_than_it_needs() {
+    let restart = "fault='kill', where='sydney-0', at_ms=12000, for_ms=1000";
+    let split = partition("[['oc'], ['na', 'eu']]");
+    assert_eq!(absences(&[restart, &split], "sydney-0"), [(12.0, 30.5)], "a slow join is excused");
+}
+
 #[test]
 fn a_restarted_intake_counts_once_it_has_been_able_to_recover() {
     let restart = "fault='kill', where='chicago-intake', at_ms=12000, for_ms=1000";

@@ -103,6 +103,23 @@ fn an_intake_that_reboots_among_peers_that_answer_in_two_seconds_has_no_copy_rev
     reboot_among_slow_peers(1000).is_safe();
 }
 
+/// The slow peer is taken for one whose disk is stuck, and so is waited for only 3 s. Most seeds show it.
+#[test]
+#[should_panic(expected = "unpurged copies are revalidated")]
+fn known_issue_an_intake_that_reboots_beside_a_slow_disk_sweeps() {
+    for seed in UNTIL_ONE_MISSES {
+        let intakes = ["san-jose", "chicago", "london"].map(String::from).into();
+        let run = Trial::lasting(14)
+            .args(|args| {
+                (args.servers, args.intakes, args.seed, args.settle) = (Some(8), intakes, seed, Some(1.0))
+            })
+            .fault("slow_disk", 2.0..12.0, "where = 'chicago', role = 'intake', ms = 1900")
+            .intakes("corrupt", 4.0..4.3, &["london"])
+            .run();
+        assert_eq!(run.report.checks["no-over-purge"].violations, 0, "unpurged copies are revalidated");
+    }
+}
+
 /// A bare majority reboots and sweeps. No fetch can be dated after that on a clock that stands still.
 #[test]
 #[should_panic(expected = "copies are revalidated again and again")]
