@@ -624,6 +624,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A title was read as part of its URL, and a list of tags as a pattern](titles-passed-for-urls.md)
 - [An intake's last records are lost with its disk](last-records-are-lost-with-a-disk.md)
 - [A new network's first receipts take 10 s](first-receipts-are-slow.md)
+- [A restore loses the changes since its backup](a-restore-loses-later-changes.md)
 - [A burst is slower than in 0.5.0](a-burst-is-slower-than-in-0.5.0.md)
 - [The limit on an origin's queue outlasted the queue](a-queues-limit-outlasted-the-queue.md)
 - [A sweep skipped a fork's hard purge that the logs still held](a-sweep-skipped-a-forks-hard-purge.md)

@@ -23,6 +23,11 @@ server that is retired without a clean stop now needs `larkspur node give-up` to
 **What is left.** A server that first appeared after the last write is forgotten if all intakes then crash. An intake that
 is cut off during a give-up may go on showing the server until the command is repeated there.
 
+A give-up is also forgotten when the server's origin lease would have ended. An intake that missed it and returns after that lists
+the server again, if the others restart at the same time. Keeping every give-up for good mended that in
+`known_issue_a_long_absent_intake_lists_…`, and the 13 scripted tests of departures passed. It was not kept. A give-up also ends
+a wait for an origin lease, so an old one at an intake that missed the server's return could bring a false `done`.
+
 **Stopped agents.** An intake with an empty disk did not learn of agents that had stopped before it came. They now follow the
 list of silent servers in the same answer, where 0.5.0 does not read them. The test is
 `a_new_process_learns_of_an_agent_that_stopped_before_it_began`.
