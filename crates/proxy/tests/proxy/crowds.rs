@@ -55,6 +55,14 @@ async fn a_hung_origin_of_many_publishers_leaves_room_for_anothers_hits() {
     }
     let waiting = [uploads.len(), posts.len()];
     assert_eq!(hit().await.status(), 200, "another publisher's hit was refused while {waiting:?} waited");
+
+    // Readers who have had their answers keep their connections for a while, here in a sixth of the readers' memory.
+    let mut idle = Vec::new();
+    for _ in 0..112 {
+        idle.push(plain_http2(&rig).await);
+        let got = send(idle[idle.len() - 1].clone(), Request::get("http://p0.example/fresh-page")).await;
+        assert_eq!(got.unwrap().status(), 200, "a hit was refused beside {} idle connections", idle.len());
+    }
 }
 
 #[tokio::test]
