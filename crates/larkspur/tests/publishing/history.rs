@@ -1,5 +1,7 @@
 //! The history of purges, through the API and the command.
 
+use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -166,10 +168,26 @@ fn hostile_text_stays_text() {
     assert_eq!(understood["tags"], json!(["é\u{1f600}"]));
 }
 
+/// A tag that compression leaves whole.
+fn mark(intake: usize) -> String {
+    format!("qzxjvw{intake}")
+}
+
+/// How many of the histories in or below the folder have this text.
+fn histories_with(folder: &Path, text: &str) -> usize {
+    let has_it =
+        |name| fs::read(folder.join(name)).is_ok_and(|it| String::from_utf8_lossy(&it).contains(text));
+    // A folder that is being wiped has nothing.
+    let below = fs::read_dir(folder).into_iter().flatten().flatten();
+    let below = below.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+    usize::from(has_it("history.sqlite") || has_it("history.sqlite-wal"))
+        + below.map(|entry| histories_with(&entry.path(), text)).sum::<usize>()
+}
+
 #[test]
 fn the_history_survives_the_wiping_of_each_intake_in_turn_and_says_when_it_may_lack_purges() {
     let site = Site::start();
-    let purge = |intake| site.purge_at(intake, 0, "wait=applied", json!({"tags": ["kept"]}));
+    let purge = |intake| site.purge_at(intake, 0, "wait=applied", json!({"tags": ["kept", mark(intake)]}));
     let mut purged: Vec<_> = (0..3).map(purge).collect();
     purged.reverse();
     let lists_all = |intake, warning: &str| {
@@ -181,7 +199,12 @@ fn the_history_survives_the_wiping_of_each_intake_in_turn_and_says_when_it_may_l
             is_right.then_some(()).ok_or(listing)
         })
     };
-    let copied = || std::thread::sleep(Duration::from_secs(3));
+    let copied = || {
+        eventually(|| {
+            let copies = [0, 1, 2].map(|intake| histories_with(site.testbed.dir(), &mark(intake)));
+            copies.iter().all(|&count| count >= 2).then_some(()).ok_or(json!({"copies": copies}))
+        })
+    };
 
     for (intake, city) in site.manifest.intakes().map(|intake| &intake.city).enumerate() {
         copied();
