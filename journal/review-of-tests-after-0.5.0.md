@@ -214,6 +214,8 @@ The last commit that it read is "Have the checker expect the sweeps that follow 
 | `right_reply` | The excuse for upgrades is gone. After the loss of every disk it demands the 404 that the manual states. No real run has tried that. |
 | `receipt-time`, `in-force`, `copies-kept`, strangers' hosts, the pinned seeds, the simulator's limits, and the models of networks, graces, departures and origins | These are stricter. So is the ignored test of memory, which fails its new limit: 204 MiB against 201. |
 | The second review's other edits | They are as it asked. |
+
+Since that review, the swept case of `no_etag_saves_a_copy_…` is an expected failure, and the test of refills cuts both links again. In the model of logs each log owes its own sweep, until an action saves it. The search fails if a restart or the sweep's sealing ends that debt.
 | Catch-up beside the push, changes of voters, a false claim, the transit city, ranges, a slow start, `called_at`, and the live page's rig | They were moved, or follow a changed interface or set-up. |
 
 ### Narrowed promises and new assumptions

@@ -34,13 +34,32 @@ The same harm for a restarted server [was fixed by reading the stream again](a-s
 **What also helped** was to keep a server that has missed nothing from losing its place: [its landmark](a-landmark-that-no-intake-had.md), [the logs' reach](a-new-disk-discarded-what-it-had-copied.md) and [a slow peer](a-reboot-among-slow-peers-swept.md).
 Seed 154 of `origins-in-chaos.toml` once lost a cache too. It passes on 0.5.0 as well as now, so its cause stays unknown.
 
+## Attempts that were built and dropped
+
+Each was a few lines, and was run on the scripted network. Each made its expected failure pass.
+
+| Attempt | What happened |
+|---|---|
+| After an absence beyond the logs, sweep and skip only the discarded frames | The cache was kept, and the test that demands an emptying there failed. The server is known to have missed purges, so a plain absence would turn hard ones soft. That trades fetches for old pages |
+| Sweep and skip a backlog that has lasted 20 s | The server gave hits within 30 s, without reading the rest. Hard purges that the logs hold would act as soft ones. Reading them afterwards was not built, and would leave that gap open for minutes |
+| Let a server follow any network at work, so that clocks which went back cannot strand it | The stranded server joined, and three tests of safety failed. A server went back to a lost network, and one changed networks three times |
+
+Two more costs have expected failures, but no attempt.
+
+- **A bare majority takes no change after a power cut.** Its intakes see the same whether their disks are sound or one is an old copy, and in the second history a change would undo an acknowledged one. `a_copied_disk_undoes_no_change_…` is that history, and shows that the wait ends when the rest return.
+- **A reboot drops copies whose key was purged since the checkpoint.** Nothing on disk says when that purge was applied, so a fix needs a new record.
+
+## Old seeds, run again
+
+Seeds 606688, 3001831 and 3000481 of `chaos`, and seed 154 of `origins-in-chaos.toml`, now fail no safety check. Seed 3000481 misses `fast`. A seed draws other faults whenever the scenario changes, so this does not show that their causes are gone.
+The faults of seed 724058 are written out among the pinned ones, which pass.
+
 ## Proposals that were only weighed
 
 None of these was built.
 
 | Proposal | Objection |
 |---|---|
-| Sweep if a day's backlog takes over 30 s to read | Hard purges that the logs still hold would then act as soft ones |
 | Save a checkpoint before the first lease | It would save a new server's first 5 s of copies, and a hung disk would hold up its start |
 | Stamp copies with positions, to spare those fetched after their purge across a reboot | It changes every cache's stamps, to spare copies from between two checkpoints |
 | Draw a branch's name again if its short form is known | In a fork the other name is the very thing that was forgotten. A wider name changes the form of IDs |
