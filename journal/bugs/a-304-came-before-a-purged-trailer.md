@@ -6,8 +6,8 @@
 
 **Cause.** A reader who joins such a body is protected only by its breaking off. These replies have no body.
 
-**Fix.** If the body has no stated length, a reply without it waits for its end. If the copy is not kept, or after 2 s, the reader asks the origin alone.
+**Fix.** If the body has no stated length, a reply without it waits for its end. If the copy is not kept, the reader asks the origin alone. At first it also did so after 2 s. A tester showed that each such fetch displaced the arriving body, so a slow page was never stored.
 
-**Cost.** That wait and that request, only while a page with no length is arriving. Such a read is counted as a hit as well.
+**Cost.** Such a reply takes as long as the body does. Such a read is counted as a hit as well.
 
 **Test.** `no_304_or_head_comes_from_a_body_…` in `crates/proxy/tests/proxy/sharing.rs`.

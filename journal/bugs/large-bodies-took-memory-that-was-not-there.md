@@ -10,6 +10,8 @@
 
 **A second cause.** The test still peaked at 204. A trace of each measurement showed paused readers holding bodies that had taken the last free memory. The copies that those had displaced then came back up to their least share, 12 MiB, which nothing had set aside. Bodies could also take the margin that is meant for everything else. Now they get neither. With only the margin kept from them, a part of a run reached 195. With both, one whole run of the test build peaked at 188, with 40,025 purges a second for 617 s on a busy machine. Two earlier runs had reached 190 when the test gave up at a 429, which it now waits out. Its limit is now `memory_mib` itself.
 
+A tester then showed that an edge of 64 MiB stored no page of over 1 MiB. So that reserve begins only above 128 MiB, and a smaller edge can still overshoot as before.
+
 **What remains.** The test goes by the kernel's peak of resident pages. No cgroup caps the process, so socket buffers are not counted.
 
 **Cost.** An edge that is at its limit keeps 10 MiB and a sixteenth of it free. In a burst there, some large bodies are passed on and not stored.

@@ -6,8 +6,8 @@
 
 **Cause.** A refusal no longer marked its URL as unshared, since that sent everyone's ranges to the origin. So each reader waited for another's fetch, and then made its own.
 
-**Fix.** A refusal that others waited for leaves a weaker mark. Readers fetch alone, but still ask for the whole page, and the first copy that is stored ends the mark.
+**Fix.** A refusal of a reader who has just waited in vain leaves a weaker mark. Readers fetch alone, but still ask for the whole page, and the first copy that is stored ends the mark.
 
-**Cost.** After one reader's refusal, the others do not share fetches until a page has come.
+**Cost.** After two such refusals, the others do not share fetches until a page has come. At first one was enough, and a tester's crawler made a slow page cost 74 requests.
 
 **Test.** `readers_stop_waiting_for_each_others_403_…` in `crates/proxy/tests/proxy/sharing.rs`.

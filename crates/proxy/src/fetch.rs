@@ -58,6 +58,8 @@ pub struct FetchJob {
     pub listed: Option<FlightKey>,
     pub kind: FetchKind,
     pub had_copy: bool,
+    /// Whether its reader has waited for a reply that was only for another.
+    pub waited_in_vain: bool,
     /// Whether the cache was confirmed when the first reader came. If not, later readers cannot have the reply.
     pub is_confirmed: bool,
 }
@@ -287,9 +289,9 @@ impl FetchJob {
         let has_conditions = !is_as_sent && CONDITIONS.iter().any(|name| read.headers.contains_key(name));
         let was_in_vain =
             wants_part || has_conditions || flight.is_joined() || self.kind == FetchKind::Regain;
-        // One reader's refusal tells nothing of the page either.
+        // One reader's refusal tells nothing of the page either, so it takes a second reader's.
         let is_refusal = !larkspur_policy::displaces(answer.reply.status.into(), CopyStanding::Unpurged);
-        let is_marked = is_page && if is_refusal { flight.is_joined() } else { was_in_vain };
+        let is_marked = is_page && if is_refusal { self.waited_in_vain } else { was_in_vain };
         if is_page {
             self.drop_superseded(answer.reply.status);
         }

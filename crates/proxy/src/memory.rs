@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 
 use crate::Proxy;
-use crate::shares::Shares;
+use crate::shares::{FIXED_BYTES, Shares};
 
 /// No load makes the process grow faster, so the further it is from the limit, the less often it is measured.
 const GROWTH_BYTES_PER_MS: usize = 2 << 20;
@@ -40,15 +40,20 @@ impl Resident {
     }
 }
 
+/// What large bodies must leave free. A reader may hold one for minutes, while everything else goes on growing and the
+/// copies that it displaced come back up to their least share. A small process would then have no room for any body.
+fn reserve_bytes(shares: Shares) -> usize {
+    (MARGIN_BYTES + shares.least_copies).min(shares.process.saturating_sub(FIXED_BYTES) / 2)
+}
+
 /// Starts a thread that calls [`Proxy::fit`] for as long as the process runs.
 pub fn govern(proxy: Arc<Proxy>, workers: Vec<Handle>) -> io::Result<()> {
-    // A reader may hold a body for minutes, while the copies that it displaced come back up to their least share.
-    let spare = proxy.shares.least_copies;
-    let (resident, limit) = (Resident::open()?, proxy.shares.process - MARGIN_BYTES - spare);
+    let reserve = reserve_bytes(proxy.shares);
+    let (process, spare) = (proxy.shares.process, reserve.saturating_sub(MARGIN_BYTES));
+    let (resident, limit) = (Resident::open()?, process - MARGIN_BYTES - spare);
     let watch = move || {
         let headroom = &proxy.budget.headroom;
-        // Bodies get none of the margin, since everything else goes on growing meanwhile.
-        let measure = || headroom.measure(limit, || resident.bytes());
+        let measure = || headroom.measure(process - reserve, || resident.bytes());
         loop {
             let mut bytes = measure();
             let mut interval_ms = limit.saturating_sub(bytes) / GROWTH_BYTES_PER_MS;
@@ -145,6 +150,11 @@ mod tests {
             resident.bytes() + (200 << 20) < full
         };
         assert!((0..500).any(is_released), "{} of {full} bytes are resident", resident.bytes());
+    }
+
+    #[test]
+    fn only_a_process_with_room_beyond_what_is_fixed_keeps_some_from_large_bodies() {
+        assert_eq!([64, 128, 192, 1024].map(|mib| reserve_bytes(Shares::of(mib)) >> 20), [0, 0, 22, 74]);
     }
 
     #[test]

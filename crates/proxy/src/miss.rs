@@ -11,7 +11,7 @@ use larkspur_policy::{Forward, Occasion, Reason};
 use larkspur_types::Time;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::body::ProxyBody;
 use crate::cache::{Object, Resource};
@@ -28,8 +28,6 @@ use crate::{Proxy, resumption};
 
 /// If a fetch seems lost, a reader who has waited less than this starts over. Others get an error.
 const TIME_FOR_ANOTHER_TRY: Duration = Duration::from_secs(1);
-/// How long a reader who takes no body waits for the end of another's, before it asks the origin itself.
-const TIME_FOR_TRAILERS: Duration = Duration::from_secs(2);
 
 enum MissStep {
     Answer(Response),
@@ -55,6 +53,8 @@ struct Miss {
     /// Whether the last look found a copy.
     has_copy: bool,
     trailers: Trailers,
+    /// It has waited for a reply that was only for another reader.
+    waited_in_vain: bool,
 }
 
 /// A body of no stated length may end with tags that were purged. A reader who gets that body sees it break off, but a
@@ -82,6 +82,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
         saw_failure: false,
         has_copy: false,
         trailers: Trailers::NotAwaited,
+        waited_in_vain: false,
     };
     let mut recalled = miss.proxy.recall(&miss.read).await;
     if let Some(response) = recalled.as_ref().and_then(|resource| miss.hit_from_disk(resource)) {
@@ -144,7 +145,8 @@ impl Miss {
     /// Whether the last reply that was made from a copy may be sent.
     async fn outwait_trailers(&mut self) -> bool {
         let Trailers::Awaited(object) = &self.trailers else { return true };
-        let is_kept = matches!(timeout(TIME_FOR_TRAILERS, object.body.wait()).await, Ok(Some(_)));
+        // It waits as long as the body would have taken. A fetch of its own would displace that body and begin anew.
+        let is_kept = object.body.wait().await.is_some();
         if !is_kept {
             self.trailers = Trailers::GivenUp;
             self.reader.stop_joining();
@@ -251,6 +253,7 @@ impl Miss {
             listed,
             kind,
             had_copy: self.has_copy,
+            waited_in_vain: self.waited_in_vain,
             is_confirmed: self.reader.is_confirmed_for(&flight.fetch()),
         };
         (flight, job.start())
@@ -389,7 +392,10 @@ impl Miss {
             // Guests may still share a fetch of their own.
             FlightOutcome::Unshared { had_credentials: true, .. }
                 if !credentials::are_in(&self.read.headers) => {}
-            FlightOutcome::Shared { .. } | FlightOutcome::Unshared { .. } => self.reader.stop_joining(),
+            FlightOutcome::Shared { .. } | FlightOutcome::Unshared { .. } => {
+                self.waited_in_vain = true;
+                self.reader.stop_joining();
+            }
         }
         None
     }

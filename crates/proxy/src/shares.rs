@@ -7,7 +7,7 @@ use rustix::process::{Resource, getrlimit};
 const LEAST_PROCESS_BYTES: usize = 64 << 20;
 
 /// The program, the last minute of purges, the publishers and the least of everything else.
-const FIXED_BYTES: usize = 128 << 20;
+pub const FIXED_BYTES: usize = 128 << 20;
 
 /// For listeners, the admin port, lookups of names and the files that a node reads.
 const SPARE_FILES: usize = 128;

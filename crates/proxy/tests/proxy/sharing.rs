@@ -71,6 +71,21 @@ async fn readers_stop_waiting_for_each_others_403_and_the_page_is_stored_once_it
 }
 
 #[tokio::test]
+async fn one_crawlers_403_leaves_later_readers_to_share_a_fetch() {
+    let rig = Rig::with(patient()).await;
+    let (_crawler, refused) = (rig.get("/"), rig.asked().await);
+    let mut readers = vec![rig.get("/")];
+    rig.until_forwarded(2).await;
+    refused.reply(403, "", "").await;
+    let alone = rig.asked().await;
+    readers.extend([0; 3].map(|_| rig.get("/")));
+    rig.until_forwarded(5).await;
+    alone.reply(200, FRESH, "page").await;
+    answer_all(&rig, readers, 200, FRESH).await;
+    assert_eq!(rig.metric("origin_requests"), 3);
+}
+
+#[tokio::test]
 async fn a_403_ends_a_stale_copy_that_could_not_be_read_from_the_disk_just_then() {
     let folder = tempfile::tempdir().unwrap();
     let data = Some(folder.path().into());
@@ -167,7 +182,7 @@ async fn an_origins_errors_are_counted() {
 
 #[tokio::test]
 async fn no_304_or_head_comes_from_a_body_that_may_yet_end_with_a_purged_tag() {
-    let join = async |(method, request), end: Option<&str>| {
+    let join = async |(method, request), trailer: &str| {
         let rig = Rig::with(patient()).await;
         let (first, mut origin) = (rig.stream("/"), rig.asked().await);
         origin.start(200, "Cache-Control: max-age=3600\nETag: \"old\"\nTransfer-Encoding: chunked").await;
@@ -175,14 +190,15 @@ async fn no_304_or_head_comes_from_a_body_that_may_yet_end_with_a_purged_tag() {
         rig.purge(tag("late"), false);
         let joiner = rig.send(method, "/", request);
         until(|| rig.metric("cache_hits") == 1).await;
-        if let Some(trailer) = end {
-            origin.write(&format!("0\r\n{trailer}\r\n")).await;
-        }
+        // However long the body takes, no second fetch displaces it.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        assert_eq!(rig.metric("origin_requests"), 1);
+        origin.write(&format!("0\r\n{trailer}\r\n")).await;
         answer_all(&rig, vec![joiner], 200, "ETag: \"new\"").await[0].header("etag").to_owned()
     };
     for request in [("GET", "If-None-Match: \"old\""), ("HEAD", "")] {
-        let purged = Some("Surrogate-Key: late\r\n");
-        let got = tokio::join!(join(request, purged), join(request, None), join(request, Some("")));
-        assert_eq!(<[_; 3]>::from(got), ["\"new\"", "\"new\"", "\"old\""], "{request:?}");
+        let purged = "Surrogate-Key: late\r\n";
+        let got = tokio::join!(join(request, purged), join(request, ""));
+        assert_eq!(<[_; 2]>::from(got), ["\"new\"", "\"old\""], "{request:?}");
     }
 }
