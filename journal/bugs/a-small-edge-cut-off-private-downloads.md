@@ -10,7 +10,7 @@
 
 **Fix.** Such a reply gets 503 if it could not pause now, or would leave its publisher under a thirty-second of its fetches. It holds no room until it pauses, and then overdraws the room if need be.
 
-**Cost.** Downloads from many addresses that begin together and then pause can hold 31 parts in 32 of a publisher's fetches, and not three quarters. While paused ones fill the room, a prompt one gets 503 too.
+**Cost.** Downloads from many addresses that begin together and then pause can hold 31 parts in 32 of a publisher's fetches, and not three quarters. While paused ones fill the room, a prompt one gets 503 too. A tester saw most of 20 simultaneous misses refused beside 96 paused downloads, which `known_issue_a_crowds_paused_downloads_…` shows.
 
 **What remains.** One address still loses what it pauses beyond a third of the room, or it could lock a publisher out. At their heads, its downloads look the same whether they will pause or not. Replies of no stated length can still break off.
 

@@ -176,3 +176,20 @@ async fn downloads_that_wait_for_their_origin_give_way_to_none_that_pauses() {
     }
     finish_download(paused).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "did not reach the origin")]
+async fn known_issue_a_crowds_paused_downloads_leave_their_publisher_few_fetches() {
+    let (rig, mut begun) = (Rig::with(EdgeSettings { max_fetches: 30, ..patient() }).await, Vec::new());
+    for page in 0..14 {
+        begun.push(begin_download(&rig, 2 + page, page).await);
+    }
+    let (_paused, mut origins): (Vec<_>, Vec<_>) = begun.into_iter().unzip();
+    // This is more than a reader's window, and never the whole file.
+    for origin in &mut origins {
+        origin.write(&"x".repeat(100_000)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (_reader, _unanswered) = (rig.get("/first"), rig.asked().await);
+    rig.miss("/second", FRESH, "page").await;
+}
