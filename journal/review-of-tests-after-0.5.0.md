@@ -236,3 +236,6 @@ Since that review, the swept case of `no_etag_saves_a_copy_…` is an expected f
 
 The assumptions on a Varnish `pipe` and on a former gate are gone.
 The known issues no longer say that a page with an unannounced trailer breaks off at a child, though the journal says that it still does for readers who join its fetch.
+
+For a while `SweptVarnish` demanded that only one of 19 pages kept its body. It now demands that of every page that was read while the cache was confirmed, and there must be some.
+`Cache-Status` says `soft-purged` either way. So the test freezes the agent, which then renews no lease, and takes a hit just after the reads as proof.

@@ -80,29 +80,33 @@ class SweptVarnish(unittest.TestCase):
     def warm(self, path: str) -> None:
         eventually(f"{path} is a hit", lambda: self.read(path).is_hit)
 
-    def keeps_a_body(self) -> bool:
+    def bodies_while_confirmed(self) -> set[bytes]:
         """The origin fails each copy's first check, and then changes the page under its ETag.
 
-        The cache may be unconfirmed for a moment, and then rightly fetches a page whole. So there are several.
+        An unconfirmed cache rightly fetches a page whole. A frozen agent renews no lease, so a hit just afterwards shows
+        that the cache was confirmed throughout.
         """
+        bodies = set()
         for path in self.paths:
             self.warm(self.probe)
-            PAGES[path].status = 503
-            self.assertEqual(self.read(path).status, 503)
-            PAGES[path].version, PAGES[path].status, PAGES[path].headers["ETag"] = 2, 200, '"1"'
-            reply = self.read(path)
-            self.assertEqual(reply.status, 200)
-            if reply.body == b"1":
-                return True
-        return False
+            with self.cluster.paused():
+                PAGES[path].status = 503
+                self.assertEqual(self.read(path).status, 503)
+                PAGES[path].version, PAGES[path].status, PAGES[path].headers["ETag"] = 2, 200, '"1"'
+                reply = self.read(path)
+                self.assertEqual(reply.status, 200)
+                if self.read(self.probe).is_hit:
+                    bodies.add(reply.body)
+        self.assertTrue(bodies, "no page was read while the cache was confirmed")
+        return bodies
 
     def test_an_origin_that_fails_the_check_after_a_sweep_costs_no_body(self) -> None:
-        self.assertTrue(self.keeps_a_body(), "every body was fetched again")
+        self.assertEqual(self.bodies_while_confirmed(), {b"1"}, "a body was fetched again")
 
     @known_issue("the ETag has saved the old page")
     def test_a_swept_copy_is_not_saved_by_an_unchanged_etag(self) -> None:
         """A sweep may stand in for a hard purge that the intakes have lost."""
-        self.assertFalse(self.keeps_a_body(), "the ETag has saved the old page")
+        self.assertEqual(self.bodies_while_confirmed(), {b"2"}, "the ETag has saved the old page")
 
 
 class UnconfirmedReboots(Unconfirmed):
