@@ -17,6 +17,20 @@ A proxy that turns a reset into an orderly close hides it from an HTTP/1.0 reade
 
 **Tests.** `test_no_reader_who_comes_after_the_purge_gets_the_old_page_whole` for both caches, and `test_readers_who_can_be_cut_off_share_the_fetch`.
 
+**The fix's own bug.** A model tester of the fixes found that a Varnish child ignored ranges and conditions for a whole copy, for as long as its first reader was paused.
+The module took the fetch's state for a sign that the body was arriving, but a streaming reader keeps that state. It now asks Varnish whether the fetch has ended.
+The test is `test_a_whole_copy_answers_conditions_and_ranges_…`.
+
+## Still open
+
+The same tester found readers whom the fix misses. A child's own fetch may join another's at the shield, which can only break it off at its end.
+By then an nginx child has answered 304 from the head, and an nginx or Traffic Server child ends an HTTP/1.0 reply in order. A Varnish with no shield answers 304 from the head of its own open fetch.
+Each has an expected failure: `test_a_child_that_joins_at_its_shield_…` and `test_without_a_shield_a_joiner_…`.
+Under load the tester also saw old `HEAD`s at nginx children and at that Varnish, and old 304s at Traffic Server children. Those have no test.
+
+No fix was built. A shield could refuse such a join, or hold the child's head until the body ends. It would have to do so for every page of unknown length,
+so each child would fetch a slow page from the origin, or wait for all of it.
+
 ## Attempts that were undone
 
 | Bug | What was built | What it did |

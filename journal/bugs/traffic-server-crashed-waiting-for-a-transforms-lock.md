@@ -22,5 +22,6 @@ A redirect's target begins no wait, which had undone the count of 0 that it need
 transform of a fetch.
 
 **Not fixed.** By the source, an operator's own action or count can crash Traffic Server in the same way on a plain hit, with or without the plugin.
+A model tester of the modules then saw that with `compress.so`: with actions 2 and 5 under the plugin, and with 5 without it. The default settings held. No fix was tried.
 
 **Test.** `TransformsLock` in `test_trafficserver_fallbacks.py`. Without the fix, two of its tests lose their server, and that of the 304 finds the count still raised.

@@ -11,34 +11,9 @@ from unittest import mock
 
 import sites
 import test_children
-from joiners import WAYS_TO_ASK, ask, is_old_and_whole
+from joiners import PLAIN_ANSWER, WAYS_TO_ASK, ask, holding_trailers, is_old_and_whole, joiner_gets_old_page
 from known_issue import known_issue
-from rig import PAGES, PATIENCE_S, SMALL_WORLD, Cluster, Origin, eventually, port_of
-
-PLAIN_ANSWER = Origin.do_GET
-
-
-@contextlib.contextmanager
-def holding_trailers() -> Iterator[threading.Event]:
-    """The origin sends each body at once, and a tag after it when the event is set or the block ends."""
-    may_end = threading.Event()
-
-    def answer(origin: Origin) -> None:
-        head = b'Cache-Control: max-age=3600\r\nETag: "old"\r\nConnection: close\r\n'
-        origin.close_connection = True
-        if origin.headers["If-None-Match"]:
-            origin.wfile.write(b"HTTP/1.1 304 Not Modified\r\n%s\r\n" % head)
-            return
-        origin.wfile.write(b"HTTP/1.1 200 OK\r\n%sTransfer-Encoding: chunked\r\n\r\n" % head)
-        origin.wfile.write(b"%x\r\n%s\r\n" % (60_000, b"old" * 20_000))
-        may_end.wait(PATIENCE_S)
-        origin.wfile.write(b"0\r\nSurrogate-Key: late\r\n\r\n")
-
-    with mock.patch.object(Origin, "do_GET", answer):
-        try:
-            yield may_end
-        finally:
-            may_end.set()
+from rig import PAGES, SMALL_WORLD, Cluster, Origin, eventually, port_of
 
 
 class Trailers(unittest.TestCase):
@@ -53,7 +28,10 @@ class Trailers(unittest.TestCase):
     def start_child(self) -> sites.Site:
         vcl = f"""backend shield {{ .host = "127.0.0.1:{self.shield}"; }}
             sub vcl_backend_fetch {{ larkspur.try_shield(shield); }}
-            sub vcl_backend_response {{ set beresp.do_esi = bereq.url ~ "-whole$"; }}"""
+            sub vcl_backend_response {{
+                set beresp.do_esi = bereq.url ~ "-whole$";
+                if (bereq.url ~ "^/stalled/") {{ set beresp.storage = storage.Transient; }}
+            }}"""
         child = self.enterContext(sites.varnish(sites.beside(self.cluster), vcl))
         child.warm("/ready")
         return child
@@ -105,6 +83,23 @@ class Trailers(unittest.TestCase):
             old = [way for way in ways if self.gets_old_page(way, first)]
             self.assertEqual(old, [], f"they joined at the {place}")
 
+    def test_a_whole_copy_answers_conditions_and_ranges_though_its_first_reader_stalls(self) -> None:
+        def is_spared(attempts: Iterator[int]) -> bool:
+            path, end = f"/stalled/{next(attempts)}", threading.Event()
+            # It is too large for the sockets' buffers, and so for the rig's usual storage.
+            PAGES[path].text, PAGES[path].unfinished_until = "x" * 20_000_000, end
+            ask(self, self.child, path)
+            end.set()
+            # A second reader's body ends only once the copy is whole.
+            self.child.get(path)
+            replies = self.child.get(path, If_None_Match='"1"'), self.child.get(path, Range="bytes=5-9")
+            if len(PAGES[path].requests) > 1:
+                return False
+            self.assertEqual([reply.status for reply in replies], [304, 206])
+            return True
+
+        eventually("one fetch serves all readers", is_spared, itertools.count())
+
     def test_esi_pages_share_the_fetch_of_a_fragment_that_is_arriving(self) -> None:
         def is_shared(attempts: Iterator[int]) -> bool:
             path = f"/untrailed/{next(attempts)}"
@@ -128,3 +123,9 @@ class Trailers(unittest.TestCase):
                 joiner.read()
             except (http.client.IncompleteRead, ConnectionError):
                 self.fail("the joiner's reply broke off")
+
+    @known_issue("the purged page was served")
+    def test_without_a_shield_a_joiner_gets_no_purged_page_by_a_304(self) -> None:
+        site = self.enterContext(sites.varnish(sites.beside(self.cluster), ""))
+        is_old = joiner_gets_old_page(self, self.cluster, site, site, "conditional")
+        self.assertFalse(is_old, "the purged page was served")

@@ -32,10 +32,13 @@ impl StoredObject {
 
     /// Whether a trailer may yet condemn it, or may have done so. Varnish would still copy it after a 304.
     pub fn may_have_trailer(self) -> bool {
-        // A trailer kills the object before its fetch lets go of it, so the two are read in the other order.
-        let is_arriving = !unsafe { (&raw const (*self.core.0).boc).read_volatile() }.is_null();
+        // A trailer kills the object before its fetch ends, so the two are read in the other order.
+        let has_fetch_state = !unsafe { (&raw const (*self.core.0).boc).read_volatile() }.is_null();
+        // A slow reader keeps that state after the fetch has ended. Only a lock can tell, which most hits are spared.
+        let is_arriving = has_fetch_state && self.is_unfinished(false);
         fence(Ordering::Acquire);
-        (is_arriving || self.is_any(OC_F_DYING)) && self.value(c"\x0fContent-Length:").is_empty()
+        (is_arriving || self.is_any(OC_F_DYING | OC_F_FAILED))
+            && self.value(c"\x0fContent-Length:").is_empty()
     }
 
     /// Whether its fetch has yet to end. With `waits`, it first waits for that.
