@@ -86,3 +86,11 @@ Three seeds of an earlier sweep are now explained.
 
 In `thin-city`, seed 0, the link is found thin within 0.2 s, but parents overfill it for 0.6 s more. The city's own pushes and gossip overfill the way out meanwhile, which probably loses the asks that would tell them.
 Repairs and their fragments then take about half of the link. No fix was tried.
+
+## 500 seeds from 9400000
+
+`fast` missed in 51, and one of those [swept needlessly](bugs/a-slow-disk-passed-for-a-stuck-one.md). No other check failed.
+The commonest events before a miss were the end of a split (9), the end of a pause (8), a cap on a link (8) and a new delay (4).
+
+Seven were read. Three had links of 1 or 2 Mbit/s, one a long delay, and one a server that had been slowed until 4 s before. In one most servers had just died, and one followed a long split.
+Those are model-labelled, and are not proven causes. No fix was tried.

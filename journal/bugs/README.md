@@ -631,3 +631,5 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [An empty intake waited for a log that it could not reach](an-empty-intake-waited-for-a-silent-log.md)
 - [A first file on new machines passed for a new network's](a-first-file-passed-for-a-new-network.md)
 - [A server that left a fork left its former self behind](leaving-a-fork-left-its-former-self-behind.md)
+- [A slow disk passes for a stuck one](a-slow-disk-passed-for-a-stuck-one.md)
+- [The checks of time excuse a slow join](what-the-checks-of-time-excuse.md)
