@@ -37,7 +37,7 @@ fn has_anchor_in_a_name(text: &[u8]) -> bool {
     let is_escaped = |at: usize| at > 0 && text[at - 1] == b'\\';
     text.windows(2).enumerate().any(|(at, pair)| match *pair {
         [b'$', next] => is_in_name(next) && !is_escaped(at),
-        [last, b'^'] => is_in_name(last) && last != b'[' && !is_escaped(at),
+        [last, b'^'] => is_in_name(last) && last != b'[' && !is_escaped(at) && !text[..=at].ends_with(b"?:"),
         _ => false,
     })
 }

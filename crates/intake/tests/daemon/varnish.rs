@@ -212,6 +212,7 @@ fn a_request_that_can_be_read_in_two_ways_purges_both_or_is_refused() {
         ("PURGEKEYS /\nX-Cache-Tags: app\\bar", &["tag:app", "tag:ar", "tag:app\\bar"]),
         ("PURGE /\nX-Cache-Tags: home,mg==", &["tag:home", "tag:mg=="]),
         ("PURGEKEYS /\nX-Cache-Tags: (^|,)a(,|$)", &["tag:a"]),
+        ("BAN /\nCache-Tags: (?:^|,)a(?:,|$)", &["tag:a"]),
         ("BAN /\nCache-Tags: post-1,url:/blog/", &["tag:post-1", "tag:url:/blog/"]),
         ("PURGEKEYS /\nX-Cache-Tags: user$1", &["tag:user", "tag:1", "tag:user$1"]),
         ("PURGEKEYS /\nX-Cache-Tags: a,usd$", &["tag:a", "tag:usd", "tag:usd$"]),
