@@ -101,6 +101,8 @@ pub(super) fn avoid_forgotten_epoch(own: &Stream, framer: Option<&Framer>, quoru
     let unused = framer.map_or(Position::new(quorum.epoch(), 0), Framer::next_position);
     let heard = own.held.highest();
     if heard >= unused {
+        // Those edges may also take its own frames for duplicates, and no link shows that once it has copied theirs.
+        quorum.owes_sweep |= framer.is_some() && quorum.phase() == Phase::Recovered;
         quorum.give_way(heard.epoch());
     }
 }

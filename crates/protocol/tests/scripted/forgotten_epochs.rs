@@ -194,6 +194,35 @@ fn an_edge_that_finds_a_fork_while_it_catches_up_takes_no_chunk_that_was_meant_f
     net.run_until(secs(10), |net| net.is_serving(first));
 }
 
+/// The edge's frames reach the intakes before any vouch reaches the edge.
+#[test]
+fn an_intake_that_copies_forgotten_frames_of_its_own_epoch_sweeps() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net.checks_promises = false;
+    let copies = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
+    (0..3).for_each(|intake| net.restart(intake));
+    net.settle();
+    (0..3).for_each(|intake| _ = net.run_with_purges(ms(200), intake, ms(10)));
+    net.run(secs(3));
+    net.isolate(&[edge]);
+    for (intake, copy) in copies.into_iter().enumerate() {
+        net[intake].host.disk = copy;
+        net.restart(intake);
+    }
+    net.run(secs(3));
+    let purge = net.acknowledged_purge(0);
+    net.run(secs(10));
+    let sweeps = net[edge].host.sweeps();
+    net.heal();
+    net.drop_if(move |packet| packet.to == edge && packet.kind() == kind::LEASE_GRANTS);
+    net.run(secs(3));
+    net.heal();
+    net.run_until(secs(20), |net| net.is_serving(edge));
+    let host = &net[edge].host;
+    assert!(net.has_applied(edge, purge) || host.sweeps() > sweeps || !host.last_resorts().is_empty());
+}
+
 #[test]
 fn an_edge_that_holds_forgotten_frames_is_not_counted_as_having_applied_their_successors() {
     for times in [1, 3] {
