@@ -633,3 +633,4 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A server that left a fork left its former self behind](leaving-a-fork-left-its-former-self-behind.md)
 - [A slow disk passes for a stuck one](a-slow-disk-passed-for-a-stuck-one.md)
 - [The checks of time excuse a slow join](what-the-checks-of-time-excuse.md)
+- [Mixed branches hid a new purge](mixed-branches-hid-a-new-purge.md)

@@ -51,7 +51,7 @@ Two more costs have expected failures, but no attempt.
 
 ## Old seeds, run again
 
-Seeds 606688, 3001831 and 3000481 of `chaos`, and seed 154 of `origins-in-chaos.toml`, now fail no safety check. Seed 3000481 misses `fast`. A seed draws other faults whenever the scenario changes, so this does not show that their causes are gone.
+Seeds 606688, 724058, 3001831 and 3000481 of `chaos`, and seed 154 of `origins-in-chaos.toml`, now fail no safety check. Seed 3000481 misses `fast`. A seed draws other faults whenever the scenario changes, so this does not show that their causes are gone.
 The faults of seed 724058 are written out among the pinned ones, which pass.
 
 ## Proposals that were only weighed
