@@ -10,7 +10,7 @@
 | HTTP/1.0 at a Varnish child | Its reply ends when its connection does | The connection is reset. Traffic Server does so too, since sending such readers to the origin had made each fetch a large page for itself |
 | One with `If-None-Match`, at Traffic Server or a Varnish child | A 304 is whole at once | It gets a 200, which can be broken off |
 | A `HEAD` at either | The same | It goes to the origin |
-| An ESI page at a Varnish child | A fragment that breaks off leaves the page whole | The page waits for the fragment's end, and goes to the origin if that was dropped |
+| An ESI page at a Varnish child | A fragment that breaks off leaves the page whole | The page waits for the fragment's end, and looks it up again if that was dropped |
 
 **Cost.** While a body of unknown length is arriving, a conditional reader gets all of it. So does a reader of a range at a Varnish child, and an ESI page there sends such a fragment only once it is whole.
 A proxy that turns a reset into an orderly close hides it from an HTTP/1.0 reader, as it would for any broken reply.
@@ -21,9 +21,14 @@ A proxy that turns a reset into an orderly close hides it from an HTTP/1.0 reade
 The module took the fetch's state for a sign that the body was arriving, but a streaming reader keeps that state. It now asks Varnish whether the fetch has ended.
 The test is `test_a_whole_copy_answers_conditions_and_ranges_…`.
 
+**A second one.** A model tester of the modules found ESI pages with their fragment cut or missing, with no purge at all: 30 of 90 that joined its fetch, and none before the fix.
+A dropped fragment was passed, and a pass goes straight to the origin, whose trailer Varnish fails. The module now restarts such a request once, so that it misses and goes through the shield.
+The test is `test_an_esi_page_that_joins_a_fragment_…`. With ten pages at once, 5 of 90 were still wrong. The likely cause is that their new fetches join each other at the shield, which breaks them off.
+That remainder has no test of its own. Undoing the wait would end it, but would bring back the purged fragment.
+
 ## Still open
 
-The same tester found readers whom the fix misses. A child's own fetch may join another's at the shield, which can only break it off at its end.
+The tester of the fixes also found readers whom the fix misses. A child's own fetch may join another's at the shield, which can only break it off at its end.
 By then an nginx child has answered 304 from the head, and an nginx or Traffic Server child ends an HTTP/1.0 reply in order. A Varnish with no shield answers 304 from the head of its own open fetch.
 Each has an expected failure: `test_a_child_that_joins_at_its_shield_…` and `test_without_a_shield_a_joiner_…`.
 Under load the tester also saw old `HEAD`s at nginx children and at that Varnish, and old 304s at Traffic Server children. Those have no test.

@@ -19,7 +19,8 @@ from rig import PAGES, SMALL_WORLD, Cluster, Origin, eventually, port_of
 class Trailers(unittest.TestCase):
     def setUp(self) -> None:
         cluster = Cluster(self.enterContext(contextlib.ExitStack()), "varnish", f"{SMALL_WORLD} --shield oc")
-        cluster.gate = cluster.gate_of(next(edge for edge in cluster.edges if edge.get("cache")))
+        cluster.edge = next(edge for edge in cluster.edges if edge.get("cache"))
+        cluster.gate = cluster.gate_of(cluster.edge)
         shield = next(port_of(edge) for edge in cluster.edges if not edge.get("cache"))
         self.cluster, self.shield = cluster, shield
         sites.Site(shield, cluster.folder).warm("/ready")
@@ -112,6 +113,26 @@ class Trailers(unittest.TestCase):
             return len(PAGES[path].requests) == 1
 
         eventually("they share it", is_shared, itertools.count())
+
+    def test_an_esi_page_that_joins_a_fragment_with_tags_in_its_trailer_has_all_of_it(self) -> None:
+        lengths = []
+        for attempt in range(5):
+            path = f"/trailed/included/{attempt}"
+            PAGES[path].text, PAGES[f"{path}-whole"].text = "old" * 20_000, f'<p><esi:include src="{path}"/>'
+            self.child.warm("/ready")
+            with self.cluster.paused():
+                with holding_trailers() as may_end:
+                    ask(self, self.child, path)
+                    with mock.patch.object(Origin, "do_GET", PLAIN_ANSWER):
+                        page = ask(self, self.child, f"{path}-whole")
+                    # Nothing shows when the page has asked for its fragment. If that is later, this only shows less.
+                    time.sleep(0.3)
+                    may_end.set()
+                    length = len(page.read())
+                # An unconfirmed child would join at the shield instead. A frozen agent renews no lease.
+                if self.child.get("/ready").is_hit:
+                    lengths.append(length)
+        self.assertEqual(set(lengths), {60_003})
 
     @known_issue("the joiner's reply broke off")
     def test_a_reader_who_joins_a_page_with_tags_in_its_trailer_gets_it_whole(self) -> None:

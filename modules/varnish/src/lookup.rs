@@ -181,17 +181,19 @@ fn must_avoid_trailer(task: Ptr<ClientTask>) -> bool {
 #[unsafe(no_mangle)]
 extern "C" fn vmod_prepare_fetch(ctx: Ctx) -> VCL_BOOL {
     let Some(mut task) = ClientTask::of(ctx, VCL_MET_MISS | VCL_MET_HIT) else { return 0 };
-    // VCL may not return once the task has failed.
+    let may_refetch = task.req.esi_level > 0 && !restart::is_refetch(task);
+    // VCL may not return once the task has failed or been restarted.
     if !restart::after_hash(ctx, task) {
         return 1;
+    }
+    if ctx.method == VCL_MET_HIT && must_avoid_trailer(task) {
+        // A pass goes straight to the origin, whose trailer would fail the body. A miss goes through the shield.
+        return (may_refetch && restart::begin(ctx, task, restart::Purpose::Refetch)).into();
     }
     let digest = Some(task.req.digest);
     task.has_spurned_hit = task.last_hit == digest;
     if ctx.method == VCL_MET_HIT {
         task.last_hit = digest;
-    }
-    if ctx.method == VCL_MET_HIT && must_avoid_trailer(task) {
-        return 0;
     }
     if ctx.method == VCL_MET_HIT && task.has_fresh_object {
         return 1;

@@ -13,6 +13,8 @@ use crate::task::{Ctx, Ptr};
 pub enum Purpose {
     /// The fetch has failed, and a stale copy may stand in.
     Lookup,
+    /// The fetch that an ESI fragment waited for has left no copy.
+    Refetch,
     /// `vcl_hit` has passed the request, and left it like this.
     Pass(Http),
 }
@@ -53,6 +55,11 @@ pub fn before_hash(mut task: Ptr<ClientTask>) {
     }
 }
 
+/// Ask before [`after_hash`].
+pub fn is_refetch(task: Ptr<ClientTask>) -> bool {
+    task.resumed.is_some_and(|restart| matches!(restart.purpose, Purpose::Refetch))
+}
+
 /// For the first subroutine after `vcl_hash`. Returns false once it has failed the task.
 pub fn after_hash(ctx: Ctx, mut task: Ptr<ClientTask>) -> bool {
     let Some(restart) = task.resumed.take().or(task.owed.take()) else { return true };
@@ -77,7 +84,7 @@ extern "C" fn vmod_owes_pass(ctx: Ctx) -> VCL_BOOL {
 
 #[unsafe(no_mangle)]
 extern "C" fn vmod_owes_lookup(ctx: Ctx) -> VCL_BOOL {
-    matches!(owed(ctx), Some(Purpose::Lookup)).into()
+    matches!(owed(ctx), Some(Purpose::Lookup | Purpose::Refetch)).into()
 }
 
 #[unsafe(no_mangle)]
