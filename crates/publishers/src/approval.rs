@@ -31,9 +31,11 @@ impl Publishers {
         self.provenance.resumed_at.max(self.is_restored().into())
     }
 
-    /// Whether it began with the file that has this fingerprint, and has had no edit or approval.
+    /// Whether it began with the file that has this fingerprint, and has had no edit, approval or report of a loss.
     pub fn is_first_file(&self, fingerprint: u64) -> bool {
-        !self.provenance.is_edited && self.version_made_by_file(fingerprint).is_some()
+        !self.provenance.is_edited
+            && self.provenance.lost_after.is_none()
+            && self.version_made_by_file(fingerprint).is_some()
     }
 
     /// Whether it may lack a revocation, so that no purge may be taken until [`crate::Operation::Approve`].

@@ -213,17 +213,19 @@ mod tests {
     #[test]
     fn a_title_becomes_neither_a_wildcard_nor_part_of_a_host() {
         for (text, wanted) in [
-            (
-                "a.example/x/ritz;Ritz 5*\na.example/b;\"Bed; board\"\n",
-                &["a.example/x/ritz", "a.example/b"][..],
-            ),
-            ("https://a.example;Home\n", &["https://a.example"]),
+            ("https://a.example;Home\n", &["https://a.example"][..]),
             ("https://a.example,Home\n", &["https://a.example"]),
             ("url;title\na.example/ritz;Ritz 5*\n", &["a.example/ritz"]),
         ] {
             assert_eq!(sheet_keys(text, GivenKind::Url).unwrap(), wanted, "{text:?}");
         }
-        for text in ["a.example/ritz;Ritz 5*\n", "a.example/ritz,A 5* hotel\n"] {
+        let keys = sheet_keys("a.example/img;w=100/a.jpg\na.example/s;\"x\"\n", GivenKind::Url).unwrap();
+        assert_eq!(keys[0], "a.example/img;w=100/a.jpg");
+        for text in [
+            "a.example/ritz;Ritz 5*\n",
+            "a.example/x/ritz;Ritz 5*\na.example/b;\"Bed; board\"\n",
+            "a.example/ritz,A 5* hotel\n",
+        ] {
             let error = sheet_keys(text, GivenKind::Url).unwrap_err().to_string();
             assert!(error.starts_with("line 1: cannot tell"), "{error}");
         }

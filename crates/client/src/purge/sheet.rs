@@ -84,11 +84,11 @@ pub fn key_column(text: &str, kind: GivenKind) -> Result<Vec<Cell>> {
         _ => !first[column].contains(['.', '/']),
     };
     // With no heading, what looks like further columns may be the rest of a URL. A program that quotes would have quoted
-    // a comma, but a semicolon may be no delimiter to it, unless one comes before a quoted cell.
+    // a comma, but a semicolon may be no delimiter to it.
     let may_be_one_column = !has_heading
         && kind == GivenKind::Url
         && column == 0
-        && (delimiter == b';' && !text.contains(";\"") || delimiter == b',' && !text.contains('"'));
+        && (delimiter == b';' || delimiter == b',' && !text.contains('"'));
     let start = |row: &StringRecord| row.position().map_or(0, |position| position.byte() as usize);
     // These rows have been read once without an error.
     let untrimmed = HashMap::<_, _>::from_iter(

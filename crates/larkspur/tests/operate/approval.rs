@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use larkspur_harness::Signal;
 use larkspur_service::Secrets;
@@ -134,6 +135,25 @@ fn a_new_network_whose_keys_are_a_day_old_waits_for_nothing_but_its_approval() {
     await_the_alarm(&machines, "RESTORED");
     machines.approve_publishers();
     (0..EDGE).for_each(|intake| _ = machines.purge(intake, &machines.tokens[0], "a.example"));
+}
+
+#[test]
+fn an_approval_ends_no_wait_for_lost_leases_once_an_edge_has_shown_an_earlier_table() {
+    let mut machines = lose_every_machine();
+    age_the_keys(&machines);
+    machines.start_intakes();
+    await_the_alarm(&machines, "RESTORED");
+    machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
+    (0..EDGE)
+        .for_each(|intake| machines.site.await_status(intake, |it| it["publishers_lost_after"].is_u64()));
+    machines.approve_publishers();
+    let url = format!("http://{}:7402/v1/purges?wait=applied&timeout_s=15", machines.site.ip(0));
+    eventually("a purge is saved", || {
+        let request = client().post(&url).bearer_auth(&machines.tokens[1]).body(r#"{"all": true}"#);
+        let status = request.timeout(Duration::from_secs(60)).send().unwrap().status();
+        assert_ne!(status, 200, "it is done, though an unknown edge may still have its lease");
+        status == 202
+    });
 }
 
 #[test]
