@@ -6,6 +6,6 @@
 
 **Cause.** Approving an unedited first file says that the network is new. Only a server that was heard before the founding overruled that.
 
-**Fix.** A table that has reported a loss is no longer a first file.
+**Fix.** A table is no longer a first file once a server has shown an earlier one. A first try went by any report of a loss, but the wait for the approval is such a report too.
 
 **Test.** `an_approval_ends_no_wait_for_lost_leases_once_an_edge_has_shown_an_earlier_table`.

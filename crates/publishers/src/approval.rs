@@ -31,10 +31,10 @@ impl Publishers {
         self.provenance.resumed_at.max(self.is_restored().into())
     }
 
-    /// Whether it began with the file that has this fingerprint, and has had no edit, approval or report of a loss.
+    /// Whether it began with the file that has this fingerprint, has had no edit or approval, and no server has shown an earlier table.
     pub fn is_first_file(&self, fingerprint: u64) -> bool {
         !self.provenance.is_edited
-            && self.provenance.lost_after.is_none()
+            && !self.provenance.has_met_earlier_table()
             && self.version_made_by_file(fingerprint).is_some()
     }
 

@@ -75,6 +75,11 @@ impl TableProvenance {
         }
     }
 
+    /// Whether the loss that awaits approval was last reported for a table that this one replaced.
+    pub fn has_met_earlier_table(&self) -> bool {
+        self.lost_after.is_some_and(|after| !reports_own_loss(after, self.resumed_at))
+    }
+
     /// A file that was never pulled does not show that it is a backup. So an approval that settles no loss says so.
     pub fn approving(&self, change: Change) -> Change {
         let is_loss = self.lost_after.is_some();
