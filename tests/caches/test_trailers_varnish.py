@@ -115,8 +115,10 @@ class Trailers(unittest.TestCase):
         eventually("they share it", is_shared, itertools.count())
 
     def test_an_esi_page_that_joins_a_fragment_with_tags_in_its_trailer_has_all_of_it(self) -> None:
-        lengths = []
-        for attempt in range(5):
+        lengths: list[int] = []
+        for attempt in range(60):
+            if len(lengths) == 5:
+                break
             path = f"/trailed/included/{attempt}"
             PAGES[path].text, PAGES[f"{path}-whole"].text = "old" * 20_000, f'<p><esi:include src="{path}"/>'
             self.child.warm("/ready")

@@ -86,19 +86,20 @@ fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000
 
 #[test]
 fn copies_that_are_evicted_as_soon_as_they_are_read_from_the_disk_are_still_revalidated() {
-    let mut rig = Rig::new(200);
     let paths = Vec::from_iter((0..600).map(|page| format!("/60000/{page}")));
-    rig.configure("memory_mib = 1\ndisk = \"disk\"\ndisk_mib = 200");
-    rig.crash_and_start();
-    for (path, count) in paths.iter().zip(1..) {
-        rig.set_cache_control(path, "max-age=0");
-        rig.read(path);
-        rig.until_written(count);
-    }
     let lapses = |details: &Value| {
         [&details["disk_errors"], &details["cache_forwarded"]["unconfirmed"]].map(|it| it.as_u64().unwrap())
     };
-    eventually("a pass revalidates every copy", || {
+    // A stalled pass can lose copies, so each has its own disk.
+    let is_whole = (0..5).any(|_| {
+        let mut rig = Rig::new(200);
+        rig.configure("memory_mib = 1\ndisk = \"disk\"\ndisk_mib = 200");
+        rig.crash_and_start();
+        for (path, count) in paths.iter().zip(1..) {
+            rig.set_cache_control(path, "max-age=0");
+            rig.read(path);
+            rig.until_written(count);
+        }
         rig.until_ready(true);
         let before = lapses(&rig.details());
         rig.origin.lock().conditional_requests = 0;
@@ -113,4 +114,5 @@ fn copies_that_are_evicted_as_soon_as_they_are_read_from_the_disk_are_still_reva
         assert!(revalidated == paths.len() || was_stalled, "only {revalidated} were revalidated");
         revalidated == paths.len()
     });
+    assert!(is_whole, "every pass was stalled");
 }

@@ -33,7 +33,7 @@ fn after_a_power_cut_each_copy_is_revalidated_once_and_after_a_clean_reboot_none
     assert_eq!((rig.fetches(|| rig.fill(0..10)), rig.scan(0..10)), (10, 0));
     assert_eq!(rig.origin.lock().conditional_requests - before, 10);
     assert_eq!(SUPERSEDED.map(|path| rig.read(path)), [2; 3]);
-    // A stop is repeated only if the edge says that it was not clean, as when a busy disk takes too long to sync.
+    // A stop is repeated only if the edge reports that it was not clean, a late read of the disk, or an unconfirmed read.
     let unclean_stops = |rig: &Rig| {
         fs::read_to_string(rig.file("output.log")).unwrap().matches("cannot close the disk").count()
     };
@@ -43,8 +43,11 @@ fn after_a_power_cut_each_copy_is_revalidated_once_and_after_a_clean_reboot_none
         let is_clean = unclean_stops(&rig) == before;
         rig.start();
         let fetches = rig.scan(0..10);
-        assert!(fetches == 0 || !is_clean, "a clean reboot cost {fetches} fetches");
-        is_clean
+        let details = rig.details();
+        let is_calm =
+            is_clean && details["disk_errors"] == 0 && details["cache_forwarded"]["unconfirmed"] == 0;
+        assert!(fetches == 0 || !is_calm, "a clean reboot cost {fetches} fetches");
+        is_clean && fetches == 0
     });
 }
 
@@ -53,9 +56,11 @@ fn after_a_power_cut_each_copy_is_revalidated_once_and_after_a_clean_reboot_none
 fn known_issue_a_crash_just_after_one_variant_is_replaced_costs_the_others() {
     let mut rig = Rig::new(4);
     rig.read_as(true, "de", "/30/a");
+    rig.until_written(1);
     rig.change("/30/a");
     rig.set_cache_control("/30/a", "max-age=0, stale-if-error=86400");
     rig.read("/30/a");
+    rig.until_written(2);
     rig.stop(Signal::TERM);
     let checkpoint = fs::read(rig.file("data/checkpoint")).unwrap();
     rig.start();

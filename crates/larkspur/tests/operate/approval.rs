@@ -143,9 +143,11 @@ fn an_approval_ends_no_wait_for_lost_leases_once_an_edge_has_shown_an_earlier_ta
     age_the_keys(&machines);
     machines.start_intakes();
     await_the_alarm(&machines, "RESTORED");
+    let held = machines.site.status(0)["table_version"].as_u64().unwrap();
     machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
-    (0..EDGE)
-        .for_each(|intake| machines.site.await_status(intake, |it| it["publishers_lost_after"].is_u64()));
+    (0..EDGE).for_each(|intake| {
+        machines.site.await_status(intake, |it| it["table_version"].as_u64() > Some(held))
+    });
     machines.approve_publishers();
     let url = format!("http://{}:7402/v1/purges?wait=applied&timeout_s=15", machines.site.ip(0));
     eventually("a purge is saved", || {
@@ -161,7 +163,11 @@ fn an_approval_ends_no_wait_for_lost_leases_once_an_edge_has_shown_an_earlier_ta
 fn known_issue_a_restore_on_the_first_day_can_pass_for_a_new_network() {
     let mut machines = lose_every_machine();
     machines.restart(&[0, 1, 2]);
-    assert_ne!(machines.site.purge(0, &machines.tokens[0]), 200, "the revoked token works again");
+    for _ in 0..40 {
+        let status = machines.site.purge(0, &machines.tokens[0]);
+        assert!(!matches!(status, 200 | 202), "the revoked token works again");
+        std::thread::sleep(Duration::from_millis(500));
+    }
 }
 
 /// On the first day nothing tells this from a network's first start, so the guide has the operator revoke in the file first.

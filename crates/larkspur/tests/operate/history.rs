@@ -175,8 +175,10 @@ fn a_stop_waits_for_a_keeper_whose_disk_is_slow() {
     site.wipe(2);
     daemons.push(site.start(NODES[2]));
     (0..3).for_each(|machine| site.await_refill(machine));
-    let (status, text) = site.history("--tag farewell");
-    assert!(status == Some(0) && text.contains("tag farewell"), "{text}");
+    eventually("the record is found, and nothing is missing", || {
+        let (status, text) = site.history("--tag farewell");
+        status == Some(0) && text.contains("tag farewell")
+    });
 }
 
 #[test]

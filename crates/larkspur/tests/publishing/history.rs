@@ -280,6 +280,7 @@ fn an_empty_intake_is_refilled_round_a_cut_link() {
         .fault(&json!({"fault": "partition", "sides": sides, "for_ms": 600_000}).to_string())
         .unwrap();
     std::thread::sleep(Duration::from_secs(5));
+    eventually(|| is_well().then_some(()).ok_or(json!("it has no detour")));
     let id = site.purge_at(0, 0, "", json!({"tags": ["kept"]}));
     // The time in which a record is promised to be copied.
     std::thread::sleep(Duration::from_secs(10));

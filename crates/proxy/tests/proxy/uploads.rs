@@ -137,8 +137,10 @@ async fn pause_while_memory_runs_short(downloads: u8, host: fn(u8) -> u8) -> usi
     rig.proxy.fit(usize::MAX);
     let (paused, origins): (Vec<_>, Vec<_>) = begun.into_iter().unzip();
     origins.into_iter().for_each(send_file);
-    // The edge looks for unread replies eight times in this pause.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    // The edge looks for unread replies eight times in this pause, which no single stall can swallow.
+    for _ in 0..8 {
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
     rig.proxy.fit(0);
     rig.miss("/", FRESH, "page").await;
     join_all(paused.into_iter().map(finish_download)).await.len()
