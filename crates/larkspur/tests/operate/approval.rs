@@ -143,10 +143,10 @@ fn an_approval_ends_no_wait_for_lost_leases_once_an_edge_has_shown_an_earlier_ta
     age_the_keys(&machines);
     machines.start_intakes();
     await_the_alarm(&machines, "RESTORED");
-    let held = machines.site.status(0)["table_version"].as_u64().unwrap();
+    let held = machines.site.status(0)["intake"]["node"]["table_version"].as_u64().unwrap();
     machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
     (0..EDGE).for_each(|intake| {
-        machines.site.await_status(intake, |it| it["table_version"].as_u64() > Some(held))
+        machines.site.await_status(intake, |it| it["intake"]["node"]["table_version"].as_u64() > Some(held))
     });
     machines.approve_publishers();
     let url = format!("http://{}:7402/v1/purges?wait=applied&timeout_s=15", machines.site.ip(0));
