@@ -280,7 +280,10 @@ fn a_hung_disk_costs_one_wait_and_then_fetches_and_brings_back_nothing_older() {
         rig.change(path);
         assert_eq!(rig.read(path), 2);
     }
-    assert!(began.elapsed() < Duration::from_secs(15) && rig.metric("disk_skipped") > 0);
+    assert!(began.elapsed() < Duration::from_secs(15));
+    // The hung reads may have left no memory to store those pages. Small ones need none of it, and so fill the queue.
+    (0..60).for_each(|page| _ = rig.read(&format!("/60000/{page}")));
+    assert!(rig.metric("disk_skipped") > 0);
     rig.scan(0..200);
     fs::remove_file(rig.file("hang")).unwrap();
     sleep(Duration::from_secs(1));

@@ -146,7 +146,9 @@ fn an_approval_ends_no_wait_for_lost_leases_once_an_edge_has_shown_an_earlier_ta
     let held = machines.site.status(0)["intake"]["node"]["table_version"].as_u64().unwrap();
     machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
     (0..EDGE).for_each(|intake| {
-        machines.site.await_status(intake, |it| it["intake"]["node"]["table_version"].as_u64() > Some(held))
+        machines
+            .site
+            .await_status(intake, |it| it["intake"]["node"]["table_version"].as_u64() > Some(held + 1))
     });
     machines.approve_publishers();
     let url = format!("http://{}:7402/v1/purges?wait=applied&timeout_s=15", machines.site.ip(0));
