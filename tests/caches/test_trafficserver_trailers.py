@@ -189,21 +189,11 @@ class Joiners(ChunkedCase):
             eventually(f"a {way} reader joins", is_shared, way, itertools.count())
 
     def test_any_reader_gets_a_hit_once_the_body_has_ended_though_its_first_reader_stalls(self) -> None:
-        site = self.ready(Config(PLAIN, files={"storage.config": ". 256M"}))
-
-        def becomes_a_hit(attempts: Iterator[int]) -> bool:
-            path = self.page(next(attempts))[0]
-            CHUNKED[path] = Chunked(b"old" * 3_000_000, pause_before=5)
-            ask(self, site, path)
-            CHUNKED[path] = Chunked(b"another fetch", b"Cache-Control: no-store\r\n")
-            for _ in range(20):
-                time.sleep(0.25)
-                if "; hit" in ask(self, site, path, "head").headers["Cache-Status"]:
-                    return True
-            return False
-
-        # A moment of doubt costs the copy.
-        eventually("it is a hit", becomes_a_hit, itertools.count())
+        site, path = self.ready(Config(PLAIN, files={"storage.config": ". 256M"})), self.page()[0]
+        CHUNKED[path] = Chunked(b"old" * 3_000_000, pause_before=5)
+        ask(self, site, path)
+        CHUNKED[path] = Chunked(b"another fetch", b"Cache-Control: no-store\r\n")
+        eventually("it is a hit", lambda: "; hit" in ask(self, site, path, "head").headers["Cache-Status"])
 
     @known_issue("the joiner's reply broke off")
     def test_a_reader_who_joins_a_page_with_tags_in_its_trailer_gets_it_whole(self) -> None:
