@@ -188,7 +188,7 @@ class Joiners(ChunkedCase):
         for way in "plain", "old-http", "conditional":
             eventually(f"a {way} reader joins", is_shared, way, itertools.count())
 
-    def test_any_reader_gets_a_hit_once_the_body_has_ended_though_its_first_reader_stalls(self) -> None:
+    def test_a_head_gets_a_hit_in_the_end_though_the_pages_first_reader_stalls(self) -> None:
         site, path = self.ready(Config(PLAIN, files={"storage.config": ". 256M"})), self.page()[0]
         CHUNKED[path] = Chunked(b"old" * 3_000_000, pause_before=5)
         ask(self, site, path)
