@@ -239,3 +239,80 @@ The known issues no longer say that a page with an unannounced trailer breaks of
 
 For a while `SweptVarnish` demanded that only one of 19 pages kept its body. It now demands that of every page that was read while the cache was confirmed, and there must be some.
 `Cache-Status` says `soft-purged` either way. So the test freezes the agent, which then renews no lease, and takes a hit just after the reads as proof.
+
+## The fourth review
+
+A model that wrote none of the changes read every test, rig, checker and model that changed after 47a62030, and the manual's changes. It ran no test, so each risk below is inferred from the code.
+The last commit that it read is "Read the table's version where the status has it".
+
+### Weaker
+
+| Change | What now passes unnoticed | What would make it as strict |
+|---|---|---|
+| `the_history_survives_the_wiping_…` waits for two copies of each record, and no longer sleeps for 3 s | A copy that takes up to 60 s. The test of cut links still allows only 10 s. | Bound the wait at those 10 s. |
+| The expected failure of paused downloads is split, and all its files now state a length and come after every head | Downloads that pause one after another from one address, which was the former order. The passing test has 10 from one address, and 15 still fail. | Keep the former order as a case. |
+| `SweptVarnish` counts only pages that were read while the cache was confirmed | A cache that is unconfirmed for 18 of 19 pages. It also no longer demands a validator on the check that fails. | Demand `If-None-Match` of both requests for each counted page. |
+| The ignored test of memory waits out a 429 | Refusals, if it still makes 39,000 purges a second. Its limit is stricter, at 100% of `memory_mib`. | Nothing, unless a 429 is a bug there. |
+| The unit test of `regsub` no longer demands that a rewrite of `^http:` is revalidated | Whole fetches of pages whose header is only rewritten. The fix forces this, and the modules' guide says so. | Tell a replacement from an addition. |
+
+### As strict
+
+| Change | Why |
+|---|---|
+| The tests of restarts and of the checker are split into several files | The same 59 tests of caches run with the same bodies. The checker's tests lose no line, and `run` names every new file. |
+| Traffic Server's two tests of joiners became `Joiners` | It has their cases, and more kinds of reader. |
+| `no_over_purge`, the model of logs, the rig's wait for a process to end, the unresolved name, `Trailers`, the late range, the two cut links, and the two tests of the disk that retry | These are stricter. |
+| The tests of ambiguous purges, of a hung origin, of VCL's additions and of deep folders | They have more cases. |
+| The scripted network's lineage, `copy`, `send_signal`, `build_library`, `await_copy_in_london`, the tests of headroom and of `explain`, and set-ups that an expected failure now shares | They follow a changed interface or set-up. |
+
+### The third review's remedies
+
+These were made: both swept cases as expected failures, two cut links, the 502, `first_body`, both retries, the debt in each log, three reads, and both late ranges.
+`kept` now names its sweeps, a doctored record has one check too many, and the known issues list the joiners who are broken off.
+
+| Not made | What still passes unnoticed |
+|---|---|
+| Excuse only the sweeps that an intake has logged | Three checks of each copy for each intake after `lost_frames`, whether or not any swept. |
+| Fix the edge's paused downloads | It is partly fixed. One address's are still cut off, and the fix brought a bug of its own. Each has an expected failure. |
+| Keep `an_empty_intake_is_refilling_for_as_long_as_…` | `status` exits 0 while a running keeper has not answered. `status-exits-0-beside-a-cut-link.md` still names that test. |
+| Replace the sleep in `a_removal_outlasts_a_short_silence_…` | On a slow machine it tests nothing. |
+| Assert the listing in `repeat_the_revocation_and_approve` | An edge that is wrongly listed, in any test that calls it. |
+| Start a second run on the saved `history/fleet` | The harness still deletes it. |
+| State the assumption on `called_at` in the guarantees | Only the README's known issues gained it. |
+
+### Narrowed promises
+
+| Text | Does it stand in place of a fix? |
+|---|---|
+| `kept` allows one more revalidation for each sweep for a second purge that may be lost | **Yes**, in place of fewer sweeps. The third review offered either. |
+| The exception for an unchanged `ETag` now covers purges on missing disks, on a fork's abandoned branch, or discarded while the server was off. A fork no longer "gives no wrong answer". | **Yes.** One case was fixed, and the rest are wrong answers with three expected failures. |
+| A server may apply a stream's purges again, which removes later copies. One with no landmark empties its cache. | No, it is the cost of that fix. But `kept` lists neither exception. |
+| Long downloads that begin together can hold nearly all of a publisher's share, not three quarters | **Yes.** It describes a bug that a fix brought, and that was neither mended nor undone. |
+| A one-time link's first reply of over 1 MiB is kept for only 2 s more than twice its latency | **Partly.** The limit was 2 s and unstated. A slower refusal still loses the link, and no expected failure shows it. |
+| A given-up server of 0.5.0 must be upgraded or rebooted before it starts | **Yes**, though that release cannot be changed. It has no test. |
+| Plain HTTP takes operators' tokens from the address in `listen` too | No. It states what the code did. |
+| With no heading, a sheet's URL is purged both ways | **Partly.** It replaces a known issue, and can still purge a key that nobody meant. |
+| A first file needs an approval once its keys are a day old | No. It is a fix's cost. |
+| The modules revalidate no object whose header VCL rewrites, ignore a joiner's conditions, and override Traffic Server's waits for a transform's lock | No. These are fixes' costs. |
+| The guide no longer says that nginx revalidates an unconfirmed copy | **Partly.** The text was out of date. The whole fetch is a known issue, after an attempt that served purged pages. |
+
+No limit of `fast` was changed, but `long-split` now misses it on 120 servers, and has no expected failure.
+Nor have the old `HEAD`s at nginx children, the old 304s at Traffic Server children, or ESI pages that lose a fragment in a crowd.
+
+### Tests that could fail by chance or under load
+
+All have had their edit since. The first one's was taken back: that hit comes only after about 30 s, so the edit always failed.
+That test is now `test_a_head_gets_a_hit_in_the_end_…`. It does not show that the hit comes as soon as the body has ended.
+
+| Test | How it fails | The edit |
+|---|---|---|
+| `test_any_reader_gets_a_hit_once_the_body_has_ended_…` | It has one fetch, and a moment of doubt can lose that copy for good. | Try a new page if 5 s bring no hit. |
+| `test_an_esi_page_that_joins_a_fragment_…` | All five tries may outlast the frozen agent's lease. | Go on until five have counted. |
+| `copies_that_are_evicted_…` | A stalled pass skips writes, so the next lacks copies with no stall to excuse it. | Retry on a new rig. |
+| `after_a_power_cut_each_copy_…` | A late read or a moment of doubt in its last scan. | Retry if the edge has counted either. |
+| `known_issue_a_restore_on_the_first_day_…` | Its one purge may get 202 or 503, and then it passes. | Repeat the purge, and count 202 as the bug. |
+| `a_stop_waits_for_a_keeper_whose_disk_is_slow` | Its one search gives each intake 3 s. | Search inside `eventually`. |
+| `known_issue_a_crash_just_after_one_variant_…` | A slow stop loses the copy before the crash. | Wait for both writes. |
+| `known_issue_many_downloads_of_one_address_…` | One stall can take the whole pause, so nothing is cut off. | Sleep in eight steps. |
+| `an_empty_intake_is_refilled_round_a_cut_link` | Its one purge needs a detour within 5 s. | First wait until `status` exits 0. |
+| `an_approval_ends_no_wait_for_lost_leases_…` | A late load of the first file may pass for the edge's report. | Wait for a version that is more than one higher. |

@@ -612,6 +612,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [nginx's `mirror` leaked a purge's token, and kept children from caching](nginx-mirror.md)
 - [A stray error ties a sound section to an overloaded one](a-stray-error-ties-sections-together.md)
 - [A returning intake brought back a hold that had ended](an-ended-hold-came-back.md)
+- [The test of a hung disk depended on the edge's memory](a-hung-disks-test-depended-on-memory.md)
 - [The approval of a first file ended the wait for lost leases](an-approval-ended-the-wait-for-lost-leases.md)
 - [A server of 0.5.0 that was given up can serve stale when it starts](a-given-up-server-of-0.5.0-serves-stale.md)
 - [A former agent's hold ended the present one](a-former-hold-ended-the-present-one.md)

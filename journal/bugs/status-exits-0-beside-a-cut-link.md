@@ -11,3 +11,4 @@
 **Cost.** An intake that starts beside a cut link exits 1 until the link is back, even with a whole disk. It takes purges meanwhile.
 
 **Test.** `an_empty_intake_is_refilling_for_as_long_as_the_link_to_its_keeper_is_cut`. The tester's script waits for `status` with the link still cut, so it was also run as a copy that mends the link after 25 s.
+That test went when questions learned to go round a cut link. No test now covers a keeper that runs and does not answer.
