@@ -11,7 +11,7 @@ pub const TAG_BYTES: usize = 8;
 pub const MAX_WHOLE_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
 
 /// Begins a message that can wait for its receiver's next beat, in place of the version.
-pub const PATIENT_MARK: u8 = 0x84;
+pub const PATIENT_MARK: u8 = 0x85;
 
 pub fn is_patient(datagram: &[u8]) -> bool {
     datagram.first() == Some(&PATIENT_MARK)

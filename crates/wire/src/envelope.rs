@@ -20,7 +20,7 @@ use std::net::SocketAddr;
 use larkspur_base::{BULK_MARKS, NetworkId, PATIENT_MARK};
 use serde::{Deserialize, Serialize};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const _: () = assert!(PATIENT_MARK == VERSION | 0x80);
 pub(super) const CHUNK_MARK: u8 = VERSION | *BULK_MARKS.start();
 
