@@ -5,6 +5,7 @@ use std::sync::Arc;
 use larkspur_protocol::{Dates, FrameRef, SpoolJob};
 use larkspur_runtime::{Clock, Observer};
 use larkspur_service::{ChunkHost, Stopwatch};
+use larkspur_types::work::Work;
 
 use crate::holdings::HoldingsOwner;
 use crate::sink::Sink;
@@ -21,6 +22,8 @@ pub struct LateEffects {
 
 impl ChunkHost for LateEffects {
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
+        let _timer = Work::AppliedFrame.time();
+        Work::AppliedPurge.count(frame.purges().len());
         self.gate.apply(&frame, self.holder.admit(&frame, dates));
         self.stopwatch.count(self.clock.now(), &frame);
         if let Some(observer) = &self.observer {

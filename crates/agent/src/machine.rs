@@ -14,6 +14,7 @@ use larkspur_runtime::{Clock, CoreReport, FreezeWatch, Machine, Observer, Socket
 use larkspur_service::{Bulk, Installer, Stopwatch};
 use larkspur_tier::{HeldStream, Holdings};
 use larkspur_types::Time;
+use larkspur_types::work::Work;
 
 use crate::holdings::{Editions, HoldingsOwner};
 use crate::kept_lease::KeptLease;
@@ -152,6 +153,8 @@ impl EdgeHost for AgentIo<'_> {
     }
 
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
+        let _timer = Work::AppliedFrame.time();
+        Work::AppliedPurge.count(frame.purges().len());
         self.0.gate.apply(&frame, self.0.holder.admit(&frame, dates));
         self.0.stopwatch.count(self.0.clock.now(), &frame);
         if let Some(observer) = &self.0.observer {

@@ -18,10 +18,14 @@ pub use roles::{Credentials, EdgeId, EdgeKeys, IntakeKeys};
 pub use short_mac::{ShortKey, ShortMac, Subject};
 pub use signature::{PublicKey, Signature};
 
+use larkspur_types::work::Work;
+
 pub type Secret = [u8; 32];
 
 /// The SHA-256 of the parts, end to end.
 pub fn digest(parts: &[&[u8]]) -> [u8; 32] {
+    let _timer = Work::Hash.time();
+    Work::HashedByte.count(parts.iter().map(|part| part.len()).sum());
     let mut context = aws_lc_rs::digest::Context::new(&aws_lc_rs::digest::SHA256);
     parts.iter().for_each(|part| context.update(part));
     context.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes")

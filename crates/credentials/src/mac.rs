@@ -1,6 +1,7 @@
 use std::fmt;
 
 use aws_lc_rs::{constant_time, hmac};
+use larkspur_types::work::Work;
 use serde::{Deserialize, Serialize};
 
 use crate::{Secret, statement};
@@ -57,7 +58,9 @@ impl MacKey {
 
     /// A secret that reveals neither this key nor its other children. No MAC may have the same purpose.
     pub fn derive(&self, purpose: &str, value: &(impl Serialize + ?Sized)) -> Secret {
-        hmac::sign(&self.key, &statement(purpose, value)).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+        let (_timer, statement) = (Work::Hash.time(), statement(purpose, value));
+        Work::HashedByte.count(statement.len());
+        hmac::sign(&self.key, &statement).as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 }
 

@@ -1,4 +1,5 @@
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use larkspur_types::work::Work;
 use serde::{Deserialize, Serialize};
 
 use crate::{Secret, statement, verifier};
@@ -18,7 +19,7 @@ impl PublicKey {
 
     /// Costs as much as dozens of MACs, and the first use of a key a hundred times more.
     pub fn verify(&self, purpose: &str, value: &(impl Serialize + ?Sized), signature: &Signature) -> bool {
-        let statement = statement(purpose, value);
+        let (_timer, statement) = (Work::SignatureCheck.time(), statement(purpose, value));
         self.accepted().any(|key| verifier::verify(key, &statement, &signature.0))
     }
 }
@@ -35,6 +36,7 @@ impl SigningKey {
     }
 
     pub fn sign(&self, purpose: &str, value: &(impl Serialize + ?Sized)) -> Signature {
+        let _timer = Work::Signing.time();
         Signature(self.0.sign(&statement(purpose, value)).as_ref().try_into().expect("it has 64 bytes"))
     }
 }

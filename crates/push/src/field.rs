@@ -1,5 +1,7 @@
 //! Arithmetic in GF(256), in which each byte is a number and adding is XOR.
 
+use larkspur_types::work::Work;
+
 /// It has no branch and no table, so that the compiler does a whole vector of bytes at once.
 #[inline(always)]
 const fn multiply(byte: u8, factor: u8) -> u8 {
@@ -27,11 +29,15 @@ pub(crate) fn inverse(byte: u8) -> u8 {
 }
 
 pub(crate) fn scale(bytes: &mut [u8], factor: u8) {
+    let _timer = Work::Summand.time();
+    Work::SummedByte.count(bytes.len());
     bytes.iter_mut().for_each(|byte| *byte = multiply(*byte, factor));
 }
 
 /// Adds as much of `bytes` as `sum` has room for.
 pub(crate) fn add_multiple(sum: &mut [u8], bytes: &[u8], factor: u8) {
+    let _timer = Work::Summand.time();
+    Work::SummedByte.count(bytes.len().min(sum.len()));
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") {
         // SAFETY: the processor has the feature.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use larkspur_clock::{Clock, boot_time};
 use larkspur_protocol::BULK_BURST;
 use larkspur_types::Time;
+use larkspur_types::work::{Totals, Work};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
@@ -49,6 +50,7 @@ struct BulkShared {
 struct BulkMailbox {
     new_keyring: Option<Keyring>,
     traffic: Traffic,
+    work: Option<Totals>,
 }
 
 /// Makes the calling thread give way to the node's others.
@@ -103,6 +105,10 @@ impl BulkThread {
         self.0.desk.lock().traffic
     }
 
+    pub(crate) fn work(&self) -> Option<Totals> {
+        self.0.desk.lock().work
+    }
+
     fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: SocketOutbox) {
         let (mut inbox, mut last_began) = (ReceiveBatch::new(), Time::ZERO);
         while !self.0.stop.is_cancelled() {
@@ -126,6 +132,7 @@ impl BulkThread {
             outbox.receive_delayed(&mut deliver);
             let deadline = machine.poll(&mut outbox);
             outbox.wire.flush();
+            let _timer = Work::Turn.time();
             if inbox.count < RECEIVE_BATCH {
                 // Waking costs more than a train does, and the transport loses no speed at one turn for two bursts.
                 let pause = || std::thread::sleep(began + 2 * BULK_BURST - boot_time());
@@ -140,8 +147,8 @@ impl BulkThread {
     }
 
     fn visit_desk(&self, outbox: &mut SocketOutbox) {
-        let (traffic, mut desk) = (outbox.traffic(), self.0.desk.lock());
-        desk.traffic = traffic;
+        let (traffic, work, mut desk) = (outbox.traffic(), Totals::read(), self.0.desk.lock());
+        (desk.traffic, desk.work) = (traffic, work);
         if let Some(keyring) = desk.new_keyring.take() {
             outbox.wire.keyring = keyring;
         }

@@ -1,11 +1,13 @@
 //! A state machine joined to its clock and its socket.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use larkspur_protocol::{
     EdgeId, EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, ServerStatus, SignedRoster, is_patient,
 };
 use larkspur_types::Time;
+use larkspur_types::work::Totals;
 
 use crate::batch::ReceiveBatch;
 use crate::bulk::BulkThread;
@@ -89,6 +91,12 @@ impl<M: Machine> Driver<M> {
     pub fn traffic(&self) -> Traffic {
         let own = Traffic { receive_drops: self.outbox.wire.socket.kernel_drops(), ..self.outbox.traffic() };
         self.bulk.as_ref().map_or(own, |bulk| own.with(bulk.traffic()))
+    }
+
+    /// What both threads have done, if the process times its work.
+    pub fn work(&self) -> BTreeMap<String, u64> {
+        let threads = [("protocol", Totals::read()), ("bulk", self.bulk.as_ref().and_then(BulkThread::work))];
+        threads.into_iter().filter_map(|(thread, totals)| Some(totals?.named(thread))).flatten().collect()
     }
 
     pub fn small_mtu_peers(&self) -> Vec<SocketAddr> {

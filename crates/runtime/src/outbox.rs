@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use larkspur_path::{PathCounters, Paths};
 use larkspur_protocol::Network;
 use larkspur_types::Time;
+use larkspur_types::work::Work;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{ReceiveBatch, SendBatch};
@@ -128,6 +129,8 @@ impl SocketOutbox {
             wire.traffic.datagrams_rejected += 1;
             return None;
         };
+        Work::ReceivedDatagram.count(1);
+        Work::ReceivedByte.count(datagram.len());
         wire.traffic.datagrams_received += 1;
         wire.traffic.bytes_received += datagram.len() as u64;
         paths.receive(real, opened, &mut |to, echo| wire.send(boot_time(), to, echo))
@@ -174,6 +177,9 @@ impl Wire {
     }
 
     fn send_sealed(&mut self, real: Time, to: &[SocketAddr]) {
+        Work::SealedDatagram.count(1);
+        Work::SentDatagram.count(to.len());
+        Work::SentByte.count(to.len() * self.sealed.len());
         self.traffic.datagrams_sent += to.len() as u64;
         self.traffic.bytes_sent += (to.len() * self.sealed.len()) as u64;
         if let Some(transport) = &mut self.transport {

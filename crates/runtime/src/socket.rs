@@ -11,6 +11,7 @@ use std::ptr::null_mut;
 use std::sync::Arc;
 
 use larkspur_protocol::{BULK_MARKS, PATIENT_MARK};
+use larkspur_types::work::Work;
 use socket2::{Domain, Type};
 
 use crate::batch::{RECEIVE_BATCH, ReceiveBatch, SendBatch, header_for};
@@ -83,6 +84,7 @@ impl Socket {
 
     /// Fills `inbox` with what is waiting, which may be nothing.
     pub(crate) fn receive(&self, lane: SendLane, inbox: &mut ReceiveBatch) {
+        let _timer = Work::ReceiveCall.time();
         let (socket, headers) = (self.lane(lane).as_raw_fd(), inbox.headers().as_mut_ptr());
         // SAFETY: each header points to its own slot on the heap, and `inbox` is borrowed exclusively.
         let count = unsafe { libc::recvmmsg(socket, headers, RECEIVE_BATCH as _, 0, null_mut()) };
@@ -91,6 +93,8 @@ impl Socket {
 
     /// Sends and empties `batch`. Returns how many datagrams the kernel refused; they are lost like any other.
     pub fn send(&self, batch: &mut SendBatch) -> u64 {
+        let _timer = (!batch.trains.all.is_empty()).then(|| Work::SendCall.time());
+        Work::SentTrain.count(batch.trains.all.len());
         // SAFETY: the headers point into the batch's other lists, which stay untouched until it returns.
         let refused = unsafe { self.send_all(batch.headers()) };
         batch.clear();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use larkspur_path::Paths;
 use larkspur_types::Time;
+use larkspur_types::work::Work;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
@@ -128,6 +129,7 @@ struct Ready {
 
 /// Sleeps until there is something to do.
 fn wait<M: Machine>(driver: &Driver<M>, protocol: &Protocol<M>, deadline: Time) -> Ready {
+    let _timer = Work::Turn.time();
     let (real, wire) = (boot_time(), &driver.outbox.wire);
     let [rest_ends, nap_ends] = [driver.rest.datagrams_wait_until, driver.rest.commands_wait_until]
         .map(|until| Some(until).filter(|&until| real < until));

@@ -8,6 +8,7 @@ pub mod span;
 mod time;
 mod token_bucket;
 mod version;
+pub mod work;
 
 pub use drain::{Drain, DrainKind, Drains};
 pub use fair_share::water_level;

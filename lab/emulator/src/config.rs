@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use larkspur_runtime::{Clock, Seams, boot_time};
+use larkspur_runtime::{Clock, Seams, boot_time, thread_cpu_ns};
 use larkspur_service::NodeConfig;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ pub struct LabConfig {
     pub map: Option<PathBuf>,
     /// [`crate::Faults`], read again within 50 ms of a change. No file means no faults.
     pub faults: PathBuf,
-    /// Where to append a [`crate::TraceRecord`] for each frame applied.
+    /// Where to append a [`crate::TraceRecord`] for each frame applied. With it, the node times its work too.
     pub trace: Option<PathBuf>,
     /// The same on every node, so that they agree on spells of loss.
     #[serde(default)]
@@ -58,6 +58,7 @@ pub fn seams<S>(config: &NodeConfig<S>) -> Result<Seams> {
         seams.transport = Some(Box::new(links));
     }
     if let Some(path) = &lab.trace {
+        larkspur_types::work::time_by(thread_cpu_ns);
         seams.observer = Some(Arc::new(Trace::open(path)?));
     }
     Ok(seams)

@@ -10,6 +10,7 @@ use larkspur_delivery::{courier, send_to_intake};
 use larkspur_lease::{EdgeProcess, OriginAsk, Recognition};
 use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions, Progress};
+use larkspur_types::work::Work;
 use larkspur_wire::{
     Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, Departure, Fence, FleetNews, Glimpse, Grant,
     GrantBatch, LeaseAsk, Nonce, Pulse, ShortGrant, Sighting, Sightings, SignedAsk, SignedGrant, Wants,
@@ -74,9 +75,12 @@ impl Intake {
             grants: Vec::new(),
             strangers: Vec::new(),
         };
-        let counters = &mut self.node.cx.counters;
+        let (counters, short) =
+            (&mut self.node.cx.counters, asks.tallies.iter().map(|it| it.asks.len()).sum());
+        Work::LeaseAsk.count(asks.full.len());
+        Work::ShortLeaseAsk.count(short);
         counters.lease_asks += asks.full.len() as u64;
-        counters.short_lease_asks += asks.tallies.iter().map(|it| it.asks.len() as u64).sum::<u64>();
+        counters.short_lease_asks += short as u64;
         let known = self.fleet.count();
         asks.full.iter().for_each(|signed| self.take_full_ask(now, signed, &mut reply));
         asks.tallies.iter().for_each(|tally| self.take_tally(now, tally, &mut reply));

@@ -36,6 +36,7 @@ use larkspur_streams::Via;
 use larkspur_table::{StoredTable, TableContent, TableRefusal};
 use larkspur_transport::Received;
 use larkspur_types::position::Positions;
+use larkspur_types::work::Work;
 use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::{
     Body, FleetNews, FormerTable, GossipAsk, IntakeSeat, Message, OverlayRole, Profile, Report,
@@ -262,6 +263,7 @@ impl Intake {
 
     /// Takes one request whole. It is settled within three seconds, perhaps before this returns.
     pub fn submit(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
+        Work::Request.count(1);
         self.replication.submit(now, ticket, purges, &mut settle_by(host));
         self.publish_sealed(now);
     }

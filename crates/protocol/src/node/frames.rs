@@ -16,6 +16,7 @@ use larkspur_streams::{Check, Suspect, Via};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
 use larkspur_types::span::Span;
+use larkspur_types::work::Work;
 use larkspur_wire::{Body, Message, Vouch};
 
 use super::Node;
@@ -94,6 +95,7 @@ impl Node {
         signature: Option<Signature>,
         via: Via,
     ) -> Link {
+        Work::OfferedFrame.count(1);
         let (kept, proof) = (self.kept_link(frame), &self.streams.get(frame.stream).proof);
         let tip = kept.map_or_else(|| frame.tip(), |link| Tip { position: frame.position, link });
         let is_held = kept.is_some() && self.streams.get(frame.stream).held.contains(frame.span());
@@ -176,6 +178,8 @@ impl Node {
         };
         // So that no wrong clock can stop the push.
         arrival.is_fresh |= via == Via::Push;
+        Work::AcceptedFrame.count(1);
+        Work::AcceptedPurge.count(frame.purges().len());
         self.cx.counters.purges_received += frame.purges().len() as u64;
         if let Some(meter) = &mut self.meter {
             meter.count(now, &arrival, &self.streams);

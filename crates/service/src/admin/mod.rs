@@ -144,9 +144,10 @@ impl<M: Machine> Port<M> {
                 driver.traffic(),
                 driver.small_mtu_peers(),
                 thread_cpu_ns(),
+                driver.work(),
             )
         });
-        let Ok(Some((report, traffic, small_mtu_peers, protocol_cpu_ns))) =
+        let Ok(Some((report, traffic, small_mtu_peers, protocol_cpu_ns, work))) =
             tokio::time::timeout(PROTOCOL_PATIENCE, asked).await
         else {
             return Err(unavailable("the protocol thread does not answer"));
@@ -186,6 +187,7 @@ impl<M: Machine> Port<M> {
             small_mtu_peers,
             protocol_cpu_ns,
             process_cpu_ns: process_cpu_ns(),
+            work,
             resident_bytes: status::resident_bytes(),
             publishers: publishers.len(),
             may_serve_stale: publishers.with_graces().next().is_some(),

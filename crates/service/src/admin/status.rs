@@ -1,5 +1,6 @@
 //! The body of `/status`.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use larkspur_runtime::{CoreReport, Traffic};
@@ -30,6 +31,9 @@ pub struct Status {
     pub small_mtu_peers: Vec<SocketAddr>,
     pub protocol_cpu_ns: u64,
     pub process_cpu_ns: u64,
+    /// Only in the lab: the operations that its threads have counted, and their time.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub work: BTreeMap<String, u64>,
     pub resident_bytes: u64,
     pub publishers: usize,
     /// Some publisher has chosen serve-stale, or a server that is cut off may still think so.

@@ -1,0 +1,183 @@
+//! Counts the operations that take a thread's time, where they are done.
+//!
+//! The simulator charges for these counts, and `bench` reports them beside the time that real threads took. The prices
+//! come from that, so code that does fewer operations is cheaper in both.
+
+use std::cell::Cell;
+use std::sync::OnceLock;
+
+macro_rules! kinds {
+    ($($(#[$doc:meta])* $kind:ident $name:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Work { $($(#[$doc])* $kind,)* }
+
+        impl Work {
+            pub const ALL: [Self; KINDS] = [$(Self::$kind,)*];
+
+            pub fn name(self) -> &'static str {
+                [$($name,)*][self as usize]
+            }
+        }
+
+        pub const KINDS: usize = [$($name,)*].len();
+    };
+}
+
+kinds! {
+    /// One turn of a thread's loop, with its sleep and wake-up.
+    Turn "turn",
+    ReceiveCall "receive_call",
+    ReceivedDatagram "received_datagram",
+    ReceivedByte "received_byte",
+    SendCall "send_call",
+    /// A datagram that is sealed once, however many peers it is for.
+    SealedDatagram "sealed_datagram",
+    /// A run of datagrams for one peer, which goes down the network stack once.
+    SentTrain "sent_train",
+    SentDatagram "sent_datagram",
+    SentByte "sent_byte",
+    Signing "signing",
+    SignatureCheck "signature_check",
+    /// A hash or a MAC by SHA-256.
+    Hash "hash",
+    HashedByte "hashed_byte",
+    /// A batch that is added to a sum of the erasure code, or taken out of one.
+    Summand "summand",
+    SummedByte "summed_byte",
+    /// Each copy of a frame that is read from a datagram.
+    OfferedFrame "offered_frame",
+    AcceptedFrame "accepted_frame",
+    AcceptedPurge "accepted_purge",
+    /// A frame that is written to the gate.
+    AppliedFrame "applied_frame",
+    AppliedPurge "applied_purge",
+    Request "request",
+    LeaseAsk "lease_ask",
+    ShortLeaseAsk "short_lease_ask",
+}
+
+/// Reading a thread's CPU time is a system call, so only one operation in this many is timed.
+const TIMED_ONE_IN: u64 = 31;
+
+static THREAD_CPU_NS: OnceLock<fn() -> u64> = OnceLock::new();
+
+struct Counts {
+    /// A bit for each kind whose count is not zero.
+    counted: Cell<u32>,
+    units: [Cell<u64>; KINDS],
+    timed_ns: [Cell<u64>; KINDS],
+}
+
+thread_local! {
+    static COUNTS: Counts = const {
+        Counts {
+            counted: Cell::new(0),
+            units: [const { Cell::new(0) }; KINDS],
+            timed_ns: [const { Cell::new(0) }; KINDS],
+        }
+    };
+}
+
+impl Work {
+    /// Returns this thread's count so far.
+    #[inline]
+    pub fn count(self, units: usize) -> u64 {
+        COUNTS.with(|counts| {
+            counts.counted.update(|bits| bits | 1 << self as u32);
+            counts.units[self as usize].update(|total| total + units as u64);
+            counts.units[self as usize].get()
+        })
+    }
+
+    /// Counts one operation, which lasts until the timer is dropped. Timers must not overlap.
+    #[inline]
+    #[must_use]
+    pub fn time(self) -> Option<Timer> {
+        let cpu_ns = self.count(1).is_multiple_of(TIMED_ONE_IN).then(|| THREAD_CPU_NS.get())??;
+        // The gap between two readings is what the clock itself adds.
+        let (first_ns, second_ns) = (cpu_ns(), cpu_ns());
+        Some(Timer { work: self, cpu_ns: *cpu_ns, began_ns: 2 * second_ns - first_ns })
+    }
+}
+
+pub struct Timer {
+    work: Work,
+    cpu_ns: fn() -> u64,
+    began_ns: u64,
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        let ns = (self.cpu_ns)().saturating_sub(self.began_ns) * TIMED_ONE_IN;
+        COUNTS.with(|counts| counts.timed_ns[self.work as usize].update(|total| total + ns));
+    }
+}
+
+/// Has this process time its work, by a clock of the calling thread's CPU time. Only the lab does.
+pub fn time_by(thread_cpu_ns: fn() -> u64) {
+    THREAD_CPU_NS.get_or_init(|| thread_cpu_ns);
+}
+
+/// Hands over what this thread has counted, and begins again from zero.
+#[inline]
+pub fn drain(mut take: impl FnMut(Work, u64)) {
+    COUNTS.with(|counts| {
+        let mut bits = counts.counted.take();
+        while bits != 0 {
+            let index = bits.trailing_zeros() as usize;
+            take(Work::ALL[index], counts.units[index].take());
+            bits &= bits - 1;
+        }
+    });
+}
+
+/// One thread's totals.
+#[derive(Clone, Copy)]
+pub struct Totals {
+    cpu_ns: u64,
+    units: [u64; KINDS],
+    timed_ns: [u64; KINDS],
+}
+
+impl Totals {
+    /// The calling thread's, if the process times its work.
+    pub fn read() -> Option<Self> {
+        let cpu_ns = THREAD_CPU_NS.get()?();
+        let copy = |cells: &[Cell<u64>; KINDS]| cells.each_ref().map(Cell::get);
+        Some(COUNTS.with(|it| Self { cpu_ns, units: copy(&it.units), timed_ns: copy(&it.timed_ns) }))
+    }
+
+    /// As `THREAD.cpu_ns`, `THREAD.KIND` and `THREAD.KIND_ns`.
+    pub fn named(self, thread: &str) -> impl Iterator<Item = (String, u64)> {
+        let kinds = Work::ALL.into_iter().flat_map(move |work| {
+            let (name, index) = (format!("{thread}.{}", work.name()), work as usize);
+            [(format!("{name}_ns"), self.timed_ns[index]), (name, self.units[index])]
+        });
+        kinds.filter(|&(_, total)| total > 0).chain([(format!("{thread}.cpu_ns"), self.cpu_ns)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sample_of_timings_stands_for_all_and_leaves_out_the_clocks_own_cost() {
+        thread_local!(static NOW_NS: Cell<u64> = const { Cell::new(0) });
+        time_by(|| NOW_NS.replace(NOW_NS.get() + 7));
+        for _ in 0..3 * TIMED_ONE_IN {
+            let _timer = Work::Signing.time();
+            NOW_NS.set(NOW_NS.get() + 100);
+        }
+        let totals = Vec::from_iter(Totals::read().unwrap().named("it"));
+        assert_eq!(totals[..2], [("it.signing_ns".into(), 9300), ("it.signing".into(), 93)]);
+    }
+
+    #[test]
+    fn each_count_is_drained_once() {
+        _ = [Work::ShortLeaseAsk.count(2), Work::Turn.count(1), Work::ShortLeaseAsk.count(3)];
+        let mut drained = Vec::new();
+        (0..2).for_each(|_| drain(|work, units| drained.push((work, units))));
+        assert_eq!(drained, [(Work::Turn, 1), (Work::ShortLeaseAsk, 5)]);
+    }
+}
