@@ -7,7 +7,6 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from known_issue import known_issue
 from machine import Site
 from rig import PAGES, Cluster, Reply, eventually, port_of, send
 
@@ -63,50 +62,45 @@ class OriginErrors(Unconfirmed):
         self.assert_kept()
 
 
-class SweptVarnish(unittest.TestCase):
-    def setUp(self) -> None:
-        self.cluster = Cluster(self.enterContext(contextlib.ExitStack()), "varnish")
-        self.probe, *self.paths = (f"/{self.id()}/{number}" for number in range(20))
-        for path in self.probe, *self.paths:
-            self.warm(path)
+class Swept(unittest.TestCase):
+    """A sweep may stand in for a hard purge that the intakes have lost."""
+
+    def assert_no_etag_saves_a_copy(self, cache: str) -> None:
+        cluster = Cluster(self.enterContext(contextlib.ExitStack()), cache)
+        probe, *paths = (f"/{self.id()}/{number}" for number in range(20))
+
+        def read(path: str) -> Reply:
+            return send(port_of(cluster.edge), "GET", path, {"Host": "p0.example"})
+
+        def warm(path: str) -> None:
+            eventually(f"{path} is a hit", lambda: read(path).is_hit)
+
+        for path in probe, *paths:
+            warm(path)
+            PAGES[path].version, PAGES[path].headers["ETag"] = 2, '"1"'
         # An intake sweeps if it goes on with a bare majority after a reboot.
-        self.cluster.apply({"fault": "kill", "where": "frankfurt", "role": "intake", "for_ms": 600_000})
-        self.cluster.apply({"fault": "kill", "where": "paris", "role": "intake", "for_ms": 100})
-        eventually("a sweep comes", lambda: "soft-purged" in self.read(self.probe).cache_status)
-
-    def read(self, path: str) -> Reply:
-        return send(port_of(self.cluster.edge), "GET", path, {"Host": "p0.example"})
-
-    def warm(self, path: str) -> None:
-        eventually(f"{path} is a hit", lambda: self.read(path).is_hit)
-
-    def bodies_while_confirmed(self) -> set[bytes]:
-        """The origin fails each copy's first check, and then changes the page under its ETag.
-
-        An unconfirmed cache rightly fetches a page whole. A frozen agent renews no lease, so a hit just afterwards shows
-        that the cache was confirmed throughout.
-        """
+        cluster.apply({"fault": "kill", "where": "frankfurt", "role": "intake", "for_ms": 600_000})
+        cluster.apply({"fault": "kill", "where": "paris", "role": "intake", "for_ms": 100})
+        eventually("a sweep comes", lambda: "purged" in read(probe).cache_status)
         bodies = set()
-        for path in self.paths:
-            self.warm(self.probe)
-            with self.cluster.paused():
-                PAGES[path].status = 503
-                self.assertEqual(self.read(path).status, 503)
-                PAGES[path].version, PAGES[path].status, PAGES[path].headers["ETag"] = 2, 200, '"1"'
-                reply = self.read(path)
-                self.assertEqual(reply.status, 200)
-                if self.read(self.probe).is_hit:
-                    bodies.add(reply.body)
-        self.assertTrue(bodies, "no page was read while the cache was confirmed")
-        return bodies
+        for path in paths:
+            warm(probe)
+            # An unconfirmed cache fetches a page whole anyway. A frozen agent renews no lease, so a hit just afterwards
+            # shows that the cache was confirmed throughout.
+            with cluster.paused():
+                body = read(path).body
+                if read(probe).is_hit:
+                    bodies.add(body)
+        self.assertEqual(bodies, {b"2"})
 
-    def test_an_origin_that_fails_the_check_after_a_sweep_costs_no_body(self) -> None:
-        self.assertEqual(self.bodies_while_confirmed(), {b"1"}, "a body was fetched again")
+    def test_no_etag_saves_a_swept_copy_in_varnish(self) -> None:
+        self.assert_no_etag_saves_a_copy("varnish")
 
-    @known_issue("the ETag has saved the old page")
-    def test_a_swept_copy_is_not_saved_by_an_unchanged_etag(self) -> None:
-        """A sweep may stand in for a hard purge that the intakes have lost."""
-        self.assertEqual(self.bodies_while_confirmed(), {b"2"}, "the ETag has saved the old page")
+    def test_no_etag_saves_a_swept_copy_in_nginx(self) -> None:
+        self.assert_no_etag_saves_a_copy("nginx")
+
+    def test_no_etag_saves_a_swept_copy_in_traffic_server(self) -> None:
+        self.assert_no_etag_saves_a_copy("trafficserver")
 
 
 class UnconfirmedReboots(Unconfirmed):

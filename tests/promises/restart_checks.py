@@ -7,7 +7,7 @@ from liveness import allowing, is_plain
 from reach import RESTART_S
 from record import NO_REPLY, Fault, Phase, Read, Search
 
-# Hits count only from the staleness bound on, and the first after a sweep is a check.
+# Hits count only from the staleness bound on, and the first read after a sweep is a fetch.
 SERVICE_AGAIN_S = 20
 # A receipt takes about half a second, and nearly ten if it waits for a lease to run out.
 PROMPT_RECEIPT_S = 2
@@ -62,7 +62,7 @@ def must_have_kept(history: History, held: Read, read: Read) -> bool:
 def copies_kept(history: History) -> Finding:
     """Unpurged copies that nobody read meanwhile are hits after an agent's restart, or a start in a split."""
     finding, checked = Finding(), set[tuple[str, str]]()
-    # Intakes that are upgraded in turn go on as a bare majority, which has each copy checked once.
+    # Intakes that are upgraded in turn go on as a bare majority, which has each copy fetched once more.
     is_swept = any(
         phase.name in ("upgrade intakes_first", "upgrade edges_first") for phase in history.all(Phase)
     )
@@ -71,8 +71,7 @@ def copies_kept(history: History) -> Finding:
             held = next(history.reads_before(read), None)
             was_checked = is_swept and (read.edge, read.url) in checked
             if held and (was_checked or must_have_kept(history, held, read)):
-                is_first_check = read.body_fetch == held.body_fetch and not was_checked
-                finding.judge(read.hit or (is_swept and is_first_check), read, held)
+                finding.judge(read.hit or (is_swept and not was_checked), read, held)
                 if not read.hit:
                     checked.add((read.edge, read.url))
     return allowing(0.001, finding)

@@ -228,8 +228,7 @@ def no_over_purge(history: History) -> Finding:
     """A confirmed edge goes back to the origin for a copy only if a matching purge came after its fetch."""
     finding, outlived = Finding(), 0
     checks: set[tuple[str, int, int]] = set()
-    # A sweep's check brings a new body, which counts as the one that it replaces.
-    first_body: dict[tuple[str, int], int] = {}
+    swept: set[tuple[str, str, int]] = set()
     sweeps = possible_sweeps(history)
     for read in history.answered:
         if "unconfirmed" in read.cache_status or "collapsed" in read.cache_status:
@@ -270,18 +269,20 @@ def no_over_purge(history: History) -> Finding:
         if not excused and "fwd=stale" in read.cache_status:
             # A copy that was fetched while a purge was kept away keeps its body, and may be checked once.
             late = (purge for purge, _ in dates if was_kept_away(history, purge, read.edge, fetch.asked))
-            # Sweeps are numbered below zero, which keeps them apart from purges.
-            causes = [purge.number for purge in late] + [
-                number
-                for number, (issued, due) in enumerate(sweeps, -len(sweeps))
-                if issued <= read.end and fetch.asked <= history.first_hit(read.edge, due)
-            ]
-            body = first_body.get((read.edge, held.body_fetch), held.body_fetch)
-            unused = {(read.edge, body, cause) for cause in causes} - checks
-            if any(cause < 0 for _, _, cause in unused):
-                first_body[read.edge, read.body_fetch] = body
+            unused = {(read.edge, held.body_fetch, purge.number) for purge in late} - checks
             checks.update(sorted(unused)[:1])
             excused = bool(unused)
+        elif not excused:
+            excused = any(restarted_while_kept_away(history, purge, read.edge, at) for purge, at in dates)
+        if not excused:
+            # Each sweep may drop a page once.
+            unswept = {
+                (read.edge, read.url, number)
+                for number, (issued, due) in enumerate(sweeps)
+                if issued <= read.end and body_fetch.asked <= history.first_hit(read.edge, due)
+            } - swept
+            swept.update(sorted(unswept)[:1])
+            excused = bool(unswept)
         if not excused and any(
             at <= issued_by(history, purge, read) + clock_doubt_s(history, purge, read) for purge, at in dates
         ):
@@ -293,6 +294,14 @@ def no_over_purge(history: History) -> Finding:
         f"and {len(checks)} copies checked once"
     )
     return finding
+
+
+def restarted_while_kept_away(history: History, purge: Purge, edge: str, fetched: float) -> bool:
+    """Whether a hard purge may drop a later copy, since only wall clocks could tell its age when it came."""
+    return not purge.soft and any(
+        purge.sent <= restart.latest and was_kept_away(history, purge, edge, max(fetched, restart.end))
+        for restart in history.reach.restarts[purge.intake]
+    )
 
 
 def possible_sweeps(history: History) -> list[tuple[float, float]]:

@@ -26,21 +26,25 @@ from record import (
 from story import HOME, LOGO, NODES, ONE, ONE_WAY_S, TWO, Story
 
 
+def without_wipe(story: Story) -> Story:
+    """The first purge's intake then does not restart, which would excuse more."""
+    story.events = [each for each in story.events if not isinstance(each, Fault) or each.kind != "wipe"]
+    return story
+
+
 class ExcuseTest(unittest.TestCase):
-    def test_each_sweep_excuses_one_check_of_a_copy_that_was_fetched_before_it_surely_came(self) -> None:
-        checked, dropped = "fwd=stale; detail=soft-purged; stored", "fwd=miss; detail=purged; stored"
+    def test_each_sweep_excuses_one_fetch_of_a_page_that_was_fetched_before_it_surely_came(self) -> None:
+        dropped = "fwd=miss; detail=purged; stored"
         for fetched, outcomes, violations in [
-            (208, [checked] * 2, 0),
-            (208, [checked] * 3, 1),
-            (208, [dropped], 1),
-            (216, [checked], 1),
+            (208, [dropped] * 2, 0),
+            (208, [dropped] * 3, 1),
+            (216, [dropped], 1),
         ]:
             story = Story()
             story.read("on the old lease", "far", LOGO, 207.5, "hit")
             story.read("fetched", "far", HOME, fetched, "fwd=uri-miss; stored")
             for step, outcome in enumerate(outcomes, 1):
                 story.read(f"again {step}", "far", HOME, fetched + step / 10, outcome)
-                story.doctor(f"again {step}", body_fetch=story.named["fetched"].fetch)
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
     def test_a_check_that_brings_a_new_body_uses_up_its_sweep_too(self) -> None:
@@ -54,21 +58,19 @@ class ExcuseTest(unittest.TestCase):
                 )
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
-    def test_lost_frames_excuse_a_few_later_checks_of_a_copy_and_no_dropped_body(self) -> None:
-        checked, dropped = "fwd=stale; detail=soft-purged; stored", "fwd=miss; detail=purged; stored"
+    def test_lost_frames_excuse_a_few_later_fetches_of_a_page(self) -> None:
+        dropped = "fwd=miss; detail=purged; stored"
         most = len(Story().history().reach.intakes)
         for lost, outcomes, violations in [
-            (215, [checked] * most, 0),
-            (215, [checked] * (most + 1), 1),
-            (215, [dropped], 1),
-            (230, [checked], 1),
+            (215, [dropped] * most, 0),
+            (215, [dropped] * (most + 1), 1),
+            (230, [dropped], 1),
         ]:
             story = Story()
             story.events.append(Fault("lost_frames", lost, lost, lost, lost, ["near"]))
             story.read("fetched", "far", HOME, 216, "fwd=uri-miss; stored")
             for step, outcome in enumerate(outcomes, 1):
                 story.read(f"again {step}", "far", HOME, 216 + step / 10, outcome)
-                story.doctor(f"again {step}", body_fetch=story.named["fetched"].fetch)
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
     def test_a_fallback_is_no_over_purge_only_if_its_read_may_have_begun_unconfirmed(self) -> None:
@@ -139,18 +141,12 @@ class ExcuseTest(unittest.TestCase):
             story.events += [Fault("power_cut", 61, 61, 61, 61), Fault("unverified", 61, 61, back, back)]
             self.assertEqual(len(table_checks.in_force(story.history()).violations), violations)
 
-    def test_an_upgrade_may_have_a_copy_checked_once_and_may_not_drop_it(self) -> None:
-        for outcomes, keeps_body, violations in [
-            (["fwd=stale", "hit"], True, 0),
-            (["fwd=stale", "fwd=stale"], True, 1),
-            (["fwd=stale", "hit"], False, 1),
-        ]:
+    def test_an_upgrade_may_have_a_copy_fetched_once(self) -> None:
+        for outcomes, violations in [(["fwd=miss", "hit"], 0), (["fwd=miss", "fwd=stale"], 1)]:
             story = Story()
             story.events.append(Phase("upgrade edges_first", 100, 130, 1, []))
             for name, at, outcome in zip(["kept", "kept again"], [140, 141], outcomes, strict=True):
                 story.read(name, "near", LOGO, at, outcome, "sleeper")
-                if keeps_body:
-                    story.doctor(name, body_fetch=story.named["asleep"].body_fetch)
             self.assertEqual(len(restart_checks.copies_kept(story.history()).violations), violations)
 
     def test_a_revoked_edges_refusal_is_evidence_and_its_silence_is_not(self) -> None:
@@ -219,7 +215,7 @@ class ExcuseTest(unittest.TestCase):
                     self.assertEqual(len(each(story.history()).violations), violations)
 
     def test_an_error_after_the_edge_is_back_adds_no_doubt(self) -> None:
-        story = Story().with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
+        story = without_wipe(Story()).with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
         story.with_fault("clock_rate", 27, 29, nodes=["far"], ppm=30e6)
         story.read("again", "far", TWO, 30, "fwd=miss; detail=purged; stored")
         self.assertEqual(len(safety.no_over_purge(story.history()).violations), 1)
@@ -355,6 +351,7 @@ class ExcuseTest(unittest.TestCase):
 
     def lost_copies(self, story: Story, fetched_at: float, outcome: str = "fwd=miss; detail=purged") -> int:
         """Whether the far edge was wrong to go back at 24 s for a page that was purged at 10 s."""
+        without_wipe(story)
         story.read("early", "far", ONE, fetched_at, "fwd=miss; detail=purged; stored")
         story.read("again", "far", ONE, 24, f"{outcome}; stored")
         return sum("start=24," in each for each in safety.no_over_purge(story.history()).violations)
@@ -394,6 +391,13 @@ class ExcuseTest(unittest.TestCase):
             story = Story().with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
             story.read("through", "far", LOGO, 20.2, "hit")
             self.assertEqual(self.lost_copies(story, at, outcome), violations)
+
+    def test_it_may_be_dropped_only_if_the_purges_own_intake_restarted_meanwhile(self) -> None:
+        for node, restart, at, violations in [("a", 11, 13, 0), ("b", 11, 13, 1), ("a", 5, 13, 1), ("a", 21, 13, 1), ("a", 11, 22, 1)]:
+            story = Story().with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
+            story.with_fault("kill", restart, restart + 0.5, nodes=[node])
+            story.read("through", "far", LOGO, 20.2, "hit")
+            self.assertEqual(self.lost_copies(story, at, "fwd=miss"), violations, (node, restart, at))
 
     def test_it_may_be_checked_only_once(self) -> None:
         story = Story().with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])

@@ -62,8 +62,6 @@ pub enum Event {
     },
     /// The edge has emptied its cache at its first word from the network, which came long after it started.
     StartedLate,
-    /// The edge has swept its cache, since its bookmark has frames that only absent intakes hold.
-    PlaceLost,
     EpochOpened {
         epoch: u32,
     },
@@ -72,7 +70,7 @@ pub enum Event {
         network: NetworkId,
         has_drawn: bool,
     },
-    /// The intake has gone on without the missing ones, and so every edge checks each copy once.
+    /// The intake has gone on without the missing ones, and so every edge drops every copy.
     Swept,
     IntakeStateChanged {
         state: IntakeState,

@@ -109,7 +109,7 @@ impl<P: AsRef<[u8]>> Frame<P> {
 
     /// Whether the frame opens an epoch that may lack acknowledged purges, and so has every copy revalidated.
     pub fn is_sweep(&self) -> bool {
-        self.position.sequence() == 0 && self.purges().eq([Purge::CHECK_ALL])
+        self.position.sequence() == 0 && self.purges().eq([Purge::SWEEP])
     }
 
     pub fn borrowed(&self) -> FrameRef<'_> {

@@ -172,7 +172,7 @@ impl Stamp {
                     && purged.soft_before <= fetched.body_began
             })
         };
-        if self.keys.iter().zip(&self.slots).all(is_clean) && tables.checked_before() <= fetched.validated {
+        if self.keys.iter().zip(&self.slots).all(is_clean) && tables.swept_before() <= fetched.body_began {
             return Verdict::Serve;
         }
         for (&key, slot) in self.keys.iter().zip(&self.slots) {

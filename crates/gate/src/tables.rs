@@ -50,8 +50,8 @@ pub struct Occupancy {
 struct TablesHeader {
     /// The last date at which a late purge was applied as a soft one.
     late_until: AtomicU64,
-    /// The soft date of the key of [`Purge::CHECK_ALL`], which every copy carries.
-    checked_before: AtomicU64,
+    /// The date of the last [`Purge::SWEEP`].
+    swept_before: AtomicU64,
     lineage: Lineage,
     lapses: Lapses,
     shortfalls: AtomicU64,
@@ -162,8 +162,8 @@ impl Tables {
         if drop_by < heard_by {
             raise(&self.header().late_until, heard_by);
         }
-        if purges.iter().fold(false, |found, &purge| found | (purge == Purge::CHECK_ALL)) {
-            raise(&self.header().checked_before, before);
+        if purges.iter().fold(false, |found, &purge| found | (purge == Purge::SWEEP)) {
+            raise(&self.header().swept_before, before);
         }
         // A recursive read goes ahead of a waiting editor, which may itself be waiting for a thread of low priority.
         let layout = self.layout.read_recursive();
@@ -254,8 +254,10 @@ impl Tables {
         tenancy: Option<Tenancy>,
         refine: impl Fn(Fingerprint, Purged) -> Purged,
     ) -> Verdict {
-        let everything = Purged { soft_before: self.checked_before(), ..Purged::default() };
-        let mut verdict = self.judge_key(copy, everything);
+        if copy.body_began < self.swept_before() {
+            return Verdict::Refetch;
+        }
+        let mut verdict = Verdict::Serve;
         for keys in keys.chunks(KEYS_AT_ONCE) {
             let mut lacking = ArrayVec::<_, KEYS_AT_ONCE>::new();
             self.index().get_each(
@@ -318,8 +320,7 @@ impl Tables {
         let since = [soft_purged, silent].into_iter().flatten().min()?;
         let soft_purged_for = soft_purged.map(|since| now - since);
         let grace = Grace { soft_purged_for, is_unconfirmed: silent.is_some() };
-        // A sweep may stand in for a hard purge, whose receipt waits for no grace.
-        (lapses.has_timed(since) && self.checked_before() <= validated).then_some((since, grace))
+        lapses.has_timed(since).then_some((since, grace))
     }
 
     /// Call it for each new stamp, so that its copy's doubt can count from the very next soft purge.
@@ -328,10 +329,10 @@ impl Tables {
         slots.filter(|(_, purged)| purged.soft_before > Time::ZERO).for_each(|(slot, _)| slot.close_run());
     }
 
-    /// Every copy that was last validated before this is to be checked.
+    /// Every body that was fetched before this is dead.
     #[inline]
-    pub fn checked_before(&self) -> Time {
-        Time::from_nanos(self.header().checked_before.load(Acquire))
+    pub fn swept_before(&self) -> Time {
+        Time::from_nanos(self.header().swept_before.load(Acquire))
     }
 
     pub fn occupancy(&self) -> Occupancy {
@@ -357,8 +358,8 @@ impl Tables {
     }
 
     /// Fills an empty index from a checkpoint that ended then.
-    pub fn restore(&self, slots: &[[u64; 3]], checked_before: Time, ended: Time) {
-        raise(&self.header().checked_before, checked_before);
+    pub fn restore(&self, slots: &[[u64; 3]], swept_before: Time, ended: Time) {
+        raise(&self.header().swept_before, swept_before);
         raise(&self.header().late_until, ended);
         let (_editor, taken) = (self.edit(), slots.iter().filter(|slot| slot[0] != 0));
         self.index().reserve(taken.clone().count(), slots.len());

@@ -149,10 +149,10 @@ fn a_purge_that_was_kept_away_counts_from_the_end_of_the_last_lease_even_after_a
 }
 
 #[test]
-fn a_sweep_allows_no_fallback_until_the_copy_has_been_checked() {
+fn a_sweep_allows_no_fallback_on_an_earlier_copy() {
     let (gate, copy) = site();
     gate.confirm(at(20));
-    gate.apply([Purge::CHECK_ALL], at(20));
+    gate.apply([Purge::SWEEP], at(20));
     let later = gate.begin_fetch(at(21), [URL, PUBLISHER]).finish([], None);
     soft_purge_while_confirmed(&gate, 22);
     assert!(later.grace(at(23)).is_some());

@@ -38,7 +38,7 @@ fn step() -> impl Strategy<Value = (u64, Step)> {
 
 /// Neighbouring numbers share a table and a bucket, so that collisions are exercised.
 fn key(number: u64) -> Fingerprint {
-    // The fingerprint zero is that of `Purge::CHECK_ALL`.
+    // The fingerprint zero is that of `Purge::SWEEP`.
     Fingerprint::from_hash((number + 1) << 32 | (number & !1))
 }
 

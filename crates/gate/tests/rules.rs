@@ -176,14 +176,13 @@ fn a_reader_past_its_publishers_bound_gets_no_earlier_fetch() {
 }
 
 #[test]
-fn a_check_of_everything_reaches_copies_and_fetches_and_drops_no_body() {
+fn a_sweep_drops_earlier_copies_and_fetches_and_no_304_saves_one() {
     let gate = confirmed_gate();
     let (copy, fetch) = (gate.begin_fetch(at(1), [URL]).finish([], None), gate.begin_fetch(at(2), [TAG]));
-    gate.apply([Purge::CHECK_ALL], at(3));
-    let renewed = gate.begin_fetch(at(4), [URL]).finish([], Some(&copy));
+    gate.apply([Purge::SWEEP], at(3));
+    let [renewed, later] = [Some(&copy), None].map(|old| gate.begin_fetch(at(4), [URL]).finish([], old));
     let verdicts = [copy, fetch.finish([], None), renewed].map(|stamp| stamp.check(at(5)));
-    let doubted = Verdict::Revalidate(Doubt::SoftPurged);
-    assert_eq!(verdicts, [doubted, doubted, Verdict::Serve]);
+    assert_eq!((verdicts, later.check(at(5))), ([Verdict::Refetch; 3], Verdict::Serve));
 }
 
 #[test]

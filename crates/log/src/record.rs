@@ -53,7 +53,8 @@ pub enum LogRecord<'a> {
     Repeated(Box<Positions>),
     /// Follows each state, once there is [`Marks::unread`] or [`Marks::left_branches`].
     Coverage(Vec<(u8, Span)>, Vec<(u8, u16, Position)>),
-    /// Follows each state: [`Marks::orphans`] and [`Marks::has_lost_log`]. Releases up to 0.5.0 wrote none.
+    /// Follows each state, with [`Marks::has_lost_log`]. Releases up to 0.5.0 wrote none. Release 0.5.1 also listed the
+    /// frames under a sweep, which is not read.
     Owed(Vec<(u8, Span)>, bool),
     /// Follows each `Owed`. Until there is a branch, only this says whether a sweep is owed.
     Standing {

@@ -263,9 +263,7 @@ impl Recovered {
                 LogRecord::Coverage(unread, left) => {
                     (self.stored.marks.unread, self.stored.marks.left_branches) = (unread, left)
                 }
-                LogRecord::Owed(orphans, has_lost_log) => {
-                    (self.stored.marks.orphans, self.stored.marks.has_lost_log) = (orphans, has_lost_log)
-                }
+                LogRecord::Owed(_, has_lost_log) => self.stored.marks.has_lost_log = has_lost_log,
                 LogRecord::Standing { owes_sweep, has_successor } => {
                     (self.stored.marks.owes_sweep, self.stored.marks.has_successor) =
                         (owes_sweep, has_successor)
@@ -302,7 +300,7 @@ impl Recovered {
         let earlier = std::mem::replace(&mut self.stored.marks, marks);
         (self.stored.marks.owes_sweep, self.stored.marks.repeated) = (earlier.owes_sweep, earlier.repeated);
         (self.stored.marks.unread, self.stored.marks.left_branches) = (earlier.unread, earlier.left_branches);
-        (self.stored.marks.orphans, self.stored.marks.has_lost_log) = (earlier.orphans, earlier.has_lost_log);
+        self.stored.marks.has_lost_log = earlier.has_lost_log;
         self.stored.marks.has_successor = earlier.has_successor;
         for (fence, earlier) in self.stored.marks.fences.iter_mut().zip(&earlier.fences) {
             fence.branch = earlier.branch;

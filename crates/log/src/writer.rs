@@ -421,8 +421,7 @@ impl Log {
             }
             if !self.state.marks.repeated.is_empty() {
                 encoder.push(&LogRecord::Repeated(self.state.marks.repeated.clone().into()));
-                encoder
-                    .push(&LogRecord::Owed(self.state.marks.orphans.clone(), self.state.marks.has_lost_log));
+                encoder.push(&LogRecord::Owed(Vec::new(), self.state.marks.has_lost_log));
                 let larkspur_protocol::Marks { owes_sweep, has_successor, .. } = self.state.marks;
                 encoder.push(&LogRecord::Standing { owes_sweep, has_successor });
             }

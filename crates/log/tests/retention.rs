@@ -108,21 +108,16 @@ fn with_a_debt(marks: Marks) -> MemoryDisk {
 #[test]
 fn neither_a_lower_limit_nor_a_full_disk_drops_a_frame_for_which_something_is_owed() {
     let up_to = |position| Positions::from_iter([Position(position); INTAKES]);
-    let debts = [
-        Marks { repeated: up_to(20), ..marks(1) },
-        Marks { repeated: up_to(200), orphans: vec![(0, span(20, 21))], ..marks(1) },
-    ];
-    for debt in debts {
-        let (mut log, stored) = open(&with_a_debt(debt.clone()), small());
-        assert_eq!(stored.marks.orphans, debt.orphans);
-        assert!(log.commit(at(0), &batch(0, [201])).unwrap()[0] <= Position(20));
-        while log.make_room().is_ok() {}
-        assert_eq!(read(&log, 0, span(20, 201)), Vec::from_iter(21..=201));
+    let debt = Marks { repeated: up_to(20), ..marks(1) };
+    let (mut log, stored) = open(&with_a_debt(debt.clone()), small());
+    assert_eq!(stored.marks.repeated, debt.repeated);
+    assert!(log.commit(at(0), &batch(0, [201])).unwrap()[0] <= Position(20));
+    while log.make_room().is_ok() {}
+    assert_eq!(read(&log, 0, span(20, 201)), Vec::from_iter(21..=201));
 
-        let expiring = log.expiring()[0];
-        let paid = Batch { frames: Vec::new(), marks: Some(Marks { unneeded: Some(up_to(201)), ..debt }) };
-        assert!(expiring > Position(70) && log.commit(at(0), &paid).unwrap()[0] == expiring);
-    }
+    let expiring = log.expiring()[0];
+    let paid = Batch { frames: Vec::new(), marks: Some(Marks { unneeded: Some(up_to(201)), ..debt }) };
+    assert!(expiring > Position(70) && log.commit(at(0), &paid).unwrap()[0] == expiring);
 }
 
 /// A new disk takes fresh frames while it copies the old ones.

@@ -87,7 +87,7 @@ impl Coverage {
 }
 
 /// Adds to a list that must fit a record of the log. If it is full, its two oldest spans of one stream become one.
-pub(super) fn add_span(spans: &mut Vec<(u8, Span)>, stream: u8, span: Span) {
+fn add_span(spans: &mut Vec<(u8, Span)>, stream: u8, span: Span) {
     let has_it = |&(known, within): &(u8, Span)| known == stream && within.intersection(span) == Some(span);
     if span.is_empty() || spans.iter().any(has_it) {
         return;

@@ -72,9 +72,6 @@ pub struct Marks {
     /// And but for those on other branches than the present ones, unless the log followed that branch so far.
     #[serde(skip)]
     pub left_branches: Vec<(u8, u16, Position)>,
-    /// The purges in these spans of these streams are to be sent again, since a sweep has covered them.
-    #[serde(skip)]
-    pub orphans: Vec<(u8, Span)>,
     /// The log has been empty, old or damaged, and the intake has not heard from every voter since.
     #[serde(skip)]
     pub has_lost_log: bool,
@@ -104,7 +101,6 @@ impl Marks {
             repeated: Positions::default(),
             unread: Vec::new(),
             left_branches: Vec::new(),
-            orphans: Vec::new(),
             has_lost_log: false,
             has_successor: false,
             unneeded: None,
@@ -114,9 +110,7 @@ impl Marks {
 
     /// How far the log may drop each stream, if there is a limit. Until an intake has said, the stored marks decide.
     pub fn droppable(&self) -> Option<Positions> {
-        let stored =
-            || (!self.repeated.is_empty()).then(|| Self::before(&self.orphans, self.repeated.clone()));
-        self.unneeded.clone().or_else(stored)
+        self.unneeded.clone().or_else(|| (!self.repeated.is_empty()).then(|| self.repeated.clone()))
     }
 
     pub(crate) fn before(spans: &[(u8, Span)], mut positions: Positions) -> Positions {

@@ -86,7 +86,7 @@ impl Framer {
             unsaved: VecDeque::new(),
             unsaved_purges: 0,
         };
-        let sweep = Purge::CHECK_ALL.to_bytes();
+        let sweep = Purge::SWEEP.to_bytes();
         framer.seal(now, skipped, own.proof.end().map(|end| end.link), if sweeps { &sweep } else { &[] });
         framer
     }

@@ -5,8 +5,8 @@
 //! reports in which intakes tell each other what they have synced.
 //!
 //! Each process claims a new *epoch*, and *recovers* by copying what its peers hold before it votes. If it must go on
-//! while others are missing, it opens its epoch with a *sweep*: a purge that has every edge check every copy with its
-//! origin once, and so stands in for any purges that only the missing intakes hold.
+//! while others are missing, it opens its epoch with a *sweep*: a purge that has every edge drop every copy,
+//! and so stands in for any purges that only the missing intakes hold.
 //!
 //! Invariants:
 //!
@@ -29,7 +29,6 @@ mod lost_changes;
 mod memo;
 mod mileage;
 mod networks;
-mod orphans;
 mod owed;
 mod patience;
 mod peer_status;
@@ -57,7 +56,7 @@ use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, NetworkId,
 use larkspur_frame::Frame;
 use larkspur_streams::Streams;
 use larkspur_table::Registers;
-use larkspur_types::position::{Position, Positions};
+use larkspur_types::position::{MAX_INTAKES, Position, Positions};
 use larkspur_types::span::SpanSet;
 use larkspur_types::{Purge, Time, VERSIONS_IN_A_LEAP};
 use larkspur_wire::{ChunkName, Context};
@@ -71,7 +70,6 @@ pub use disk::{Batch, Marks, NetworkMarks, Read, Stored};
 use framer::Framer;
 use lost_changes::OutdatedDisks;
 pub use mileage::Mileages;
-use orphans::Orphans;
 use patience::{Patience, epochs_to_skip};
 pub use peer_status::PeerStatus;
 use pending::PendingQueue;
@@ -121,7 +119,8 @@ pub struct Replication {
     vote_record: Option<VoteRecord>,
     /// The epoch that it last claimed by a skip, and the one before.
     skip: (u32, u32),
-    orphans: Orphans,
+    /// As [`Stored::chunks`], with all that has been saved since.
+    chunks: [SpanSet; MAX_INTAKES],
     pub bequests: Bequests,
     pub repeats: Repeats,
     backfill: Backfill,
@@ -192,7 +191,7 @@ impl Replication {
             voted_at: stored.marks.voted_at.map(|at| at + Duration::from_millis(500)),
             vote_record: None,
             skip: (0, 0),
-            orphans: Orphans::new(&stored),
+            chunks: std::array::from_fn(|stream| stored.chunks.get(stream).cloned().unwrap_or_default()),
             bequests: Bequests::new(&stored),
             repeats: Repeats::new(&stored),
             writer: GroupCommit::new(stored, now),
@@ -500,10 +499,9 @@ impl Replication {
             repeated: self.repeats.finished().clone(),
             unread: self.repeats.coverage.unread.clone(),
             left_branches: self.repeats.coverage.left_branches.clone(),
-            orphans: self.orphans.owed.clone(),
             has_lost_log: self.repeats.has_lost_log,
             has_successor: self.has_successor,
-            unneeded: Some(self.unneeded()),
+            unneeded: Some(self.repeats.unneeded()),
             is_cut_off: !(self.has_majority && self.is_recovered()),
         };
         let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);

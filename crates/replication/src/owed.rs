@@ -1,4 +1,4 @@
-//! What an intake still owes for the frames in its log: repeats, and the purges that a sweep or its removal has passed over.
+//! What an intake still owes for the frames in its log: repeats, and the purges that its removal has passed over.
 //!
 //! Invariant: the log keeps each frame for which something is owed, whatever its limits, until a majority has saved
 //! that, or the log has a later copy.
@@ -12,7 +12,7 @@ use larkspur_wire::{ChunkName, Context};
 
 use crate::countdown::Horizon;
 use crate::request::SaveResult;
-use crate::{MAX_REQUEST_PURGES, Marks, Read, Refusal, Replication};
+use crate::{MAX_REQUEST_PURGES, Read, Refusal, Replication};
 
 impl Replication {
     /// The memos follow the purges in one epoch, so their being saved and done speaks for the purges too.
@@ -51,16 +51,13 @@ impl Replication {
     /// Queues a frame of any stream for the disk.
     pub fn save(&mut self, frame: Frame) {
         self.repeats.notice(&frame);
-        match self.orphans.notice(&frame, self.quorum.synced()) {
-            true => self.writer.add_after_marks(frame),
-            false => self.writer.add(frame),
-        }
+        let chunk = ChunkName { stream: frame.stream, position: frame.position };
+        self.chunks[usize::from(frame.stream)].insert(chunk.whole());
+        self.writer.add(frame);
     }
 
-    /// Seals the orphans that have been read, and says which to read next.
     pub fn adopt_orphans(&mut self) -> Option<Read> {
-        self.check_open().ok()?;
-        self.orphans.adopt(self.framer.as_mut()?)
+        None
     }
 
     /// Whether this intake has been removed, and may hold a purge that the present intakes lack.
@@ -73,22 +70,17 @@ impl Replication {
         let framer = self.check_open().ok().and(self.framer.as_mut());
         let mut reads = self.bequests.inherit(now, framer, cx, network);
         match self.is_unlisted {
-            true => reads.extend(self.bequests.bequeath(
-                now,
-                &self.orphans.chunks,
-                self.quorum.synced(),
-                cx,
-                network,
-            )),
+            true => {
+                reads.extend(self.bequests.bequeath(now, &self.chunks, self.quorum.synced(), cx, network))
+            }
             false => self.bequests.withdraw(),
         }
         reads
     }
 
-    /// Returns whether the read was for orphans, repeats or a bequest.
+    /// Returns whether the read was for repeats or a bequest.
     pub fn handle_read(&mut self, read: Read, frames: &[Frame]) -> bool {
-        self.orphans.handle_read(read, frames)
-            || self.repeats.handle_read(read, frames)
+        self.repeats.handle_read(read, frames)
             || self.bequests.handle_read(read, frames, [self.quorum.synced(), self.writer.discarded()])
     }
 
@@ -110,16 +102,11 @@ impl Replication {
         }
     }
 
-    /// See [`Marks::unneeded`].
-    pub(crate) fn unneeded(&self) -> Positions {
-        Marks::before(&self.orphans.owed, self.repeats.unneeded())
-    }
-
     /// The host may go by this for a while, so it spares nothing that has yet to come.
     pub fn spare_frames(&self, now: Time) -> Positions {
         let mut spare = self.copies.spare(now, self.index, self.quorum.voters());
-        spare.lower_to(&self.unneeded());
-        spare.lower_to(&self.orphans.chunks.iter().map(SpanSet::highest).collect());
+        spare.lower_to(&self.repeats.unneeded());
+        spare.lower_to(&self.chunks.iter().map(SpanSet::highest).collect());
         spare
     }
 }

@@ -22,7 +22,7 @@ const WAITS_S: [u16; 4] = [60, 240, 900, LONGEST_REPEAT_WAIT_S];
 pub(super) fn requests(sweep: &Frame) -> impl Iterator<Item = (RequestId, RepeatRequest)> {
     (0..).zip(WAITS_S).map(|(index, after_s)| {
         let place = MemoId { stream: sweep.stream, position: sweep.position, index };
-        let purges = [Purge::CHECK_ALL.to_bytes()].into();
+        let purges = [Purge::SWEEP.to_bytes()].into();
         let id = RequestId { branch: sweep.stamp_us as u16, memo: place };
         (id, RepeatRequest { purges, after_s, account: 0, place })
     })

@@ -26,8 +26,6 @@ fn weight(frame: &Frame) -> usize {
 pub(super) struct GroupCommit {
     unwritten: Vec<Frame>,
     unwritten_bytes: usize,
-    /// These wait until the marks have been written, since a torn commit may keep any of its records.
-    after_marks: Vec<Frame>,
     /// The spans of the commit in progress.
     writing: Option<Vec<(u8, Span)>>,
     /// A commit costs the same whatever it holds, so where a majority is far there is one for each beat.
@@ -45,7 +43,6 @@ impl GroupCommit {
         Self {
             unwritten: Vec::new(),
             unwritten_bytes: 0,
-            after_marks: Vec::new(),
             writing: None,
             is_spaced: false,
             next_commit: now,
@@ -75,10 +72,6 @@ impl GroupCommit {
         self.unwritten.push(frame);
     }
 
-    pub fn add_after_marks(&mut self, frame: Frame) {
-        self.after_marks.push(frame);
-    }
-
     pub fn pace(&mut self, majority_round_trip: Duration) {
         self.is_spaced = majority_round_trip >= PATIENT_ROUND_TRIP;
     }
@@ -100,8 +93,7 @@ impl GroupCommit {
         let changed = (&marks.fences, marks.network, &marks.roster)
             != (&self.marks.fences, self.marks.network, &self.marks.roster)
             || !self.marks.discarded.covers(&marks.discarded)
-            || owes_more
-            || !self.after_marks.is_empty();
+            || owes_more;
         let marks = (are_urgent || changed || now - self.marks_written >= MARKS_INTERVAL).then(|| {
             marks.discarded.raise_to(&self.marks.discarded);
             (self.marks, self.marks_written) = (marks, now);
@@ -119,7 +111,6 @@ impl GroupCommit {
         let rest = self.unwritten.split_off(fitting.count());
         let frames = std::mem::replace(&mut self.unwritten, rest);
         self.writing = Some(frames.iter().map(|frame| (frame.stream, frame.span())).collect());
-        self.unwritten.append(&mut self.after_marks);
         self.unwritten_bytes = self.unwritten.iter().map(weight).sum();
         self.next_commit = if self.is_spaced { nearest_beat(now + BEAT) } else { now };
         Some(Batch { frames, marks })

@@ -26,7 +26,7 @@ fn topic(event: &Event) -> &'static str {
         Event::StartedLate => "start",
         Event::EpochOpened { .. } => "epoch",
         Event::NetworkEntered { .. } => "network",
-        Event::Swept | Event::PlaceLost => "sweep",
+        Event::Swept => "sweep",
         Event::IntakeStateChanged { .. } => "state",
         Event::FramesGivenUp { .. } => "frames",
         Event::ClocksDisagree { .. } => "clock",
@@ -167,12 +167,6 @@ fn write((event, skipped): (Event, u64)) {
         Event::StartedLate => {
             warn!(topic, skipped, "invalidated the copies that were fetched before it knew where to start");
         }
-        Event::PlaceLost => {
-            warn!(
-                topic,
-                skipped, "checks each copy and reads the logs again, since they lack its last purges"
-            )
-        }
         Event::EpochOpened { epoch } => info!(topic, epoch, skipped, "recovered, and opened an epoch"),
         Event::NetworkEntered { network, has_drawn: true } => {
             info!(topic, %network, skipped, "every intake's log is blank, so a new network begins");
@@ -182,7 +176,7 @@ fn write((event, skipped): (Event, u64)) {
             warn!(
                 topic,
                 skipped,
-                "went on without proof that it has every purge, so every edge checks each copy with its origin once"
+                "went on without proof that it has every purge, so every edge fetches each copy again"
             );
         }
         // The intake's daemon explains each state itself, with the peers that are to blame.

@@ -120,7 +120,7 @@ impl CheckpointJournal {
         let closing = Closing {
             sealed: self.sealed.clone(),
             floor: tables.ledger().floor(),
-            checked_before: tables.checked_before(),
+            swept_before: tables.swept_before(),
             skipped_until: region.map(Region::skipped_until).unwrap_or_default(),
             ended: tables.lineage().time(boot_time()),
         };

@@ -73,7 +73,7 @@ impl CheckpointCommit {
 pub struct Closing {
     pub sealed: Vec<SealedVolume>,
     pub floor: Time,
-    pub checked_before: Time,
+    pub swept_before: Time,
     pub skipped_until: Time,
     /// After every purge in the blocks.
     pub ended: Time,

@@ -138,7 +138,7 @@ impl SavedGate {
         let Self { commit, closing, sheets, .. } = self;
         thread::scope(|scope| {
             scope.spawn(|| self.restore_ledger(tables.ledger(), layout.quota.ledger_bytes));
-            tables.restore(sheets.get(Sheet::Slots).as_chunks().0, closing.checked_before, closing.ended);
+            tables.restore(sheets.get(Sheet::Slots).as_chunks().0, closing.swept_before, closing.ended);
         });
         tables.lineage().inherit(&commit.ancestors, closing.ended, boot_time());
         tables.open_ledger();

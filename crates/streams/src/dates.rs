@@ -41,8 +41,10 @@ pub(crate) struct Mentions {
     last_reading: Option<TimedReading>,
     /// The latest grantor's estimate, while the stream's own intake is silent.
     stand_in: Option<TimedReading>,
-    /// When this process first heard of the stream, and the first epoch that had not ended by then.
-    first_heard: Option<(Time, u32)>,
+    /// The latest epoch whose clock a grant has shown.
+    clock_epoch: u32,
+    /// That epoch's intake is silent, and only a wall clock or another's word tells what its clock would show.
+    is_clock_lost: bool,
 }
 
 /// An intake first named this position at `heard`, so its frame and all before it existed by then.
@@ -93,8 +95,6 @@ impl TimedReading {
 
 impl Mentions {
     pub fn hear(&mut self, asked: Time, now: Time, vouch: &StreamVouch) {
-        self.first_heard
-            .get_or_insert((now, vouch.clock.epoch.saturating_add(vouch.guessed_ms.is_none().into())));
         if self.named.back().is_none_or(|newest| newest.position < vouch.position) {
             self.named.truncate(MAX_MENTIONS - 1);
             let reading_before = self.last_reading;
@@ -106,6 +106,10 @@ impl Mentions {
         }
         if let Some(reading) = TimedReading::of(asked, vouch) {
             self.last_reading = Some(self.last_reading.map_or(reading, |last| last.then(reading)));
+        }
+        if vouch.clock.epoch >= self.clock_epoch {
+            self.clock_epoch = vouch.clock.epoch;
+            self.is_clock_lost = vouch.is_from_disk || self.last_reading.is_none();
         }
     }
 
@@ -120,16 +124,17 @@ impl Mentions {
     /// no reading from after the frame, so the grantor's estimate stands in for that. A new process has no reading from
     /// before, so it allows for the most that healthy clocks can have drifted.
     ///
-    /// If the frame's epoch had ended before that process first heard of the stream, only the intakes' wall clocks may
-    /// have timed the gap. Nothing then orders the frame against a copy, so it drops every copy from before that moment.
+    /// Once the frame's epoch has ended, only wall clocks may have timed the gap to the next, and they can be set to
+    /// anything. The frame then drops every copy from before it was heard of. So it does while its clock is lost.
     pub fn date(&self, now: Time, frame: FrameRef<'_>, age: Duration, came: Time) -> Dates {
-        let Some(first) = self.first_of(frame.position) else { return Dates::new(now, age, came) };
+        let has_ended = frame.position.epoch() < self.clock_epoch.saturating_add(self.is_clock_lost.into());
+        let age = if has_ended { Duration::ZERO } else { age };
         let stand_in = self.stand_in.and_then(|reading| reading.age_in_hindsight(now, frame));
         let by_after = stand_in.map_or(age, |it| it.min(age));
+        let Some(first) = self.first_of(frame.position) else { return Dates::new(now, by_after, came) };
         let by_before = first.reading_before.and_then(|reading| reading.age(now, frame));
         let age = by_before.map_or(by_after - most_drift(by_after), |it| it.min(by_after));
-        let unordered = self.first_heard.filter(|&(_, running)| frame.position.epoch() < running);
-        Dates::new(now, unordered.map_or(age, |(until, _)| age.min(now - until)), first.heard.min(came))
+        Dates::new(now, age, first.heard.min(came))
     }
 
     fn first_of(&self, position: Position) -> Option<&Mention> {
@@ -165,6 +170,8 @@ mod tests {
         let vouch = |sequence, seconds: f64| StreamVouch {
             position: Position::new(1, sequence),
             link: None,
+            unsaved: 0,
+            is_from_disk: false,
             clock: ClockReading { epoch: 1, micros: (seconds * 1e6) as u64 },
             guessed_ms: Some(0),
         };
@@ -186,7 +193,15 @@ mod tests {
         let (mut mentions, last) = (Mentions::default(), 3 * MAX_MENTIONS as u64);
         for second in 1..=last {
             let (position, clock) = (Position(10 * second), ClockReading::default());
-            mentions.hear(at(0), at(second), &StreamVouch { position, link: None, clock, guessed_ms: None });
+            let vouch = StreamVouch {
+                position,
+                link: None,
+                unsaved: 0,
+                clock,
+                is_from_disk: false,
+                guessed_ms: None,
+            };
+            mentions.hear(at(0), at(second), &vouch);
         }
         assert_eq!(mentions.named.len(), MAX_MENTIONS);
         let heard = |position| mentions.first_of(Position(position)).map(|it| it.heard);

@@ -180,8 +180,9 @@ impl Streams {
     }
 
     /// What an intake that holds these positions tells an edge: the hash of the frame at each, and each stream's clock.
-    pub fn vouch(&self, now: Time, positions: &Positions) -> Vouch {
-        Vouch(self.streams.iter().zip(positions.iter()).map(|(stream, &at)| stream.vouch(now, at)).collect())
+    pub fn vouch(&self, now: Time, positions: &Positions, saved: &Positions) -> Vouch {
+        let streams = self.streams.iter().zip(positions.iter()).enumerate();
+        Vouch(streams.map(|(index, (stream, &at))| stream.vouch(now, at, saved[index])).collect())
     }
 
     /// Takes what an intake said after this edge `asked`.

@@ -1,4 +1,4 @@
-//! Where a new edge begins in each stream. It skips only frames that were sealed before it last emptied or swept its cache.
+//! Where a new edge begins in each stream. It skips only frames that were sealed before it last emptied its cache.
 //!
 //! Hearing of a position proves that its frame exists, whatever any clock does. So an edge empties its cache at its
 //! first word from the network, and can then keep every later copy by reading on from the positions in that word.
@@ -6,7 +6,6 @@
 //!
 //! An edge whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
 //! hear that the network has come as far as its landmark. The landmark's links then tell whether it has the same past.
-//! If it is ahead only in streams whose intakes are silent, nothing shows where their pasts part, so it reads those again.
 
 use larkspur_base::NetworkId;
 use larkspur_base::timing::{BOOKMARK_DOUBTED_FOR, START_SETTLES_AFTER};
@@ -22,7 +21,7 @@ use crate::witness::Witness;
 pub struct Bookmark {
     pub network: NetworkId,
     pub positions: Positions,
-    /// The part of that which the intakes have had time to share. Later frames may have died with a cut-off intake.
+    /// The part of that which a majority of intakes has saved. Later frames may have died with their intake.
     pub landmark: Positions,
     /// They name the frames of the landmark.
     pub witnesses: PerIntake<Option<Witness>>,
@@ -38,17 +37,6 @@ impl Bookmark {
     pub fn applied(&self, stream: usize) -> Position {
         let (landmark, position) = (self.landmark[stream], self.positions[stream]);
         if position.0.wrapping_sub(landmark.0) < 1 << DISTANCE_BITS { position } else { landmark }
-    }
-
-    /// Goes back to the beginning of each stream whose landmark lies beyond a junction that could not be checked, since
-    /// the intakes' past may part from its own anywhere before that. Returns those junctions.
-    pub fn rewind(&mut self, streams: &Streams) -> Positions {
-        let rewind = |(at, junction): (usize, Option<Position>)| {
-            let Some(junction) = junction.filter(|&it| it < self.landmark[at]) else { return Position(0) };
-            (self.positions[at], self.landmark[at], self.witnesses[at]) = (Position(0), Position(0), None);
-            junction
-        };
-        streams.unchecked_junctions().enumerate().map(rewind).collect()
     }
 
     /// Between two emptyings of the cache, any mix of words from its bookmarks is true, or will be refuted.
@@ -106,19 +94,22 @@ impl HeldPrefixes {
     }
 
     /// Leaves out the frames that the last grantor lacks. A cut-off intake has vouched for those, and may have died.
-    fn shared(mut self, streams: &Streams) -> Self {
+    fn keep_shared(&mut self, streams: &Streams) {
         let places = self.positions.iter_mut().zip(&mut self.witnesses);
         for ((position, witness), (_, stream)) in places.zip(streams.iter()) {
             if let Some(tip) = stream.last_named.filter(|tip| tip.position < *position) {
                 (*position, *witness) = (tip.position, Some(Witness::of(tip.link)));
             }
         }
-        self
+    }
+
+    fn are_saved(&self, streams: &Streams) -> bool {
+        streams.iter().all(|(index, stream)| self.positions[usize::from(index)] <= stream.saved)
     }
 }
 
-/// Finds what an edge held before its newest lease began. The intakes have had time to save that much, so a later
-/// process can safely read on from there.
+/// Finds what an edge held before its newest lease began, and a majority of intakes has since saved. No power cut
+/// takes that much away, so a later process can read on from there.
 #[derive(Default)]
 pub struct Landmark {
     pub passed: Option<HeldPrefixes>,
@@ -146,8 +137,11 @@ impl Landmark {
     /// Call it only while the streams are [of one history](Streams::is_of_one_history) with the last vouch.
     pub fn confirm(&mut self, now: Time, as_of: Time, streams: &Streams) {
         self.was_confirmed = true;
-        if let Some((_, held)) = self.next.take_if(|(noted, _)| *noted < as_of) {
-            self.passed = Some(held.shared(streams));
+        if let Some((_, held)) = self.next.as_mut().filter(|(noted, _)| *noted < as_of) {
+            held.keep_shared(streams);
+            if held.are_saved(streams) {
+                self.passed = self.next.take().map(|(_, held)| held);
+            }
         }
         self.next.get_or_insert_with(|| (now, HeldPrefixes::of(streams)));
     }
@@ -189,15 +183,13 @@ impl Start {
         if let Self::Resuming { bookmark, .. } = self { Some(bookmark) } else { None }
     }
 
-    /// Takes positions that a peer holds in `network`. `is_goal` says that it is a confirmed intake, whose vouch the
-    /// `streams` have just heard.
+    /// Takes positions that a peer holds in `network`. `is_goal` says that it is a confirmed intake.
     pub fn review_bookmark(
         &mut self,
         now: Time,
         network: NetworkId,
         held: &Positions,
         is_goal: bool,
-        streams: &mut Streams,
     ) -> Option<Resumption> {
         let Self::Resuming { bookmark, heard, first_goal } = self else { return None };
         if bookmark.network != network {
@@ -210,10 +202,7 @@ impl Start {
         let resumption = if heard.covers(&bookmark.landmark) {
             Resumption::From(bookmark.clone())
         } else if is_goal && now - *first_goal.get_or_insert(now) > BOOKMARK_DOUBTED_FOR {
-            match streams.doubt_if_silent(&bookmark.landmark, held) {
-                true => Resumption::From(bookmark.clone()),
-                false => Resumption::Refused,
-            }
+            Resumption::Refused
         } else {
             return None;
         };

@@ -58,8 +58,8 @@ pub struct Stream {
     last_vouched: Time,
     /// The frame that the last vouch named. It may lie below an earlier vouch's.
     pub(super) last_named: Option<Tip>,
-    /// The last vouch came from an intake that had not lately heard this stream's own.
-    pub(super) is_silent: bool,
+    /// How far a majority had saved the stream, by the last vouch.
+    pub(super) saved: Position,
     /// The proven end as of an earlier confirmation, and of one before that.
     noted_end: Option<Tip>,
     shared_end: Option<Tip>,
@@ -128,7 +128,7 @@ impl Stream {
             mentions: Mentions::default(),
             last_vouched: now,
             last_named: None,
-            is_silent: false,
+            saved: Position(0),
             noted_end: None,
             shared_end: None,
             told_start: None,
@@ -278,13 +278,16 @@ impl Stream {
     }
 
     /// An intake's word on the frame at `position`. If it no longer has that frame in memory, it names a later one.
-    pub(super) fn vouch(&self, now: Time, position: Position) -> StreamVouch {
+    pub(super) fn vouch(&self, now: Time, position: Position, saved: Position) -> StreamVouch {
         let kept = self.history.link(position).map(|link| Tip { position, link });
         let tip = kept.or(self.proof.end().filter(|end| end.position >= position));
+        let (position, time) = (tip.map_or(position, |tip| tip.position), self.clock.time(now));
         StreamVouch {
-            position: tip.map_or(position, |tip| tip.position),
+            position,
             link: tip.map(|tip| tip.link),
-            clock: self.clock.estimate(now),
+            unsaved: position.0.saturating_sub(saved.0),
+            clock: time.estimate,
+            is_from_disk: time.is_from_disk,
             guessed_ms: self.clock.guessed_ms(now),
         }
     }
@@ -296,7 +299,7 @@ impl Stream {
         }
         self.mentions.hear(asked, now, vouch);
         self.last_vouched = now;
-        self.is_silent = vouch.guessed_ms.is_none();
+        self.saved = Position(vouch.position.0.saturating_sub(vouch.unsaved));
         self.last_named = vouch.link.map(|link| Tip { position: vouch.position, link });
         if let Some(tip) = self.last_named {
             self.proof.hear_vouch(now, tip);

@@ -54,7 +54,16 @@ fn vouch_at(now: Time, edge: &mut Streams, frame: &Frame) {
         now,
         now,
         &Vouch(
-            [StreamVouch { position, link: Some(link), clock, guessed_ms: Some(0) }].into_iter().collect(),
+            [StreamVouch {
+                position,
+                link: Some(link),
+                unsaved: 0,
+                clock,
+                is_from_disk: false,
+                guessed_ms: Some(0),
+            }]
+            .into_iter()
+            .collect(),
         ),
     );
 }
@@ -375,7 +384,7 @@ fn sees_a_fork(via: Via, seconds: u64, has_rival: fn(u64) -> bool) -> bool {
             assert!(edge.accept(now, others[0].borrowed(), via, Check::Links).is_none());
         }
     }
-    edge.has_forked()
+    edge.may_have_forked()
 }
 
 #[test]

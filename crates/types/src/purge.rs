@@ -21,8 +21,9 @@ pub struct Purge(u64);
 
 impl Purge {
     pub const BYTES: usize = 8;
-    /// A soft purge that matches every copy of every publisher. It stands in for purges that may have been lost.
-    pub const CHECK_ALL: Self = Self::new(Fingerprint(0), true);
+    /// Drops every copy of every publisher, since it stands in for purges that may have been lost, and those may be
+    /// hard. Its soft flag means nothing, but logs hold it in this form.
+    pub const SWEEP: Self = Self::new(Fingerprint(0), true);
 
     #[inline]
     pub const fn new(fingerprint: Fingerprint, soft: bool) -> Self {

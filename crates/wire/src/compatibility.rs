@@ -271,7 +271,9 @@ fn lease_messages() -> [(&'static str, Body); 6] {
                 .map(|&position| StreamVouch {
                     position,
                     link: Some(LINK),
+                    unsaved: 3,
                     clock: READING,
+                    is_from_disk: false,
                     guessed_ms: Some(20),
                 })
                 .collect(),

@@ -15,8 +15,12 @@ pub struct StreamVouch {
     pub position: Position,
     /// The hash of the frame at `position`, unless the logs have discarded it.
     pub link: Option<Link>,
+    /// How many positions, up to `position`, a majority is not yet known to have saved.
+    pub unsaved: u64,
     /// About what the stream's clock showed as the intake spoke.
     pub clock: ClockReading,
+    /// As [`StreamTime::is_from_disk`].
+    pub is_from_disk: bool,
     /// How much of that the intake has added by its own clock. `None` if it has not lately heard the stream's.
     pub guessed_ms: Option<u16>,
 }

@@ -5,6 +5,7 @@
 
 use stateright::{Model, Property};
 
+pub const HARD_IS_HARD: &str = "no ETag saves the old copy once a hard purge's receipt has said done";
 pub const DONE_IS_TRUE: &str = "the edge does not serve the old copy once a receipt has said done";
 /// An origin lease is overdue after so many ticks.
 const OVERDUE: u8 = 1;
@@ -23,6 +24,10 @@ pub enum Rule {
     RebootEndsGrace,
     /// A swept copy is never served stale, since the sweep may stand in for a hard purge.
     SweepEndsGrace,
+    /// Nor does its `ETag` go to the origin, which may have kept that for the new page.
+    SweptCopyHasNoValidator,
+    /// Nor does that of an unconfirmed edge, which may lack a hard purge.
+    UnconfirmedCopyHasNoValidator,
     /// An unconfirmed edge counts from when its origin lease was overdue, at the latest.
     DatedByOriginLease,
     /// A receipt also waits for each former setting, until no edge can go by it.
@@ -46,7 +51,7 @@ pub enum Action {
     Change(u8),
     SavePurge,
     ApplyPurge,
-    /// The edge passes the purge's position by a sweep, which is soft.
+    /// The edge passes the purge's position by a sweep.
     ApplySweep,
     Learn(usize),
     Ask,
@@ -107,6 +112,16 @@ impl World {
         let has_grace = if self.is_swept { !bounds.has(Rule::SweepEndsGrace) } else { self.is_soft };
         let covers = |cap: &Cap| cap.is_confirmed && (purged.is_none() || cap.covers_purge && has_grace);
         self.caps.iter().any(|cap| covers(cap) && self.tick < since + cap.ticks)
+    }
+
+    /// Whether the edge asks the origin about the old copy, which an unchanged `ETag` would then renew.
+    fn sends_validator(&self, bounds: &Bounds) -> bool {
+        let is_confirmed = Some(self.tick) < self.lease_end;
+        match self.purged_since {
+            Some(_) if self.is_swept => is_confirmed && !bounds.has(Rule::SweptCopyHasNoValidator),
+            Some(_) if self.purge_matches() => is_confirmed && self.is_soft,
+            _ => !is_confirmed && !bounds.has(Rule::UnconfirmedCopyHasNoValidator),
+        }
     }
 
     fn set_cap(&mut self, follows: bool, bounds: &Bounds) {
@@ -240,6 +255,9 @@ impl Model for Bounds {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(DONE_IS_TRUE, |bounds, world| !(world.is_done && world.serves(bounds))),
+            Property::<Self>::always(HARD_IS_HARD, |bounds, world| {
+                world.is_soft || !(world.is_done && world.sends_validator(bounds))
+            }),
             Property::<Self>::sometimes(
                 "a soft-purged copy is served after every change",
                 |bounds, world| {

@@ -1,7 +1,7 @@
 //! Repeats: searches, and each rule removed in turn.
 
 use larkspur_model::repeats::logs::{COVERS_ONLY_WHAT_CAME, IS_KNOWN, LogRule, Logs};
-use larkspur_model::repeats::sweeps::{FIRST_IS_OWED, SECOND_IS_OWED, SweepRule, Sweeps};
+use larkspur_model::repeats::sweeps::{SECOND_IS_OWED, SweepRule, Sweeps};
 use larkspur_model::repeats::{Bounds, NEVER_EARLY, NEVER_LOST, RECEIPT_IS_TRUE, Rule};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -83,12 +83,9 @@ fn a_sweep_over_a_request_with_empty_and_old_disks() {
 
 #[test]
 fn each_rule_for_sweeps_is_needed() {
-    for (rule, broken) in [
-        (SweepRule::OrphansListedFirst, FIRST_IS_OWED),
-        (SweepRule::ListedUntilSaved, FIRST_IS_OWED),
-        (SweepRule::EveryVotersWord, SECOND_IS_OWED),
-        (SweepRule::LossIsStored, SECOND_IS_OWED),
-    ] {
+    for (rule, broken) in
+        [(SweepRule::EveryVotersWord, SECOND_IS_OWED), (SweepRule::LossIsStored, SECOND_IS_OWED)]
+    {
         let checker = Sweeps { without: Some(rule) }.checker().spawn_bfs().join();
         println!("without {rule:?}: {:?}", checker.assert_any_discovery(broken).into_actions());
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use larkspur_gate::validators::{Trust, Usable};
 use larkspur_gate::{Delivery, Doubt, Fetch, FetchState, Gate, ReaderStep, Stamp, Verdict, WaitingReader};
 use larkspur_protocol::{Dates, FrameRef, Position};
 use larkspur_publishers::Publishers;
@@ -166,11 +167,10 @@ impl Cache {
                 return host.env.end_read(waiter.read, Some(Reply { served: Served::Hit, ..reply }));
             }
             Some((Verdict::Revalidate(Doubt::SoftPurged), reply)) => {
-                (Served::Revalidated, Some(reply.version))
+                let usable = self.copies[&key].stamp.usable(Trust::Strong, now);
+                (Served::Revalidated, (usable != Usable::None).then_some(reply.version))
             }
-            Some((Verdict::Revalidate(Doubt::Unconfirmed), reply)) => {
-                (Served::Unconfirmed, Some(reply.version))
-            }
+            Some((Verdict::Revalidate(Doubt::Unconfirmed), _)) => (Served::Unconfirmed, None),
             Some((Verdict::Refetch, _)) | None => (Served::Fetched, None),
         };
         let newest = self.flights.iter_mut().rfind(|flight| flight.key == key && flight.may_be_joined);
@@ -188,11 +188,7 @@ impl Cache {
         let fetch = self.gate.begin_fetch(now, keys.implicit.iter().copied());
         let stamp_us = host.env.timebase.harness_us(host.env.now_ns + ORIGIN_NS);
         let version = shared.plan.readers.objects[object].version_at(stamp_us);
-        let served = if served == Served::Revalidated && validator != Some(version) {
-            Served::Fetched
-        } else {
-            served
-        };
+        let served = if validator.is_some_and(|it| it != version) { Served::Fetched } else { served };
         let number = self.next_fetch;
         self.next_fetch += 1;
         let reply = Reply { version, stamp_us, served };

@@ -138,11 +138,6 @@ impl CatchUp {
         (!streams.covers(&lost)).then(|| target.clone())
     }
 
-    /// How far no log has each stream any longer.
-    pub fn gone(&self) -> &Positions {
-        &self.gone
-    }
-
     /// This intake's log has dropped everything up to here.
     pub fn notice_discarded(&mut self, through: &Positions) {
         if let Some(discarded) = &mut self.discarded {

@@ -53,8 +53,6 @@ pub struct Edge {
     landmark: Landmark,
     /// How far the cache has applied each stream under an earlier process.
     inherited: Positions,
-    /// In a stream that it reads again, a sweep stands in for the frames up to here that the logs have discarded.
-    swept: Positions,
     past: Past,
     pool: Option<std::sync::Arc<dyn larkspur_streams::PayloadPool>>,
     next_tick: Time,
@@ -88,7 +86,6 @@ impl Edge {
             },
             landmark: Landmark::of(bookmark.as_ref()),
             inherited,
-            swept: Positions::default(),
             pool: None,
             start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),

@@ -1,12 +1,11 @@
 //! Where an edge stands in the streams: where it starts or resumes, and when it gives up on a gap.
 
 use larkspur_base::{Event, Skip};
-use larkspur_frame::{Frame, Payload};
 use larkspur_push::LONG_GAP_FRAMES;
-use larkspur_streams::{Bookmark, Dates, HeldPrefixes, Holding, Resumption, Start, Stream};
+use larkspur_streams::{Bookmark, HeldPrefixes, Holding, Resumption, Start, Stream};
 use larkspur_table::Replica;
+use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions};
-use larkspur_types::{Purge, Time};
 use larkspur_wire::{Digest, OverlayRole, Profile, StreamDigest};
 
 use super::Edge;
@@ -20,7 +19,7 @@ impl Edge {
         is_goal: bool,
         host: &mut impl EdgeHost,
     ) {
-        match self.start.review_bookmark(now, self.node.network(), held, is_goal, &mut self.node.streams) {
+        match self.start.review_bookmark(now, self.node.network(), held, is_goal) {
             Some(Resumption::From(bookmark)) => {
                 self.node.streams.resume(&bookmark.landmark, &bookmark.witnesses);
                 self.started = Some(now);
@@ -44,11 +43,13 @@ impl Edge {
     }
 
     /// Begins again if the edge may hold frames of a history that the intakes do not have. It goes on as a new process,
-    /// since intakes have noted its old positions as progress. Only a landmark lets it keep its copies.
+    /// since intakes have noted its old positions as progress. It keeps its copies only if it can read on
+    /// from its landmark.
     pub(super) fn leave_fork(&mut self, now: Time, host: &mut impl EdgeHost) {
-        let has_forked = self.node.streams.has_forked();
-        let is_due = has_forked || self.node.streams.unchecked_junctions().any(|it| it.is_some());
-        if !is_due || self.node.table.is_installing() || self.leaves_by != Time::NEVER {
+        if !self.node.streams.may_have_forked()
+            || self.node.table.is_installing()
+            || self.leaves_by != Time::NEVER
+        {
             return;
         }
         let (mut config, network) = (self.node.cx.config().clone(), self.network());
@@ -57,8 +58,9 @@ impl Edge {
         self.end_origin_lease();
         self.void_origin_lease(now, host);
         host.change_incarnation(config.incarnation, self.node.table.installed());
-        let Some(mut bookmark) = self.bookmark().filter(|_| !has_forked && self.landmark.passed.is_some())
-        else {
+        let reads_on =
+            self.landmark.passed.as_ref().is_some_and(|it| self.node.streams.may_read_on_from(&it.positions));
+        let Some(mut bookmark) = self.bookmark().filter(|_| reads_on) else {
             self.past.table = self.table_claim();
             self.take_last_resort(now, Skip::UnknownBookmark, host);
             self.begin_again(now, config, true);
@@ -66,17 +68,11 @@ impl Edge {
             return host.enter_network(network, true);
         };
         bookmark.positions.raise_to(&self.inherited);
-        let landmark = bookmark.landmark.clone();
-        let swept = bookmark.rewind(&self.node.streams);
-        if bookmark.landmark != landmark {
-            sweep(now, host);
-            self.node.cx.events.emit(now, Event::PlaceLost);
-        }
         self.start = Start::new(now, self.node.streams.count(), Some(bookmark));
         // A new table would end every copy, since its versions would say nothing of what has changed.
         let table = std::mem::replace(&mut self.node.table, Replica::new(&config));
         self.begin_again(now, config, true);
-        (self.node.table, self.swept) = (table, swept);
+        self.node.table = table;
         self.node.set_network(network);
     }
 
@@ -140,11 +136,6 @@ impl Edge {
 
     pub(super) fn review_backlog(&mut self, now: Time, host: &mut impl EdgeHost) {
         let node = &mut self.node;
-        let mut needless = self.swept.clone();
-        needless.lower_to(node.catch_up.gone());
-        if !node.streams.covers(&needless) {
-            node.streams.skip_to(&needless);
-        }
         node.catch_up.review(now, &node.streams, &mut node.cx.events);
         if let Some(target) = node.catch_up.last_resort(&node.streams).or_else(|| node.streams.unprovable()) {
             // A new edge's first word can come from a node that is behind the logs, and was then no start at all.
@@ -205,11 +196,4 @@ impl Edge {
             Bookmark { network: self.network(), positions, landmark, witnesses }
         })
     }
-}
-
-/// Stands in for every purge that has been sealed by now.
-fn sweep(now: Time, host: &mut impl EdgeHost) {
-    let payload = Payload(&Purge::CHECK_ALL.to_bytes());
-    let sweep = Frame { stream: 0, position: Position(0), skipped: 0, stamp_us: 0, payload };
-    host.apply(sweep, Dates { drop_by: now, heard_by: now });
 }

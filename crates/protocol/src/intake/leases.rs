@@ -223,7 +223,7 @@ impl Intake {
             address: self.node.cx.address(),
             clock: self.node.cx.nonce(now),
             network: self.node.network(),
-            vouch: self.node.streams.vouch(now, &demand.positions),
+            vouch: self.node.streams.vouch(now, &demand.positions, &self.replication.quorum().saved()),
             table: demand.table,
             branches,
         };

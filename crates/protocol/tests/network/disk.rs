@@ -14,7 +14,7 @@ pub struct Disk {
     /// Raise it to have retention drop those frames as soon as the intake allows.
     pub expiring: Positions,
     /// In true time.
-    pub(super) marks_written: Option<Duration>,
+    pub marks_written: Option<Duration>,
     /// How far the machine's wall clock has been stepped forward since then.
     pub wall_clock_step: Duration,
     /// What the log's checkpoint records. Damage to `frames` leaves it alone.

@@ -140,8 +140,20 @@ fn an_intake_whose_disk_is_stuck_counts_as_missing() {
     let mut net = Net::new(3);
     net[2].host.disk.is_held = true;
     net.restart(0);
-    net.run(secs(7));
+    net.run(secs(11));
     net.acknowledged_purge(0);
+}
+
+#[test]
+fn an_intake_whose_disk_is_only_slow_is_waited_for() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    net[2].host.disk.is_held = true;
+    net.restart(0);
+    net.run(secs(8));
+    net[2].host.disk.is_held = false;
+    await_service(&mut net, &[0, 1, 2], edge);
+    assert_eq!(net[edge].host.sweeps(), 0);
 }
 
 #[test]
@@ -203,8 +215,7 @@ fn a_purge_that_only_the_missing_intake_holds_has_its_copy_checked_and_then_drop
         await_service(&mut net, &[0], edge);
         assert!(purges.iter().all(|&it| !net.lacks(edge, it) && !net.has_applied(edge, it)));
         net.restart(4);
-        net.run(secs(5));
-        assert!(purges.iter().all(|&it| net.has_applied(edge, it)));
+        await_service(&mut net, &[0, 4], edge);
         assert_eq!(net[edge].host.last_resorts(), []);
     }
 }
@@ -308,7 +319,6 @@ fn no_copy_is_served_stale_once_a_sweep_has_stood_in_for_its_hard_purge() {
     let purge = lose_with_one_disk(&mut net, edge, |net| net.acknowledged_purge(0));
     let id = net.outcome(purge).unwrap().unwrap();
     net.run(secs(10));
-    // So it misses the purge when the third intake sends that again.
     net.isolate(&[edge]);
     net.restart(1);
     (0..3).for_each(|node| net.with_intake(node, |intake, _, _| intake.notice_graces(true)));

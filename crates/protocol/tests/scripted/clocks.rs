@@ -1,6 +1,7 @@
 //! One bad clock, anywhere. The network itself fails a script in which a purge is dated early, or an edge
 //! serves without a purge that is done or 10 s old.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
@@ -73,8 +74,8 @@ fn a_late_purge_is_never_dated_early_when_either_clock_errs_before_or_after_it()
 }
 
 #[test]
-fn copies_fetched_in_a_split_survive_earlier_purges_even_if_their_intake_has_died_or_restarted() {
-    for fate in [(|_| {}) as fn(&mut Net), |net| net.crash(0), |net| net.restart(0)] {
+fn copies_fetched_in_a_split_survive_earlier_purges_even_if_their_intake_has_died_or_another_has_restarted() {
+    for fate in [(|_| {}) as fn(&mut Net), |net| net.crash(0), |net| net.restart(1)] {
         let mut net = Net::new(5);
         let [edge] = net.add_city("south");
         net.isolate(&[edge]);
@@ -634,4 +635,100 @@ fn grants_that_come_again_after_the_intakes_have_restarted_end_no_lease() {
     net.run(secs(5));
     packets.iter().filter(|packet| packet.to == edge).for_each(|packet| net.inject(edge, &packet.bytes));
     net.run_while(secs(2), |net| net.is_serving(edge));
+}
+
+/// Only wall clocks may have timed the restart. It still spares what was fetched after the edge heard of it.
+#[test]
+fn a_purge_whose_intake_restarted_while_it_was_kept_away_drops_every_copy_until_it_is_heard_of() {
+    let (mut net, _, south) = network();
+    net.isolate(&[south]);
+    let purge = net.acknowledged_purge(0);
+    net.restart(0);
+    net.run(secs(12));
+    net.heal();
+    net.drop_if(move |packet| packet.to == south && (packet.carries_frames() || packet.is_catch_up()));
+    let healed = net[south].now();
+    net.run(secs(3));
+    net.heal();
+    net.run_until(secs(10), |net| net.has_applied(south, purge));
+    assert_eq!(softened(&net, south, purge, healed), Duration::ZERO);
+    assert!(lateness(&net, south) > secs(1));
+}
+
+/// Stops every intake and sets its wall clock ahead. Once these are back, the edge must date the purge no earlier than
+/// `issued`.
+#[track_caller]
+fn assert_step_softens_nothing(
+    mut net: Net,
+    edge: NodeId,
+    (issued, purge): (Time, u64),
+    back: Range<NodeId>,
+) {
+    net.run(secs(1));
+    for intake in 0..3 {
+        net.crash(intake);
+        net[intake].host.disk.wall_clock_step = secs(20);
+    }
+    back.for_each(|intake| net.restart_process(intake));
+    net.run(secs(5));
+    net.heal();
+    net.run_until(secs(30), |net| net.has_applied(edge, purge));
+    assert_eq!(softened(&net, edge, purge, issued), Duration::ZERO);
+}
+
+/// Seed 9500589 of `chaos`: a grant reads the stream's clock after the frame is sealed, and before it is saved.
+#[test]
+fn a_step_of_wall_clocks_softens_no_purge_that_was_slow_to_be_saved() {
+    let (mut net, _, south) = network();
+    net.excused.push(south);
+    net.run(secs(3));
+    net.drop_if(move |packet| packet.involves(south) && (packet.carries_frames() || packet.is_catch_up()));
+    (0..3).for_each(|intake| net[intake].host.disk.is_held = true);
+    let (issued, purge) = (net[south].now(), net.submit(0, 1));
+    net.run(ms(600));
+    net.isolate(&[south]);
+    (0..3).for_each(|intake| net[intake].host.disk.is_held = false);
+    net.run_until(secs(2), |net| net.outcome(purge).is_some_and(|it| it.is_ok()));
+    assert_step_softens_nothing(net, south, (issued, purge), 0..3);
+}
+
+#[test]
+fn a_step_of_wall_clocks_softens_no_purge_after_an_ask_that_was_slow_on_its_way() {
+    let (mut net, _, south) = network();
+    net.excused.push(south);
+    for node in net.ids().filter(|&it| it != south) {
+        net.set_delay(south, node, ms(1000));
+    }
+    net.run(secs(15));
+    net.isolate(&[south]);
+    net.run(secs(3));
+    let purge = (net[south].now(), net.acknowledged_purge(0));
+    assert_step_softens_nothing(net, south, purge, 0..3);
+}
+
+/// The wall clocks are wrong at one restart, and right again at the next.
+fn assert_two_steps_soften_nothing(back: Range<NodeId>) {
+    let (mut net, _, south) = network();
+    net.excused.push(south);
+    net.run(secs(3));
+    net.isolate(&[south]);
+    (0..3).for_each(|intake| net.crash(intake));
+    net.run(secs(20));
+    // With no date on the marks, the outage counts as nothing, as it does if the wall clocks have gone back.
+    (0..3).for_each(|intake| net[intake].host.disk.marks_written = None);
+    (0..3).for_each(|intake| net.restart_process(intake));
+    net.run(secs(5));
+    let purge = (net[south].now(), net.acknowledged_purge(0));
+    assert_step_softens_nothing(net, south, purge, back);
+}
+
+#[test]
+fn wall_clocks_that_lose_and_then_gain_soften_no_purge() {
+    assert_two_steps_soften_nothing(0..3);
+}
+
+/// No new epoch then shows that the purge's own has ended.
+#[test]
+fn nor_do_they_if_its_own_intake_stays_down() {
+    assert_two_steps_soften_nothing(1..3);
 }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use larkspur_gate::Gate;
 use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId};
 use larkspur_tier::{CopyTerms, FrameChain, HeldStream, Holdings, TierKeys};
+use larkspur_types::Fingerprint;
 
 use crate::bare_majorities::{await_service, restore_unnoticed};
-use crate::network::{Disk, Net, NodeId, Ticket, kind, ms, secs};
+use crate::network::{Disk, Net, NodeId, Ticket, Told, kind, ms, secs};
 
 /// Intake 0 goes on so many times with intake 1, which only the first edge sees. Then it is put back, and goes on with
 /// intake 2, which only the second sees. Returns both edges, and a purge that the first lacks.
@@ -99,19 +101,29 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
     }
 }
 
-/// Restarts the edge that has followed the forgotten branch. A sweep would keep the old page if its `ETag` had stayed, so
-/// the edge must apply the purge itself or drop its copies.
+/// Restarts the edge that has followed the forgotten branch. It must apply the purge itself, or lose its copy of the page
+/// to a sweep or a last resort.
 fn assert_resumes_with_the_hard_purge(mut net: Net, edge: NodeId, purge: Ticket) {
+    let (gate, page) = (Gate::new(), Fingerprint::from_hash(purge));
+    let copy = gate.begin_fetch(net[edge].now(), [page]).finish([], None);
     net.run(secs(15));
     net.resume(edge, net[edge].edge().unwrap().bookmark());
     net.heal();
     net.run_until(secs(30), |net| net.is_serving(edge));
-    let is_emptied = !net[edge].host.last_resorts().is_empty();
-    assert!(net.has_applied(edge, purge) || is_emptied, "only a sweep stands in for the purge");
+    for (_, told) in &net[edge].host.told {
+        match told {
+            Told::Apply { frame, dates } if frame.is_sweep() => {
+                gate.apply_late(frame.purges(), dates.drop_by, dates.heard_by)
+            }
+            Told::InvalidateAll(_) => gate.invalidate_all(),
+            _ => {}
+        }
+    }
+    assert!(net.has_applied(edge, purge) || copy.is_dead(), "an unchanged ETag would keep the old page");
 }
 
 #[test]
-fn no_sweep_stands_in_for_a_forks_purge_that_the_logs_hold() {
+fn no_copy_outlives_a_forks_hard_purge() {
     for times in [1, 3] {
         for sequel in ["silence", "a restart", "many restarts", "a skip with a sweep"] {
             println!("{times} times, then {sequel}");
@@ -140,8 +152,7 @@ fn no_sweep_stands_in_for_a_forks_purge_that_the_logs_hold() {
 
 /// The intakes then go on from the longer branch, so its edges find nothing amiss.
 #[test]
-#[should_panic(expected = "only a sweep stands in for the purge")]
-fn known_issue_a_sweep_stands_in_for_a_forks_purge_if_an_intake_brings_back_the_other_branch() {
+fn nor_does_one_if_an_intake_brings_back_the_other_branch() {
     let (mut net, [first, _], purge) = fork(1);
     net.restart_process(1);
     assert_resumes_with_the_hard_purge(net, first, purge);

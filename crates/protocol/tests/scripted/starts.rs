@@ -197,25 +197,37 @@ fn an_edge_that_is_ahead_of_a_majority_with_an_old_disk_pays_nothing_more_at_its
     }
 }
 
+/// Its last frames may be of a fork, so it may have taken others for duplicates.
 #[test]
-fn an_edge_that_starts_ahead_of_a_majority_with_an_old_disk_keeps_its_copies() {
+fn an_edge_that_starts_ahead_of_a_majority_with_an_old_disk_empties_its_cache_once() {
     let mut net = Net::new(3);
     let edge = get_ahead_of_a_majority(&mut net, true);
-    assert_eq!(last_emptied(&net, edge), None);
+    assert_eq!(net[edge].host.last_resorts(), [Skip::UnknownBookmark]);
 }
 
+/// Seed 12100167 of `chaos`. The intake vouches for frames that its slow disk has yet to sync.
 #[test]
-fn so_it_does_if_the_logs_no_longer_reach_back_to_the_streams_beginning() {
-    let mut net = Net::new(3);
-    net.run_with_purges(secs(1), 0, ms(10));
-    net.run_with_purges(secs(70), 0, ms(200));
-    for intake in 0..3 {
-        let disk = &mut net[intake].host.disk;
-        disk.marks.discarded[0] = Position::new(1, 50);
-        disk.frames.retain(|frame| frame.stream != 0 || frame.position > Position::new(1, 50));
+fn a_power_cut_that_loses_only_unsaved_frames_costs_a_restarted_edge_no_copy() {
+    for intakes in [1, 3] {
+        let mut net = Net::new(intakes);
+        let [edge] = net.add_city("north");
+        net.run_with_purges(secs(1), 0, ms(10));
+        (0..intakes).for_each(|intake| net[intake].host.disk.is_held = true);
+        for _ in 0..50 {
+            net.submit(0, 1);
+            net.run(ms(20));
+        }
+        let held = net[edge].edge().unwrap().bookmark().unwrap().positions[0];
+        assert!(held > net[0].host.disk.once_held[0], "the script has missed its aim");
+        resume_after(&mut net, edge, |net| {
+            (0..intakes).for_each(|intake| net.crash(intake));
+            (0..intakes).for_each(|intake| net[intake].host.disk.is_held = false);
+            net.run(secs(1));
+            (0..intakes).for_each(|intake| net.restart(intake));
+        });
+        net.run_until(secs(10), |net| net.is_serving(edge));
+        assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 0));
     }
-    let edge = get_ahead_of_a_majority(&mut net, true);
-    assert_eq!(last_emptied(&net, edge), None);
 }
 
 /// Every log loses what it holds. The intakes are left stopped.

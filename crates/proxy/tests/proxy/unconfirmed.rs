@@ -67,11 +67,10 @@ async fn no_etag_saves_a_copy_that_may_have_missed_a_hard_purge() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the old page outlives the sweep")]
-async fn known_issue_an_unchanged_etag_saves_a_copy_whose_hard_purge_a_sweep_stands_in_for() {
+async fn no_etag_saves_a_copy_whose_hard_purge_a_sweep_stands_in_for() {
     let rig = Rig::unconfirmed(EdgeSettings::default()).await;
     rig.miss("/", FRESH, "old").await;
-    rig.gate.apply([larkspur_types::Purge::CHECK_ALL], larkspur_runtime::boot_time());
+    rig.gate.apply([larkspur_types::Purge::SWEEP], larkspur_runtime::boot_time());
     rig.confirm();
     let (reader, asked) = (rig.get("/"), rig.asked().await);
     match asked.head.contains("\nif-") {
@@ -82,15 +81,12 @@ async fn known_issue_an_unchanged_etag_saves_a_copy_whose_hard_purge_a_sweep_sta
 }
 
 #[tokio::test]
-async fn a_sweep_costs_a_revalidation_and_no_body() {
+async fn a_sweep_costs_each_copy_one_fetch() {
     let rig = Rig::new().await;
-    rig.miss("/", FRESH, "page").await;
-    rig.gate.apply([larkspur_types::Purge::CHECK_ALL], larkspur_runtime::boot_time());
-    let (reader, asked) = (rig.get("/"), rig.asked().await);
-    assert!(asked.head.contains("\nif-none-match"));
-    asked.reply(304, FRESH, "").await;
-    assert_eq!(reader.await.unwrap().body, "page");
-    assert_eq!(rig.hit("/").await.body, "page");
+    rig.miss("/", FRESH, "old").await;
+    rig.gate.apply([larkspur_types::Purge::SWEEP], larkspur_runtime::boot_time());
+    rig.miss("/", FRESH, "new").await;
+    assert_eq!(rig.hit("/").await.body, "new");
 }
 
 #[tokio::test]

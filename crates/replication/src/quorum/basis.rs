@@ -3,11 +3,11 @@
 //! An intake's disk may be an old copy, and then a majority that has it can lack what an earlier majority saved. So a
 //! disk counts in full only if it is *proven* by the record of its votes, or has been filled from peers that count.
 //!
-//! - A purge only removes copies, so a *sweep* stands in for any that is lost: every edge checks each copy once.
+//! - A purge only removes copies, so a *sweep* stands in for any that is lost: every edge drops every copy.
 //! - Nothing stands in for a change to the table. So only a *verified* intake votes on it, which is one that is sure to
 //!   hold every change that its index has ever voted for.
 
-use larkspur_base::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
+use larkspur_base::timing::INTAKE_DOWN_AFTER;
 use larkspur_types::Time;
 use larkspur_wire::Home;
 
@@ -66,14 +66,12 @@ impl Quorum {
         self.basis(self.answers()).is_some_and(|basis| basis.knows_every_epoch() || self.has_skipped)
     }
 
-    /// Whether a voter that is heard over a slow path has yet to answer. Over a quick one, its disk must be stuck.
+    /// Whether a voter that is heard has yet to answer, because its path or its disk is slow.
     pub(crate) fn awaits_live_peer(&self, now: Time) -> bool {
         let unanswered = self.peers.iter().filter(|peer| peer.met.is_none() && peer.unmet.is_none());
         let mut reports = unanswered.filter_map(|peer| peer.latest.as_ref());
         reports.any(|(report, heard)| {
-            self.is_vote(report)
-                && now - *heard < INTAKE_DOWN_AFTER
-                && !self.answers_within(now, report, INTAKE_UNHEARD_AFTER)
+            self.is_vote(report) && now - *heard < INTAKE_DOWN_AFTER && !report.is_stuck
         })
     }
 

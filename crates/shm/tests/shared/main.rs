@@ -360,13 +360,14 @@ fn racing_workers_that_evict_each_other_never_serve_an_old_version() {
 }
 
 #[test]
-fn a_check_of_everything_reaches_copies_and_fetches_and_drops_no_body() {
+fn a_sweep_drops_earlier_copies_and_fetches_and_no_304_saves_one() {
     let mut site = Site::new(ROOMY);
     let (copy, fetch) = (site.cache.fill("a"), site.cache.begin());
-    site.agent.apply([Purge::CHECK_ALL], boot_time());
+    site.agent.apply([Purge::SWEEP], boot_time());
     let renewed = site.cache.begin().stamp(Some(Renewal { stamp: copy.as_bytes(), by_etag: true }));
     let verdicts = [copy, finish(fetch, "b"), renewed].map(|stamp| site.cache.verdict(&stamp));
-    assert_eq!(verdicts, [SOFT_PURGED, SOFT_PURGED, Verdict::Serve]);
+    assert_eq!(verdicts, [Verdict::Refetch; 3]);
+    assert_eq!(site.cache.verdict(&site.cache.fill("a")), Verdict::Serve);
 }
 
 /// About a dozen of these 200,000 pairs of pages share a cell of the inbox.

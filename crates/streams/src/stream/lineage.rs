@@ -10,16 +10,10 @@ use larkspur_types::span::Span;
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::Fence;
 
-use super::{ForkCheck, Stream};
+use super::Stream;
 use crate::Streams;
 use crate::proof::Junction;
 use crate::witness::Witness;
-
-impl ForkCheck {
-    fn leave_unchecked(&mut self, junction: Position) {
-        self.unchecked = Some(self.unchecked.map_or(junction, |it| it.min(junction)));
-    }
-}
 
 impl Stream {
     pub(super) fn check_junctions(&mut self) {
@@ -35,7 +29,8 @@ impl Stream {
                 {
                     lineage.is_in_doubt = !is_covered;
                     if is_covered {
-                        lineage.leave_unchecked(tip.position);
+                        lineage.unchecked =
+                            Some(lineage.unchecked.map_or(tip.position, |it| it.min(tip.position)));
                     }
                 }
                 _ => lineage.is_in_doubt = false,
@@ -80,28 +75,19 @@ impl Streams {
 
     /// Whether an edge's positions are known to mean what the intakes mean by them.
     pub fn is_of_one_history(&self) -> bool {
-        let mut lineages = self.streams.iter().map(|stream| &stream.lineage);
-        !lineages.any(|it| it.is_in_doubt || it.has_forked || it.unchecked.is_some())
+        !self.may_have_forked() && !self.streams.iter().any(|stream| stream.lineage.is_in_doubt)
     }
 
-    /// Whether they are known not to. The edge has then taken true frames for duplicates.
-    pub fn has_forked(&self) -> bool {
-        self.streams.iter().any(|stream| stream.lineage.has_forked)
+    /// Whether the edge has taken true frames for duplicates, or no later vouch can show that it has not.
+    pub fn may_have_forked(&self) -> bool {
+        self.streams.iter().any(|stream| stream.lineage.has_forked || stream.lineage.unchecked.is_some())
     }
 
-    /// Most likely the edge only holds frames that died with their intake. But it may have taken a fork's for duplicates.
-    pub fn unchecked_junctions(&self) -> impl Iterator<Item = Option<Position>> {
-        self.streams.iter().map(|stream| stream.lineage.unchecked)
-    }
-
-    /// Takes the `vouched` frame for an unchecked junction in each stream where a `landmark` is ahead. Returns false if
-    /// the intake of such a stream is at work, since that one is known to be using positions again.
-    pub(crate) fn doubt_if_silent(&mut self, landmark: &Positions, vouched: &Positions) -> bool {
-        let ahead = Vec::from_iter((0..self.streams.len()).filter(|&at| landmark[at] > vouched[at]));
-        let are_silent = ahead.iter().all(|&at| self.streams[at].is_silent);
-        if are_silent {
-            ahead.into_iter().for_each(|at| self.streams[at].lineage.leave_unchecked(vouched[at]));
-        }
-        are_silent
+    /// Whether every junction that could not be checked lies at or after `landmark`, whose own links can be. Most likely
+    /// the edge then only holds frames that died with their intake.
+    pub fn may_read_on_from(&self, landmark: &Positions) -> bool {
+        self.iter().all(|(index, Stream { lineage, .. })| {
+            !lineage.has_forked && lineage.unchecked.is_none_or(|it| it >= landmark[usize::from(index)])
+        })
     }
 }

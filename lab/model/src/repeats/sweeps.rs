@@ -7,17 +7,12 @@ use stateright::{Model, Property};
 
 use super::INTAKES;
 
-pub const FIRST_IS_OWED: &str = "a holder that has saved the sweep lists the purge until that is saved again";
 pub const SECOND_IS_OWED: &str = "the second sweep is waived only once a holder has passed the request on";
 pub const IS_WAIVED: &str = "the second sweep can be waived";
 
 /// The rules that a test can remove, one at a time.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SweepRule {
-    /// The marks list the frames under a sweep before the sweep is saved.
-    OrphansListedFirst,
-    /// They stay listed until a majority has saved their purges again.
-    ListedUntilSaved,
     /// The last sweep is waived only on the word of all voters.
     EveryVotersWord,
     /// An intake that has lost its log gives no word, even after a restart.
@@ -34,25 +29,18 @@ struct Voter {
     holds_request: bool,
     has_lost_log: bool,
     has_sweep: bool,
-    lists_orphan: bool,
-    has_sent_orphan: bool,
     has_given_word: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct Debts {
     voters: [Voter; INTAKES],
-    is_orphan_saved: bool,
     is_waived: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SweepAction {
-    List,
     SaveSweep,
-    Send,
-    SaveOrphan,
-    Unlist,
     GiveWord,
     Waive,
     Restart,
@@ -75,9 +63,7 @@ impl Model for Sweeps {
     fn actions(&self, _: &Debts, actions: &mut Vec<Self::Action>) {
         use SweepAction::*;
         for own in 0..INTAKES {
-            actions.extend(
-                [List, SaveSweep, Send, SaveOrphan, Unlist, GiveWord, Waive, Restart].map(|it| (own, it)),
-            );
+            actions.extend([SaveSweep, GiveWord, Waive, Restart].map(|it| (own, it)));
         }
     }
 
@@ -88,25 +74,10 @@ impl Model for Sweeps {
         let mut next = debts.clone();
         let voter = &mut next.voters[own];
         match action {
-            List if voter.holds_request && !voter.has_sweep => voter.lists_orphan = true,
-            SaveSweep
-                if voter.lists_orphan == voter.holds_request || lacks(SweepRule::OrphansListedFirst) =>
-            {
-                voter.has_sweep = true
-            }
-            Send if voter.lists_orphan => voter.has_sent_orphan = true,
-            SaveOrphan if voter.has_sent_orphan => next.is_orphan_saved = true,
-            Unlist
-                if voter.has_sent_orphan && (debts.is_orphan_saved || lacks(SweepRule::ListedUntilSaved)) =>
-            {
-                voter.lists_orphan = false
-            }
+            SaveSweep => voter.has_sweep = true,
             GiveWord if voter.has_sweep && !voter.has_lost_log => voter.has_given_word = true,
             Waive if silent <= usize::from(lacks(SweepRule::EveryVotersWord)) => next.is_waived = true,
-            Restart => {
-                voter.has_sent_orphan = false;
-                voter.has_lost_log &= !lacks(SweepRule::LossIsStored);
-            }
+            Restart => voter.has_lost_log &= !lacks(SweepRule::LossIsStored),
             _ => return None,
         }
         Some(next)
@@ -114,10 +85,6 @@ impl Model for Sweeps {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(FIRST_IS_OWED, |_, debts| {
-                let has_forgotten = |it: &Voter| it.holds_request && it.has_sweep && !it.lists_orphan;
-                debts.is_orphan_saved || !debts.voters.iter().any(has_forgotten)
-            }),
             Property::<Self>::always(SECOND_IS_OWED, |_, debts| {
                 !debts.is_waived || debts.voters.iter().any(|it| it.holds_request && it.has_given_word)
             }),

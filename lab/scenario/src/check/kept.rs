@@ -1,9 +1,9 @@
-//! While its storage survives, no server drops a body that no purge matched. A fault costs each copy one check at most,
-//! apart from those of a server that is unconfirmed.
+//! While its storage survives, no server drops a body that no purge or sweep matched. A fault costs each copy one
+//! request at most, apart from those of a server that is unconfirmed.
 
 use rustc_hash::FxHashMap;
 
-use super::no_over_purge::may_have_outlasted_logs;
+use super::no_over_purge::{may_be_swept, may_have_outlasted_logs};
 use super::{Evidence, Verdict};
 use crate::Served;
 
@@ -15,8 +15,8 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             None => continue,
             Some(Served::Hit | Served::Unconfirmed) => true,
             Some(Served::Fetched) if may_have_outlasted_logs(evidence, reread) => continue,
-            Some(Served::Fetched) => false,
-            Some(Served::Revalidated) => {
+            Some(Served::Fetched) if !may_be_swept(evidence, reread) => false,
+            Some(Served::Fetched | Served::Revalidated) => {
                 let so_far = checks.entry((read.server, read.object)).or_insert(0);
                 *so_far += 1;
                 let faults = evidence.plan.schedule.faults.iter();

@@ -17,7 +17,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::default();
     for (reread, is_kept) in evidence.rereads.iter().filter_map(|reread| Some((reread, is_kept(reread)?))) {
         if !may_be_purged(evidence, reread, &latest[reread.read.object])
-            && !may_be_checked_once(evidence, reread)
+            && !may_be_reached_late(evidence, reread)
             && !may_be_swept(evidence, reread)
             && !may_have_outlasted_logs(evidence, reread)
             && !may_be_dated_on_arrival(evidence, reread)
@@ -25,7 +25,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             let latest = &latest[reread.read.object];
             verdict.judge(
                 is_kept,
-                || may_be_dated_late(evidence, reread) || may_share_time_with_sweep(evidence, reread),
+                || may_be_dated_late(evidence, reread),
                 || describe(evidence, reread, latest),
             );
         }
@@ -109,8 +109,9 @@ fn may_be_purged(evidence: &Evidence, reread: &Reread, latest: &[LatestIssues]) 
         || hard_us.is_some_and(|issued_us| may_follow(issued_us, reread.body_fetched_us))
 }
 
-/// A copy that was fetched while a purge was kept away keeps its body, and may be checked with the origin once.
-fn may_be_checked_once(evidence: &Evidence, reread: &Reread) -> bool {
+/// A copy that was fetched while a purge was kept away keeps its body, and may be checked with the origin once. It
+/// may lose its body if the purge's own intake restarted meanwhile.
+fn may_be_reached_late(evidence: &Evidence, reread: &Reread) -> bool {
     let (read, schedule) = (reread.read, &evidence.plan.schedule);
     let was_kept_away = |attempt: &Attempt| {
         let arrived_us = attempt.saved().map_or(attempt.sent_us, |(_, arrived_us)| arrived_us);
@@ -122,13 +123,19 @@ fn may_be_checked_once(evidence: &Evidence, reread: &Reread) -> bool {
                 Some(_) => evidence.applied_us(read, attempt).map_or(gap.end, |at_us| at_us.min(named_us)),
                 None => named_us,
             };
-            reread.fetched_us <= until_us + evidence.record.clock_error_us
+            let until_us = until_us + evidence.record.clock_error_us;
+            if reread.served() == Some(Served::Revalidated) {
+                return reread.fetched_us <= until_us;
+            }
+            !evidence.plan.readers.soft.contains(&attempt.request)
+                && reread.body_fetched_us <= until_us
+                && schedule.loses_clock(attempt.intake, &(arrived_us..until_us))
         })
     };
     let purges = evidence.plan.readers.objects[read.object].purges.iter();
     let attempts = purges.flat_map(|&(_, request)| evidence.attempts(request));
     let mut issued = attempts.filter(|it| latest_issue_us(it).is_some() && it.sent_us <= read.ended_us);
-    reread.served() == Some(Served::Revalidated) && issued.any(|attempt| was_kept_away(attempt))
+    reread.served() != Some(Served::Hit) && issued.any(|attempt| was_kept_away(attempt))
 }
 
 /// A late purge is dated by clocks, and so kills more if its server's or its intake's has erred.
@@ -192,16 +199,9 @@ fn took_last_resort_while(
         && evidence.record.nodes.iter().any(|cost| cost.node == server && cost.last_resorts > 0)
 }
 
-/// A sweep has each copy checked that the origin last vouched for before it came. It drops no body.
+/// A sweep drops each body that was fetched before it came.
 pub(super) fn may_be_swept(evidence: &Evidence, reread: &Reread) -> bool {
     let mut sweeps = evidence.plan.schedule.sweep_spans(reread.read.server);
-    reread.served() == Some(Served::Revalidated)
-        && sweeps.any(|sweep| sweep.start <= reread.read.ended_us && reread.fetched_us < sweep.end)
-}
-
-/// On a clock that has stopped, every later fetch seems to have been overtaken by the sweep, and is not stored.
-fn may_share_time_with_sweep(evidence: &Evidence, reread: &Reread) -> bool {
-    let (schedule, server) = (&evidence.plan.schedule, reread.read.server);
-    schedule.sweep_spans(server).any(|sweep| sweep.contains(&reread.fetched_us))
-        && schedule.own_time_us(server, reread.fetched_us - 1000..reread.fetched_us) == 0
+    reread.served() == Some(Served::Fetched)
+        && sweeps.any(|sweep| sweep.start <= reread.read.ended_us && reread.body_fetched_us < sweep.end)
 }

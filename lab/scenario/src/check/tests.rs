@@ -224,7 +224,7 @@ fn a_last_resort_needs_every_disk_full_while_the_server_is_behind() {
 }
 
 #[test]
-fn only_a_sweep_that_could_be_made_excuses_a_check_and_none_excuses_a_dropped_body() {
+fn only_a_sweep_that_could_be_made_excuses_a_dropped_body_and_none_excuses_a_check() {
     let fault =
         |kind: &str, at_s: u32, for_s: u32| format!("{kind}, at_ms={}, for_ms={}", at_s * 1000, for_s * 1000);
     let stop =
@@ -248,7 +248,7 @@ fn only_a_sweep_that_could_be_made_excuses_a_check_and_none_excuses_a_dropped_bo
             let mut story = Story::with_intakes(&cities[..intakes], settings, &faults);
             story.fetch(FAR, BYSTANDER, 1.0);
             story.read(FAR, BYSTANDER, 55.0, served, 55.0);
-            let violations = u64::from(!is_excused || served == Fetched);
+            let violations = u64::from(!is_excused || served == Revalidated);
             assert_eq!(story.verdict("no-over-purge").1, violations, "{case}, {served:?}");
         }
     }
@@ -264,7 +264,7 @@ fn a_sweep_excuses_nothing_once_it_must_have_reached_the_server() {
     for (fetched_s, violations) in [(40.0, 0), (75.0, 1)] {
         let mut story = Story::new(&faults);
         story.fetch(FAR, BYSTANDER, fetched_s);
-        story.read(FAR, BYSTANDER, 99.0, Revalidated, 99.0);
+        story.fetch(FAR, BYSTANDER, 99.0);
         assert_eq!(story.verdict("no-over-purge").1, violations, "fetched at {fetched_s}");
     }
 
@@ -273,6 +273,24 @@ fn a_sweep_excuses_nothing_once_it_must_have_reached_the_server() {
     let mut meter = Meter::new(&story.plan, [story.node(FAR)]);
     meter.swept(story.node(FAR), us(96.0));
     assert_eq!(meter.finish(&story.ledger()).servers[&story.node(FAR)].overdue, 1);
+}
+
+#[test]
+fn a_late_purge_may_drop_a_later_copy_only_if_its_own_intake_restarted_while_it_was_kept_away() {
+    for (city, at_s, for_s, fetched_s, violations) in [
+        ("washington", 25, 1, 40.0, 0),
+        ("washington", 12, 1, 40.0, 1),
+        ("washington", 25, 70, 40.0, 1),
+        ("washington", 25, 1, 80.0, 1),
+        ("chicago", 25, 1, 40.0, 1),
+    ] {
+        let times = format!("at_ms={}, for_ms={}", at_s * 1000, for_s * 1000);
+        let mut story = Story::new(&[SPLIT, &format!("fault='crash', where='{city}-intake', {times}")]);
+        story.purge(INTAKE, 20.0);
+        story.fetch(FAR, PAGE, fetched_s);
+        story.fetch(FAR, PAGE, 85.0);
+        assert_eq!(story.verdict("no-over-purge").1, violations, "{city}, {times}, fetched at {fetched_s}");
+    }
 }
 
 #[test]

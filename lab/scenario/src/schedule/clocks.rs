@@ -111,6 +111,13 @@ impl Schedule {
         self.outages(node).any(|outage| outage.overlaps(span.start, span.end))
     }
 
+    /// Whether the intake restarts within the span, or is down after every other has restarted too. Only wall clocks can
+    /// then tell the age of its earlier purges.
+    pub(crate) fn loses_clock(&self, intake: usize, span: &Range<Micros>) -> bool {
+        self.outages(intake).any(|outage| span.contains(&outage.end_us))
+            || (0..self.isolation.len()).all(|each| self.restarts_within(each, span))
+    }
+
     /// The time around a purge's arrival in which the server may have heard nothing of that intake.
     /// There is none if the purge is prompt.
     pub(crate) fn gap(&self, server: usize, intake: usize, arrived_us: Micros) -> Option<Range<Micros>> {

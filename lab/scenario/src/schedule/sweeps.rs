@@ -1,4 +1,4 @@
-//! When the faults let an intake go on with a bare majority, and so have every copy checked.
+//! When the faults let an intake go on with a bare majority, and so have every copy dropped.
 
 use std::ops::Range;
 

@@ -103,10 +103,9 @@ fn an_intake_that_reboots_among_peers_that_answer_in_two_seconds_has_no_copy_rev
     reboot_among_slow_peers(1000).is_safe();
 }
 
-/// The slow peer is taken for one whose disk is stuck, and so is waited for only 3 s. Most seeds show it.
+/// The slow peer needs two syncs to answer, which is longer than the wait for one that is silent.
 #[test]
-#[should_panic(expected = "unpurged copies are revalidated")]
-fn known_issue_an_intake_that_reboots_beside_a_slow_disk_sweeps() {
+fn an_intake_that_reboots_beside_a_slow_disk_makes_no_sweep() {
     for seed in UNTIL_ONE_MISSES {
         let intakes = ["san-jose", "chicago", "london"].map(String::from).into();
         let run = Trial::lasting(14)
@@ -116,14 +115,14 @@ fn known_issue_an_intake_that_reboots_beside_a_slow_disk_sweeps() {
             .fault("slow_disk", 2.0..12.0, "where = 'chicago', role = 'intake', ms = 1900")
             .intakes("corrupt", 4.0..4.3, &["london"])
             .run();
-        assert_eq!(run.report.checks["no-over-purge"].violations, 0, "unpurged copies are revalidated");
+        assert_eq!(run.report.checks["no-over-purge"].violations, 0, "unpurged copies are dropped");
     }
 }
 
 /// A bare majority reboots and sweeps. No fetch can be dated after that on a clock that stands still.
 #[test]
-#[should_panic(expected = "copies are revalidated again and again")]
-fn known_issue_a_sweep_on_a_stopped_clock_has_every_read_revalidated() {
+#[should_panic(expected = "copies are fetched again and again")]
+fn known_issue_a_sweep_on_a_stopped_clock_has_every_read_fetched() {
     let intakes = ["washington", "chicago", "frankfurt", "london", "tokyo"].map(String::from).into();
     let run = Trial::lasting(20)
         .args(|args| (args.servers, args.intakes, args.settle) = (Some(16), intakes, Some(0.0)))
@@ -132,7 +131,7 @@ fn known_issue_a_sweep_on_a_stopped_clock_has_every_read_revalidated() {
         .intakes("kill", 2.0..2.5, &["chicago", "london", "tokyo"])
         .fault("clock_rate", 2.6..20.0, "where = 'na', role = 'edge', percent = 100, ppm = -1000000")
         .run();
-    assert_eq!(run.report.checks["kept"].violations, 0, "copies are revalidated again and again");
+    assert_eq!(run.report.checks["kept"].violations, 0, "copies are fetched again and again");
 }
 
 fn chaos(seed: u64) -> Run {

@@ -4,7 +4,7 @@ use larkspur_protocol::{Frame, Position};
 use larkspur_types::Purge;
 
 use super::{Repeat, network};
-use crate::bare_majorities::{all_accept, await_service, lose_with_one_disk};
+use crate::bare_majorities::{all_accept, await_service};
 use crate::network::{Disk, Net, NodeId, Told, ms, secs};
 
 /// Has the log drop all that it holds, as soon as it may.
@@ -17,9 +17,9 @@ fn has_dropped(net: &Net, intake: NodeId, repeat: &Repeat) -> bool {
     repeat.id.is_within(&net[intake].host.disk.marks.discarded)
 }
 
-/// When the edge was told to check every copy, other than by the opening of an epoch.
+/// When the edge was told to drop every copy, other than by the opening of an epoch.
 fn second_sweeps(net: &Net, edge: NodeId) -> Vec<std::time::Duration> {
-    let is_one = |told: &Told| matches!(told, Told::Apply { frame, .. } if !frame.is_sweep() && frame.purges().any(|it| it == Purge::CHECK_ALL));
+    let is_one = |told: &Told| matches!(told, Told::Apply { frame, .. } if !frame.is_sweep() && frame.purges().any(|it| it == Purge::SWEEP));
     net[edge].host.told.iter().filter(|(_, told)| is_one(told)).map(|(at, _)| *at).collect()
 }
 
@@ -38,28 +38,6 @@ fn it_outlives_restarts_with_a_lower_limit_and_a_power_cut_as_each_log_drops_it(
     // The wait does not hold the logs over their limits.
     net.run_until(secs(10), |net| (0..3).all(|intake| has_dropped(net, intake, &repeat)));
     repeat.comes_once(&mut net, edge, secs(20));
-}
-
-#[test]
-fn a_passed_over_purge_is_sent_again_whenever_its_holder_restarts() {
-    for after_ms in [0, 5, 20, 60, 150, 400] {
-        let (mut net, edge) = network(3);
-        let purges = lose_with_one_disk(&mut net, edge, |net| {
-            let purges = net.run_with_purges(ms(1500), 0, ms(2));
-            net.run(secs(1));
-            purges
-        });
-        net.restart(1);
-        net.run_until(secs(5), |net| {
-            net[1].host.disk.frames.iter().any(|it| it.stream == 0 && it.is_sweep())
-        });
-        expire(&mut net, 1);
-        net.run(ms(after_ms));
-        net.restart(1);
-        net.run(secs(6));
-        assert!(purges.iter().all(|&purge| net.has_applied(edge, purge)), "after {after_ms} ms");
-        assert_eq!(net[1].host.disk.marks.orphans, []);
-    }
 }
 
 /// A publisher that serves stale is done only as far as it was some time ago.
