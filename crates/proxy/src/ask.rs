@@ -93,7 +93,8 @@ impl OriginRequester<'_> {
     async fn copy(self) -> Option<Arc<Object>> {
         let recalled = if self.had_copy { self.proxy.recall(self.read).await } else { None };
         let resource = self.proxy.store.peek(&self.read.key).or(recalled)?;
-        resource.select(&self.read.headers).filter(|held| self.read.allows_body(held)).cloned()
+        let held = resource.select(&self.read.headers)?;
+        (self.read.allows_body(held) && !held.awaits_trailers()).then(|| Arc::clone(held))
     }
 
     fn usable(self, held: &Object) -> Usable {

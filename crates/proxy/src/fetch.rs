@@ -48,6 +48,9 @@ pub enum FetchKind {
     AsSent,
     /// A child's request without its validators, since a 304 would leave this shield without the page again.
     Regain,
+    /// For a reader who cannot wait for another's fetch. It leaves the store alone, or each such reply would displace
+    /// the body that is arriving, and a slow page would never be stored.
+    Aside,
 }
 
 pub struct FetchJob {
@@ -111,6 +114,14 @@ impl FetchJob {
                 (self.failed(failure), None, None)
             }
             Ok(None) => (FlightOutcome::Void, None, None),
+            Ok(Some(answer)) if self.kind == FetchKind::Aside => {
+                self.proxy.metrics.unstored(Unstored::Duplicate).inc();
+                let outcome = FlightOutcome::Unshared {
+                    origin_status: answer.origin_status,
+                    had_credentials: credentials::are_in(&self.read.headers),
+                };
+                (outcome, Some(self.unstored_response(answer)), None)
+            }
             Ok(Some(answer)) => match self.judge(&answer) {
                 Ok(accepted) => self.share(answer, accepted),
                 Err(cause) => {
@@ -235,7 +246,8 @@ impl FetchJob {
         if let Some(length) = reply.length.filter(|_| reply.status != StatusCode::NO_CONTENT) {
             reply.headers.insert(CONTENT_LENGTH, length.into());
         }
-        let new_fill = partial.map(|partial| Fill::new(partial, reply.has_late_headers));
+        let has_late_headers = reply.may_have_trailers.then_some(reply.has_late_headers);
+        let new_fill = partial.map(|partial| Fill::new(partial, has_late_headers));
         let fill = new_fill.clone().or_else(|| renewed?.fill.upgrade());
         let object = Arc::new(Object {
             dated: stamp.began(),
@@ -261,7 +273,7 @@ impl FetchJob {
             reply.headers.insert(AGE, object.freshness.age(object.held_before).into());
         }
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
-        let body = renewed_body.or_else(|| new_fill.clone()?.open_for_leader());
+        let body = renewed_body.or_else(|| new_fill.clone()?.open());
         // This origin wants to judge each read, and has sent a page that may differ under the same validators.
         let is_new_each_time = renewed.is_none() && object.freshness.is_single_use();
         let mut request = read.headers.clone();

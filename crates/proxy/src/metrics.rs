@@ -13,9 +13,11 @@ pub enum Unstored {
     Size,
     Tags,
     Overtaken,
+    /// Another fetch of the page was still in progress.
+    Duplicate,
 }
 
-pub const UNSTORED_NAMES: [&str; 4] = ["http_rules", "size", "tags", "overtaken"];
+pub const UNSTORED_NAMES: [&str; 5] = ["http_rules", "size", "tags", "overtaken", "duplicate"];
 
 #[derive(Default)]
 pub struct ProxyMetrics {

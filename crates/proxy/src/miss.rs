@@ -11,9 +11,8 @@ use larkspur_policy::{Forward, Occasion, Reason};
 use larkspur_types::Time;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::body::ProxyBody;
 use crate::cache::{Object, Resource};
 use crate::children::sparing_origin;
 use crate::fetch::{FetchJob, FetchKind};
@@ -22,15 +21,21 @@ use crate::origin::OriginFailure;
 use crate::read::ReaderRequest;
 use crate::reply::{self, ErrorReply, Response};
 use crate::rules::vary::Variant;
-use crate::rules::{credentials, fields};
+use crate::rules::{credentials, fields, freshness};
 use crate::waiting::WaitingPlace;
 use crate::{Proxy, resumption};
 
 /// If a fetch seems lost, a reader who has waited less than this starts over. Others get an error.
 const TIME_FOR_ANOTHER_TRY: Duration = Duration::from_secs(1);
 
+/// How long a reader waits for bodies that [await trailers](Object::awaits_trailers), before it fetches for itself.
+const TRAILER_PATIENCE: Duration = Duration::from_secs(2);
+
 enum MissStep {
     Answer(Response),
+    AwaitTrailers(Arc<Object>),
+    /// A fetch for this reader alone, beside the body that it has stopped waiting for.
+    FetchAside(Option<Arc<Object>>),
     Gather(Duration),
     Join(Arc<Flight>),
     Lead(Arc<Flight>, oneshot::Receiver<Response>),
@@ -48,22 +53,14 @@ struct Miss {
     place: Option<WaitingPlace>,
     /// Learned from a reply that turned out to be another variant.
     variant: Option<Variant>,
-    /// The origin has failed one fetch that this reader waited for.
+    /// The origin has failed or refused one fetch that this reader waited for.
     saw_failure: bool,
     /// Whether the last look found a copy.
     has_copy: bool,
-    trailers: Trailers,
+    /// What is left of [`TRAILER_PATIENCE`]. A wait in vain uses it all up.
+    patience: Duration,
     /// It has waited for a reply that was only for another reader.
     waited_in_vain: bool,
-}
-
-/// A body of no stated length may end with tags that were purged. A reader who gets that body sees it break off, but a
-/// 304 or a head cannot be taken back.
-enum Trailers {
-    NotAwaited,
-    Awaited(Arc<Object>),
-    /// From now on the reader takes no body that is still arriving for another.
-    GivenUp,
 }
 
 /// `None` if the request must be routed again, since its origin may have changed while it waited.
@@ -81,7 +78,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
         variant: None,
         saw_failure: false,
         has_copy: false,
-        trailers: Trailers::NotAwaited,
+        patience: TRAILER_PATIENCE,
         waited_in_vain: false,
     };
     let mut recalled = miss.proxy.recall(&miss.read).await;
@@ -91,6 +88,8 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
     loop {
         let response = match miss.next_step(recalled.take()) {
             MissStep::Answer(response) => Some(response),
+            MissStep::AwaitTrailers(object) => miss.await_hit(&object).await,
+            MissStep::FetchAside(arriving) => miss.fetch_aside(arriving).await,
             MissStep::Gather(time) => {
                 sleep(time).await;
                 None
@@ -98,9 +97,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
             MissStep::Join(flight) => miss.follow(&flight, None).await,
             MissStep::Lead(flight, own) => miss.follow(&flight, Some(own)).await,
         };
-        if let Some(response) = response
-            && miss.outwait_trailers().await
-        {
+        if let Some(response) = response {
             miss.proxy.outlast_crash(&miss.read).await;
             return Some(response);
         }
@@ -138,20 +135,53 @@ impl Miss {
                 None
             }
             Some(own) => self.take_own(outcome, own.await.ok()),
-            None => self.take_shared(outcome),
+            None => self.take_shared(outcome).await,
         }
     }
 
-    /// Whether the last reply that was made from a copy may be sent.
-    async fn outwait_trailers(&mut self) -> bool {
-        let Trailers::Awaited(object) = &self.trailers else { return true };
-        // It waits as long as the body would have taken. A fetch of its own would displace that body and begin anew.
-        let is_kept = object.body.wait().await.is_some();
-        if !is_kept {
-            self.trailers = Trailers::GivenUp;
-            self.reader.stop_joining();
+    /// Waits while only the reader who began the fetch may have the body. Returns whether this one may have it now.
+    async fn outwait_trailers(&mut self, object: &Object) -> bool {
+        if !object.awaits_trailers() {
+            return true;
         }
+        // A body that is not stored goes on arriving only while somebody holds its fill.
+        let (_fill, began) = (object.fill.upgrade(), Instant::now());
+        let is_kept = timeout(self.patience, object.body.wait()).await.is_ok_and(Option::is_some);
+        self.patience = if is_kept { self.patience.saturating_sub(began.elapsed()) } else { Duration::ZERO };
         is_kept
+    }
+
+    /// The copy is judged as of the wait's start, or a page that takes longer than its lifetime would serve nobody.
+    async fn await_hit(&mut self, object: &Arc<Object>) -> Option<Response> {
+        let proxy = Arc::clone(&self.proxy);
+        let hit = Some(object).filter(|it| it.is_hit(proxy.clock.now()));
+        self.outwait_trailers(object).await.then_some(())?;
+        self.unchecked(hit, proxy.clock.now(), reply::HIT, &proxy.metrics.hits)
+    }
+
+    /// If the origin or this edge has no room for the fetch, the reader goes back to waiting for the body.
+    async fn fetch_aside(&mut self, arriving: Option<Arc<Object>>) -> Option<Response> {
+        let is_whole = async {
+            if arriving.as_ref()?.body.wait().await.is_none() {
+                std::future::pending().await
+            }
+            Some(())
+        };
+        // The readers of one page must leave room for the publisher's other misses.
+        let response = if self.proxy.origins.has_spare(&self.read) {
+            let (flight, own) = self.begin(self.proxy.clock.now(), None, FetchKind::Aside);
+            tokio::select! {
+                response = self.follow(&flight, Some(own)) => response?,
+                Some(()) = is_whole => return None,
+            }
+        } else {
+            self.fail(OriginFailure::Overloaded)
+        };
+        if freshness::is_failure(response.status()) && !std::mem::replace(&mut self.saw_failure, true) {
+            self.patience = self.proxy.origins.timeout;
+            return None;
+        }
+        Some(response)
     }
 
     /// Answers from a copy just read from the disk, which needs neither the lock on the flights nor a place to wait.
@@ -173,6 +203,13 @@ impl Miss {
         self.has_copy = held.is_some();
         if self.place.is_none() {
             self.place = proxy.waiting.admit(&read);
+        }
+        let arriving = held.filter(|held| held.awaits_trailers() && held.stamp.may_store());
+        if let Some(arriving) = arriving.filter(|it| !it.freshness.is_single_use())
+            && self.place.is_some()
+            && !self.patience.is_zero()
+        {
+            return MissStep::AwaitTrailers(Arc::clone(arriving));
         }
         let held = held.filter(|held| self.may_open(held));
         let hit = held.filter(|held| held.is_hit(now));
@@ -208,6 +245,9 @@ impl Miss {
             return MissStep::Answer(self.fail(OriginFailure::Overloaded));
         }
 
+        if arriving.is_some() {
+            return MissStep::FetchAside(arriving.cloned());
+        }
         let is_refusal = resource.unshared(&read.headers, now).map(|mark| mark.is_refusal);
         let kind = match held {
             None if is_refusal == Some(false) => FetchKind::AsSent,
@@ -225,6 +265,7 @@ impl Miss {
             self.reader.next_step(now, None)
         };
         match step {
+            gate::ReaderStep::Join if self.patience.is_zero() => MissStep::FetchAside(None),
             gate::ReaderStep::Join => MissStep::Join(flights[&key].join()),
             gate::ReaderStep::Gather(time) => MissStep::Gather(time),
             gate::ReaderStep::Lead => {
@@ -279,7 +320,7 @@ impl Miss {
 
     /// A reader with no place to wait can have only a body that is whole.
     fn may_open(&self, object: &Object) -> bool {
-        self.place.is_some() && !matches!(self.trailers, Trailers::GivenUp) || object.content().is_some()
+        self.place.is_some() || object.content().is_some()
     }
 
     fn collapsed(&self, response: Response, origin_status: Option<StatusCode>) -> Response {
@@ -303,11 +344,6 @@ impl Miss {
             None => reply::from_object(object, method, headers, now, cache_status)?,
             Some(child) => child.share(object, headers, now)?,
         };
-        let is_bodiless = matches!(response.body(), ProxyBody::Whole(_));
-        if is_bodiless && object.content().is_none() && fields::length(&object.headers).is_none() {
-            self.trailers = Trailers::Awaited(Arc::clone(object));
-            return Some(response);
-        }
         Some(self.wait_for_body(object, response))
     }
 
@@ -354,7 +390,7 @@ impl Miss {
         }
     }
 
-    fn take_shared(&mut self, outcome: &FlightOutcome) -> Option<Response> {
+    async fn take_shared(&mut self, outcome: &FlightOutcome) -> Option<Response> {
         match *outcome {
             FlightOutcome::Failed { failure, had_credentials } => {
                 // An origin may hang up on one reader, and a page for one account may fail where another's does not.
@@ -370,7 +406,7 @@ impl Miss {
                 self.variant = Some(object.variant.expected_for(&self.read.headers));
             }
             FlightOutcome::Shared { ref object, origin_status, .. } if !object.freshness.is_single_use() => {
-                if self.accepts(object) {
+                if self.accepts(object) && self.outwait_trailers(object).await {
                     let response = self.reply_from(object, self.proxy.clock.now(), None)?;
                     return Some(self.collapsed(response, Some(origin_status)));
                 }
@@ -449,6 +485,8 @@ fn reason(resource: &Resource, held: Option<&Object>, now: Time) -> Reason {
     match held.map(|object| object.stamp.check(now)) {
         None if resource.newest().is_some() => Reason::VaryMiss,
         None => Reason::UriMiss,
+        // Its body is not whole yet.
+        Some(Verdict::Serve) if held.is_some_and(|object| object.is_hit(now)) => Reason::UriMiss,
         Some(Verdict::Serve) => Reason::Expired,
         Some(Verdict::Refetch) => Reason::Purged,
         Some(Verdict::Revalidate(Doubt::SoftPurged)) => Reason::SoftPurged,

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{join_all, ready};
+use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -24,8 +24,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Fill {
     progress: watch::Sender<FillProgress>,
-    /// Turns true if the body ends with tags or caching headers.
-    has_late_headers: Arc<AtomicBool>,
+    /// Turns true if the body ends with tags or caching headers. `None` if it can have no trailers.
+    has_late_headers: Option<Arc<AtomicBool>>,
 }
 
 struct FillProgress {
@@ -100,7 +100,7 @@ pub enum Filled {
 }
 
 impl Fill {
-    pub fn new(partial: PartialBody, has_late_headers: Arc<AtomicBool>) -> Arc<Self> {
+    pub fn new(partial: PartialBody, has_late_headers: Option<Arc<AtomicBool>>) -> Arc<Self> {
         let progress = watch::Sender::new(FillProgress { partial, end: None, tails: Vec::new() });
         Arc::new(Self { progress, has_late_headers })
     }
@@ -143,7 +143,7 @@ impl Fill {
         self.progress.send_modify(|progress| {
             let content = progress.partial.finish();
             progress.end = Some(FillEnd::Complete(content.bytes.clone()));
-            if !self.has_late_headers.load(Relaxed) {
+            if !self.has_late_headers.as_ref().is_some_and(|it| it.load(Relaxed)) {
                 filled = Filled::Complete(content);
             }
         });
@@ -182,18 +182,12 @@ impl Fill {
             .is_some()
     }
 
-    /// The whole body from its start, unless it has broken or overflowed. It ends in an error if late headers
-    /// show that it may be private or purged.
-    pub fn open(self: Arc<Self>) -> Option<ProxyBody> {
-        let has_late_headers = Arc::clone(&self.has_late_headers);
-        let verdict = stream::once(async move { has_late_headers.load(Relaxed) }).filter_map(|is_late| {
-            ready(is_late.then(|| Err(io::Error::other("a trailer forbids sharing the body"))))
-        });
-        self.chunks().map(|chunks| ProxyBody::stream(chunks.chain(verdict)))
+    pub fn may_have_trailers(&self) -> bool {
+        self.has_late_headers.is_some()
     }
 
-    /// The body for the reader who began the fetch, who may have it whatever its trailers say.
-    pub fn open_for_leader(self: Arc<Self>) -> Option<ProxyBody> {
+    /// The whole body from its start, unless it has broken or overflowed.
+    pub fn open(self: Arc<Self>) -> Option<ProxyBody> {
         self.chunks().map(ProxyBody::stream)
     }
 
@@ -269,7 +263,7 @@ mod tests {
     /// The bytes that a reader gets of 160 KiB, of which the first 64 are buffered.
     async fn download(pause: Duration) -> io::Result<usize> {
         let partial = MemoryBudget::new(Shares::of(1)).admit(Fingerprint::from_hash(0), None).unwrap();
-        let fill = Fill::new(partial, Arc::default());
+        let fill = Fill::new(partial, None);
         let mut reader = Arc::clone(&fill).chunks().unwrap().boxed();
         let mut source = stream::iter([0; 10].map(|_| Ok(Bytes::from(vec![0; 16 << 10])))).boxed();
         let Filled::Overflowed(chunk) = fill.collect(&mut source, || true).await else { panic!("it fits") };
@@ -296,7 +290,7 @@ mod tests {
             budget.headroom.measure(BYTES, || BYTES);
             let partial =
                 budget.admit(Fingerprint::from_hash(0), Some(BYTES as u64)).expect("it has a share");
-            let fill = Fill::new(partial, Arc::default());
+            let fill = Fill::new(partial, None);
             let read =
                 |_| Arc::clone(&fill).chunks().unwrap().map(|chunk| chunk.unwrap().len()).collect::<Vec<_>>();
             let readers = tokio::spawn(join_all([0; 2].map(read)));

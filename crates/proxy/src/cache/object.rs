@@ -45,11 +45,18 @@ impl Object {
         self.stamp.is_dead() || matches!(self.body.get(), Some(None))
     }
 
-    /// `None` if the body broke off or outgrew the cache.
+    /// Whether the body is still arriving, and a trailer may yet call it private or name a tag that was purged.
+    pub fn awaits_trailers(&self) -> bool {
+        !self.body.initialized() && self.fill.upgrade().is_some_and(|fill| fill.may_have_trailers())
+    }
+
+    /// The body for any reader but the one who began its fetch. `None` if it broke off, outgrew the cache or
+    /// [awaits trailers](Self::awaits_trailers).
     pub fn open(&self) -> Option<ProxyBody> {
         let whole = || self.content().map(|body| ProxyBody::Whole(body.bytes.clone()));
+        let arriving = || self.fill.upgrade().filter(|fill| !fill.may_have_trailers())?.open();
         // The fill may end between the first two looks.
-        whole().or_else(|| self.fill.upgrade()?.open()).or_else(whole)
+        whole().or_else(arriving).or_else(whole)
     }
 
     /// The time since the origin last sent or confirmed the copy.

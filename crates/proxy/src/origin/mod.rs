@@ -56,6 +56,8 @@ pub struct OriginReply {
     /// Tags or caching headers follow the body, too late to be checked. It turns true as the body ends
     /// if the origin did not announce them.
     pub has_late_headers: Arc<AtomicBool>,
+    /// Whether its body is chunked. Origins are asked in HTTP/1, where no other body can have trailers.
+    pub may_have_trailers: bool,
     /// Present if the reply is a copy that a shield had.
     pub shields_copy: Option<CopyProvenance>,
 }
@@ -76,7 +78,7 @@ pub struct OriginClient {
     connections: Connections,
     /// One for each request, until its upload and its reply's body have ended.
     slots: FairPool<Fingerprint>,
-    timeout: Duration,
+    pub timeout: Duration,
     clock: Clock,
     /// Replies of 408, 429 or 5xx from origins.
     pub errors: Counter,
@@ -182,7 +184,8 @@ impl OriginClient {
             |name| HeaderName::from_bytes(name).is_ok_and(|name| fields::governs_caching(&name));
         let has_late_headers =
             Arc::new(AtomicBool::new(fields::list(&headers, &TRAILER).any(governs_caching)));
-        if headers.contains_key(TRANSFER_ENCODING) {
+        let may_have_trailers = headers.contains_key(TRANSFER_ENCODING);
+        if may_have_trailers {
             headers.remove(CONTENT_LENGTH);
         }
         state_length_once(&mut headers);
@@ -204,7 +207,16 @@ impl OriginClient {
         });
         let body =
             with_timeout(body.into_data_stream().map_err(io::Error::other).boxed(), self.timeout, leases);
-        Ok(OriginReply { peer, status, headers, body, length, has_late_headers, shields_copy: None })
+        Ok(OriginReply {
+            peer,
+            status,
+            headers,
+            body,
+            length,
+            has_late_headers,
+            may_have_trailers,
+            shields_copy: None,
+        })
     }
 }
 

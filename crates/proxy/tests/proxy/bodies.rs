@@ -15,22 +15,25 @@ async fn one_mebibyte() -> Rig {
 
 #[tokio::test]
 async fn readers_get_the_start_of_a_body_before_its_end_exists() {
-    let rig = Rig::new().await;
-    let first = rig.stream("/");
-    let mut origin = rig.asked().await;
-    origin.start(200, CHUNKED).await;
-    origin.chunk("start").await;
-    let mut readers = [first.await.unwrap(), rig.stream("/").await.unwrap()];
-    for reader in &mut readers {
-        assert_eq!(reader.frame().await.unwrap().unwrap().into_data().unwrap(), "start");
+    // The second body ends with its connection. Only the first reader streams one that is chunked.
+    for framing in ["Content-Length: 9", ""] {
+        let rig = Rig::new().await;
+        let first = rig.stream("/");
+        let mut origin = rig.asked().await;
+        origin.start(200, &format!("{FRESH}\n{framing}")).await;
+        origin.write("start").await;
+        let mut readers = [first.await.unwrap(), rig.stream("/").await.unwrap()];
+        for reader in &mut readers {
+            assert_eq!(reader.frame().await.unwrap().unwrap().into_data().unwrap(), "start");
+        }
+        origin.write(" end").await;
+        drop(origin);
+        for reader in readers {
+            assert_eq!(Got::read(reader).await.body, " end");
+        }
+        assert_eq!(rig.hit("/").await.body, "start end");
+        assert_eq!(rig.send("HEAD", "/", "").await.unwrap().header("content-length"), "9");
     }
-    origin.chunk(" end").await;
-    origin.chunk("").await;
-    for reader in readers {
-        assert_eq!(Got::read(reader).await.body, " end");
-    }
-    assert_eq!(rig.hit("/").await.body, "start end");
-    assert_eq!(rig.send("HEAD", "/", "").await.unwrap().header("content-length"), "9");
 }
 
 #[tokio::test]
@@ -72,14 +75,14 @@ async fn a_body_that_outgrows_the_cache_still_reaches_all_its_readers() {
     let rig = one_mebibyte().await;
     let first = rig.stream("/");
     let mut origin = rig.asked().await;
-    origin.start(200, CHUNKED).await;
+    origin.start(200, FRESH).await;
     let readers =
         [first.await.unwrap(), rig.stream("/").await.unwrap()].map(|reader| tokio::spawn(Got::read(reader)));
     let chunks: Vec<_> = (0..400).map(|number| format!("{number:>10000}")).collect();
     for chunk in &chunks {
-        origin.chunk(chunk).await;
+        origin.write(chunk).await;
     }
-    origin.chunk("").await;
+    drop(origin);
     for reader in readers {
         assert!(reader.await.unwrap().body == chunks.concat());
     }
@@ -170,16 +173,4 @@ async fn a_broken_body_leaves_the_copy_before_it_unless_a_purge_has_named_the_ne
         drop(rig.asked().await);
         assert_eq!(reader.await.unwrap().status, status);
     }
-}
-
-#[tokio::test]
-async fn a_body_whose_trailer_forbids_sharing_is_whole_only_for_its_own_reader() {
-    let rig = Rig::new().await;
-    let first = rig.stream("/");
-    let mut origin = rig.asked().await;
-    origin.start(200, CHUNKED).await;
-    let (first, second) = (first.await.unwrap(), rig.stream("/").await.unwrap());
-    origin.write("4\r\npage\r\n0\r\nSurrogate-Key: late\r\n\r\n").await;
-    assert_eq!(Got::read(first).await.body, "page");
-    assert!(second.collect().await.is_err());
 }

@@ -23,6 +23,7 @@ mod shield;
 mod stale;
 mod storing;
 mod tiers;
+mod trailers;
 mod unconfirmed;
 mod uploads;
 mod validators;

@@ -156,12 +156,11 @@ async fn a_paused_download_holds_up_nobody_and_goes_on_only_if_a_new_fetch_begin
     let body = String::from_iter((0..32_000).map(|number| format!("{number:>1000}")));
     let download = async |again: String| {
         let rig = Rig::with(EdgeSettings { memory_mib: 1, ..patient() }).await;
-        let (first, head) = (rig.stream("/"), format!("{FRESH}\nTransfer-Encoding: chunked"));
-        let mut origin = rig.asked().await;
-        origin.start(200, &head).await;
+        let (first, mut origin) = (rig.stream("/"), rig.asked().await);
+        origin.start(200, FRESH).await;
         let (paused, other) = (first.await.unwrap(), tokio::spawn(Got::read(rig.stream("/").await.unwrap())));
-        origin.chunk(&body).await;
-        origin.chunk("").await;
+        origin.write(&body).await;
+        drop(origin);
         assert!(other.await.unwrap().body == body);
         let resumed = tokio::spawn(paused.collect());
         rig.asked().await.reply(200, FRESH, &again).await;
@@ -178,27 +177,4 @@ async fn an_origins_errors_are_counted() {
         rig.read("", &format!("/{status}"), status, "").await;
     }
     assert_eq!(rig.metric("origin_errors"), 2);
-}
-
-#[tokio::test]
-async fn no_304_or_head_comes_from_a_body_that_may_yet_end_with_a_purged_tag() {
-    let join = async |(method, request), trailer: &str| {
-        let rig = Rig::with(patient()).await;
-        let (first, mut origin) = (rig.stream("/"), rig.asked().await);
-        origin.start(200, "Cache-Control: max-age=3600\nETag: \"old\"\nTransfer-Encoding: chunked").await;
-        let _first = first.await.unwrap();
-        rig.purge(tag("late"), false);
-        let joiner = rig.send(method, "/", request);
-        until(|| rig.metric("cache_hits") == 1).await;
-        // However long the body takes, no second fetch displaces it.
-        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-        assert_eq!(rig.metric("origin_requests"), 1);
-        origin.write(&format!("0\r\n{trailer}\r\n")).await;
-        answer_all(&rig, vec![joiner], 200, "ETag: \"new\"").await[0].header("etag").to_owned()
-    };
-    for request in [("GET", "If-None-Match: \"old\""), ("HEAD", "")] {
-        let purged = "Surrogate-Key: late\r\n";
-        let got = tokio::join!(join(request, purged), join(request, ""));
-        assert_eq!(<[_; 2]>::from(got), ["\"new\"", "\"old\""], "{request:?}");
-    }
 }
