@@ -57,6 +57,8 @@ pub(super) struct Framer {
     written_off: Position,
     unsaved: VecDeque<Unsaved>,
     unsaved_purges: usize,
+    /// How many of the last requests in `unsaved` have yet to be returned by [`Self::take_placed`].
+    newly_placed: usize,
 }
 
 impl Framer {
@@ -85,6 +87,7 @@ impl Framer {
             written_off: opening,
             unsaved: VecDeque::new(),
             unsaved_purges: 0,
+            newly_placed: 0,
         };
         let sweep = Purge::SWEEP.to_bytes();
         framer.seal(now, skipped, own.proof.end().map(|end| end.link), if sweeps { &sweep } else { &[] });
@@ -144,6 +147,12 @@ impl Framer {
         );
         self.unsaved.push_back(Unsaved { ticket, id, purges, deadline: now + SAVE_TIMEOUT });
         self.unsaved_purges += purges;
+        self.newly_placed += 1;
+    }
+
+    pub fn take_placed(&mut self) -> impl Iterator<Item = (u64, PurgeId)> {
+        let first = self.unsaved.len().saturating_sub(std::mem::take(&mut self.newly_placed));
+        self.unsaved.range(first..).map(|request| (request.ticket, request.id))
     }
 
     /// Whether the frame at `position` is surely saved, or may have been covered by an empty one. `None` while it waits.

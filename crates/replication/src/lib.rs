@@ -33,6 +33,7 @@ mod owed;
 mod patience;
 mod peer_status;
 mod pending;
+mod placed;
 mod quorum;
 mod recall;
 mod recovery_guard;

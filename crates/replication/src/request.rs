@@ -43,6 +43,8 @@ pub enum Refusal {
     NoMajority,
     #[error("this intake has too many unsaved purges")]
     Overloaded,
+    #[error("no other intake has saved this request's record in time")]
+    NoWitness,
     #[error("this intake's disk has failed or is full")]
     DiskFailed,
     #[error("a request holds from 1 to {} purges", MAX_REQUEST_PURGES)]
