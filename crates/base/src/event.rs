@@ -196,6 +196,8 @@ pub enum IntakeState {
     Unlisted,
     /// Until a restart, or if the disk is only full, until there is room.
     DiskFailed,
+    /// Rival intakes have chosen other voters apart from these, and an operator has yet to say which are the network's.
+    Contested,
 }
 
 #[cfg(test)]

@@ -579,6 +579,10 @@ fn explain(status: &IntakeStatus) {
             "refusing purges and not voting: other intakes have begun a new network on empty disks, and this data \
              folder is from before that. Stop this intake, and empty the folder before it starts again"
         ),
+        IntakeState::Contested => tracing::error!(
+            "refusing purges and leases: rival intakes have gone on apart from these, as after a false give-up. \
+             Compare `larkspur intakes list` on both sides, and run `larkspur intakes give-up` on the one to keep"
+        ),
         IntakeState::Unlisted => tracing::warn!(
             "refusing purges: the network has no intake with this `city` and `index`, or none has answered yet. \
              See `larkspur intakes list`. After a restore, start an edge, or list every intake in each config and take \

@@ -18,6 +18,8 @@ use crate::peer_clocks::PeerClocks;
 pub struct Steward {
     /// An operator's, and when it lapses unless it is repeated.
     wish: Option<(RosterChange, Time)>,
+    /// A rival roster that the next is to supersede.
+    pub defeated: Option<Roster>,
     /// The `since` of the present voters, and when a majority of them was first seen to have caught up. No
     /// confirmation by earlier voters began after that.
     caught_up: Option<(u64, Time)>,
@@ -87,7 +89,10 @@ impl Steward {
         let chores = roster.with_indexes().filter_map(|(index, member)| {
             Some(roster.with(index, chore(now, index, member, config, quorum, &address_of)?))
         });
-        self.wanted = wished.into_iter().chain(chores).find(is_allowed);
+        self.defeated.take_if(|rival| !rival.is_rival_of(roster));
+        // The same intakes vote after that, so it need not wait.
+        let superseding = self.defeated.as_ref().map(|rival| roster.superseding(rival));
+        self.wanted = superseding.or_else(|| wished.into_iter().chain(chores).find(is_allowed));
         self.wish.take_if(|_| is_over);
     }
 }

@@ -251,7 +251,7 @@ impl Recovered {
                 }
                 LogRecord::Roster(roster) => {
                     let known = &mut self.stored.marks.roster;
-                    if known.as_ref().is_none_or(|known| known.version < roster.version) {
+                    if known.as_ref().is_none_or(|known| known.precedes(&roster)) {
                         *known = Some(roster.into());
                     }
                 }

@@ -42,6 +42,7 @@ pub(crate) struct Node {
     pub is_outside: bool,
     seats: Seats,
     roster_proof: RosterProof,
+    rival: Option<roster::RivalRoster>,
     /// What an earlier process of this edge could show, until this one is in a network.
     pub remembered: Option<(NetworkId, RosterProof)>,
     /// Present from when it has taken a roster until the edge or intake has followed: the indexes with new addresses.
@@ -74,6 +75,7 @@ impl Node {
             is_outside: false,
             seats: Seats::new(&config.intakes),
             roster_proof: RosterProof::default(),
+            rival: None,
             remembered: None,
             moved_intakes: None,
             arrivals: Vec::new(),
@@ -109,7 +111,7 @@ impl Node {
         if matches!(message.body, Body::Introduction(_)) {
             self.introduce(now, message.from, &message.body, network);
         }
-        self.compare_rosters(&message, network);
+        self.compare_rosters(now, &message, network);
         self.check_seat(&mut message, network);
         Some(Decoded::Own(message))
     }
@@ -239,7 +241,7 @@ impl Node {
             digest: self.streams.digest(now),
             table: self.table.offered(),
             table_voucher: None,
-            roster: self.roster_proof.rank(),
+            roster: self.roster_proof.label(),
             subscribe: None,
             profile: None,
             wants_peers: false,

@@ -135,6 +135,18 @@ impl Replication {
         outbox.network = own;
     }
 
+    pub fn set_contested(&mut self, is_contested: bool) {
+        self.quorum.is_contested = is_contested;
+    }
+
+    /// Opens another epoch with a sweep, and casts no vote until a majority has saved that.
+    pub fn sweep(&mut self) {
+        self.quorum.owes_sweep = true;
+        if self.is_recovered() {
+            self.quorum.give_way(self.quorum.epoch());
+        }
+    }
+
     /// Whether a proof of this network would tell it anything.
     pub fn is_later(&self, network: NetworkId) -> bool {
         let is_free = self.is_outside() && self.birth.suits_table(network);

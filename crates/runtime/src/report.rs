@@ -57,6 +57,7 @@ impl CoreReport {
                 IntakeState::NoMajority => Some("out of touch with a majority of intakes"),
                 IntakeState::Replaced => Some("another process has taken this intake's place"),
                 IntakeState::Outlived => Some("its data folder is from before the network was restored"),
+                IntakeState::Contested => Some("rival intakes have gone on apart from these"),
                 IntakeState::Unlisted => Some("it is not among the network's intakes"),
                 IntakeState::DiskFailed => Some("its disk has failed or is full"),
             },

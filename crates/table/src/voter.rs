@@ -182,7 +182,7 @@ impl Voter {
         // Each version is chosen by the voters that the one before it has.
         let knows_voters = |replica: &Replica| {
             voting.voters == voting.roster.voters()
-                && replica.roster().is_none_or(|chosen| chosen.version <= voting.roster.version)
+                && replica.roster().is_none_or(|chosen| !voting.roster.precedes(chosen))
         };
         if !knows_voters(replica) {
             return None;

@@ -3,10 +3,14 @@
 //! A network begins with the roster in its configs. Each later one is chosen as a version of the table of publishers.
 //! `larkspur_lease::Steward` decides what to propose and when, and a [`SignedRoster`] lets any node pass on the result.
 //!
-//! Invariant: a roster differs from the one before by one voter at most, so that their majorities meet.
+//! Invariants:
+//!
+//! 1. A roster differs from the one before by one voter at most, so that their majorities meet.
+//! 2. A node takes other voters only if they descend from its own.
 
+mod ancestry;
+mod encoding;
 mod signed;
-
 mod voters;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -14,6 +18,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use larkspur_types::position::{MAX_INTAKES, PerIntake};
 use serde::{Deserialize, Serialize};
 
+use ancestry::{Ancestry, Generation};
 pub use signed::{RosterProof, SignedRoster};
 pub use voters::Voters;
 
@@ -38,6 +43,8 @@ pub struct Member {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+// The derived form is for JSON, and `encoding` calls it.
+#[serde(remote = "Self")]
 pub struct Roster {
     /// The version of the table that made it. Zero if it is from a config.
     pub version: u64,
@@ -47,6 +54,11 @@ pub struct Roster {
     origin: u32,
     /// By index. The list never shrinks, since an index is also the number of a stream.
     pub members: PerIntake<Member>,
+    /// By index, the low bits of the version that last added the member. The list ends at the last that was added.
+    #[serde(default)]
+    added: PerIntake<u32>,
+    #[serde(default)]
+    ancestry: Ancestry,
 }
 
 /// What an operator can ask for.
@@ -77,7 +89,7 @@ impl Roster {
         let voter = |(city, address)| Member { city, address, standing: Standing::Voting };
         let members: PerIntake<Member> = intakes.into_iter().map(voter).collect();
         let cities = Vec::from_iter(members.iter().map(|member| member.city.as_str()));
-        Self { version: 0, voters_since: 0, origin: crc32fast::hash(cities.join("\n").as_bytes()), members }
+        Self { origin: crc32fast::hash(cities.join("\n").as_bytes()), members, ..Self::default() }
     }
 
     /// For an intake that was added later, and knows only its own index. With no voters it can do nothing but wait
@@ -85,7 +97,7 @@ impl Roster {
     pub fn unknown(index: u8) -> Self {
         let address = (Ipv4Addr::UNSPECIFIED, 0).into();
         let nobody = |_| Member { city: String::new(), address, standing: Standing::Removed };
-        Self { version: 0, voters_since: 0, origin: 0, members: (0..=index).map(nobody).collect() }
+        Self { members: (0..=index).map(nobody).collect(), ..Self::default() }
     }
 
     pub fn is_unknown(&self) -> bool {
@@ -122,6 +134,46 @@ impl Roster {
     /// The standing of a process that has this index and is in this city.
     pub fn standing_of(&self, index: u8, city: &str) -> Standing {
         self.find(city).filter(|&(found, _)| found == index).map_or(Standing::Removed, |(_, it)| it.standing)
+    }
+
+    /// Changes whenever the index is added again, and so tells a member from its successor. A replacement keeps it.
+    pub fn added_at(&self, index: u8) -> u32 {
+        self.added.get(usize::from(index)).copied().unwrap_or(0)
+    }
+
+    fn generation(&self) -> Generation<'_> {
+        Generation { since: self.voters_since, ancestry: &self.ancestry }
+    }
+
+    /// Whether `other` has descended from these voters, or has the same voters and a later version.
+    pub fn precedes(&self, other: &Self) -> bool {
+        let (own, theirs) = (self.generation(), other.generation());
+        if own.is(theirs) { self.version < other.version } else { theirs.descends_from(own) }
+    }
+
+    /// Whether a node with this roster takes that one. No node can forget a stream, so it takes no shorter list.
+    pub fn yields_to(&self, other: &Self) -> bool {
+        self.precedes(other) && self.members.len() <= other.members.len()
+    }
+
+    /// Whether they were chosen on two sides of a fork, so that neither side's nodes take the other's.
+    pub fn is_rival_of(&self, other: &Self) -> bool {
+        let is_alike = self.generation().is(other.generation())
+            && (self.version, self.members.len()) == (other.version, other.members.len());
+        self.version.min(other.version) > 0 && !(is_alike || self.yields_to(other) || other.yields_to(self))
+    }
+
+    /// This roster with the same intakes, in a form to which that rival yields once it is [numbered](Self::numbered).
+    pub fn superseding(&self, rival: &Self) -> Self {
+        let mut next = self.clone();
+        let further = rival.members.iter().skip(self.members.len());
+        next.members.extend(further.map(|member| Member { standing: Standing::Removed, ..member.clone() }));
+        if !rival.precedes(self) {
+            next.ancestry.include(rival.generation());
+            // This makes `numbered` begin a generation, though the voters stay.
+            next.voters_since = u64::MAX;
+        }
+        next
     }
 
     /// The roster with that change. It is equal to this one if that is made already.
@@ -172,8 +224,15 @@ impl Roster {
         let changed_voters = self.voters().differences(previous.voters());
         assert!(changed_voters <= 1 && version > previous.version, "a roster does not follow the one before");
         self.version = version;
-        if changed_voters > 0 {
+        let is_added = |&index: &u8| self.has(index) && !previous.has(index);
+        if let Some(index) = (0..self.members.len() as u8).find(is_added).map(usize::from) {
+            self.added.extend((self.added.len()..=index).map(|_| 0));
+            self.added[index] = version as u32;
+        }
+        if self.voters() != previous.voters() {
             self.voters_since = version;
+            let bytes = postcard::to_stdvec(&self).expect("a Vec takes any write");
+            self.ancestry.begin_generation(previous.generation(), crc32fast::hash(&bytes).to_le_bytes());
         }
         self
     }
@@ -202,6 +261,42 @@ mod tests {
         assert_eq!(add(&grown, "Oslo", 7), Ok(grown.clone()));
         for (city, port) in [("OSLO", 8), ("oslo", 1), ("dakar", 7)] {
             assert_eq!(add(&grown, city, port), Err(RosterRefusal::Taken("oslo".into(), address(7))));
+        }
+    }
+
+    #[test]
+    fn a_roster_of_an_earlier_release_keeps_its_bytes_and_precedes_what_follows_it() {
+        let members = of(3).members;
+        let stored =
+            |version: u64| postcard::to_stdvec(&(version, version, u32::MAX, &members, "rest")).unwrap();
+        let [older, newer] = [4, 9].map(|version| {
+            let bytes = stored(version);
+            let (roster, rest) = postcard::take_from_bytes::<Roster>(&bytes).unwrap();
+            assert_eq!([&postcard::to_stdvec(&roster).unwrap(), rest].concat(), bytes);
+            roster
+        });
+        assert_eq!((older.version, older.origin, &older.members), (4, u32::MAX, &members));
+        let shrink = |roster: &Roster, version| {
+            roster.after(&RosterChange::Remove { city: "city-1".into() }).unwrap().numbered(roster, version)
+        };
+        let (next, rival) = (shrink(&newer, 10), shrink(&older, 1 << 30));
+        assert!(older.yields_to(&newer) && older.yields_to(&next) && newer.yields_to(&next));
+        assert!(rival.is_rival_of(&newer) && rival.is_rival_of(&next));
+        assert!(newer.yields_to(&rival.superseding(&newer).numbered(&rival, 1 << 31)));
+        let grown = add(&next, "oslo", 7).unwrap().numbered(&next, 11);
+        assert_eq!([0, 3].map(|index| grown.added_at(index)), [0, 11]);
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&grown).unwrap()), Ok(grown));
+    }
+
+    #[test]
+    fn a_node_follows_its_own_intakes_after_any_number_of_changes() {
+        let mut rosters = vec![of(3)];
+        for version in 1..3 * ancestry::NAMED_GENERATIONS as u64 {
+            let last = rosters.last().unwrap();
+            let standing = [Standing::Voting, Standing::Leaving][version as usize % 2];
+            let next = last.with(2, Member { standing, ..last.members[2].clone() }).numbered(last, version);
+            assert!(rosters.iter().all(|earlier| earlier.yields_to(&next) && !next.precedes(earlier)));
+            rosters.push(next);
         }
     }
 

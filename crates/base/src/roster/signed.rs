@@ -36,14 +36,19 @@ impl RosterProof {
         Self(signature.map(|signature| Box::new(SignedRoster { roster: roster.clone(), signature })))
     }
 
-    /// Former voters that give up the rest make rosters with high versions, so later voters count first.
-    pub fn yields_to(&self, other: &Roster) -> bool {
-        let age = |roster: &Roster| (roster.voters_since, roster.version);
-        self.0.as_ref().is_none_or(|signed| age(&signed.roster) < age(other))
+    pub fn roster(&self) -> Option<&Roster> {
+        self.0.as_ref().map(|signed| &signed.roster)
     }
 
-    /// Nodes whose ranks differ show each other their rosters.
-    pub fn rank(&self) -> u64 {
-        self.0.as_ref().map_or(0, |signed| signed.roster.version.saturating_add(1))
+    pub fn precedes(&self, other: &Roster) -> bool {
+        self.roster().is_none_or(|own| own.precedes(other))
+    }
+
+    /// Nodes whose labels differ show each other their rosters. Rivals can have one version, so it has more than that.
+    pub fn label(&self) -> u64 {
+        self.roster().map_or(0, |roster| {
+            let [low, high, ..] = roster.generation().name().unwrap_or_default();
+            (roster.version << u16::BITS | u64::from(u16::from_le_bytes([low, high]))).saturating_add(1)
+        })
     }
 }

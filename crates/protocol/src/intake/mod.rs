@@ -151,6 +151,7 @@ impl Intake {
     /// intake and the majority that it hears then go on whatever their disks are, and the table takes changes again.
     pub fn trust_disks(&mut self) {
         self.replication.trust_disks();
+        self.defeat_rival();
         // Nobody waits for the answers, so the number need not be new.
         self.take_word(self.next_tick, 0, larkspur_wire::OperatorsWord::FilesAreCurrent);
     }

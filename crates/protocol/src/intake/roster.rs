@@ -50,6 +50,24 @@ impl Intake {
         larkspur_lease::Steward::check(now, change, self.node.cx.roster(), self.replication.quorum())
     }
 
+    /// Stops the intake while a rival roster contests its own. A rival that is only longer needs no operator.
+    pub(super) fn review_rival(&mut self) {
+        let is_contested = self.node.is_contested();
+        self.replication.set_contested(is_contested);
+        if !is_contested && self.table.steward.defeated.is_none() {
+            self.table.steward.defeated = self.node.rival_roster().cloned();
+        }
+    }
+
+    /// Takes an operator's word that these intakes are the network's. A sweep stands in for the rivals' purges, which
+    /// they hand over only if they run.
+    pub(super) fn defeat_rival(&mut self) {
+        if self.node.is_contested() && self.table.steward.defeated.as_ref() != self.node.rival_roster() {
+            self.table.steward.defeated = self.node.rival_roster().cloned();
+            self.replication.sweep();
+        }
+    }
+
     /// Takes up a roster that its table has chosen, and signs the one that it has once that is more than a config.
     pub(super) fn vouch_for_roster(&mut self, now: Time, network: &mut impl Network) {
         if self.replication.is_outside() {
@@ -95,6 +113,7 @@ impl Intake {
 
     pub(super) fn follow_roster(&mut self, now: Time, network: &mut impl Network) {
         self.replication.show_fences(&mut self.node.streams);
+        self.review_rival();
         let Some(moved) = self.node.follow_roster(now) else { return };
         self.overlay.follow_roster(now, self.node.cx.config(), &moved);
         self.replication.follow_roster(self.node.cx.config());

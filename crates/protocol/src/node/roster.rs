@@ -1,12 +1,22 @@
 //! Brings nodes to the newest roster. One that is taken is passed down the push, and every ask says which its sender has.
+//!
+//! A node that meets a *rival* roster, which was chosen on another side of a fork, tells both sides' intakes.
 
 use std::net::SocketAddr;
 
-use larkspur_base::{Event, Network, Roster, RosterProof, SignedRoster};
+use larkspur_base::timing::HOUSEKEEPING_INTERVAL;
+use larkspur_base::{Event, Network, NetworkId, Roster, RosterProof, SignedRoster};
 use larkspur_types::Time;
 use larkspur_wire::{Body, Message};
 
 use super::Node;
+
+pub(super) struct RivalRoster {
+    proof: RosterProof,
+    network: NetworkId,
+    /// The intakes are told no more often, since each that is told tells the others.
+    next_told: Time,
+}
 
 impl Node {
     pub fn signed_roster(&self) -> Option<&SignedRoster> {
@@ -18,12 +28,13 @@ impl Node {
     }
 
     /// A node that is behind shows what it has too, and is answered with the newer.
-    pub(super) fn compare_rosters(&mut self, message: &Message, network: &mut impl Network) {
+    pub(super) fn compare_rosters(&mut self, now: Time, message: &Message, network: &mut impl Network) {
         let shows_own = match &message.body {
-            Body::Ask(ask) => ask.roster != self.roster_proof.rank(),
+            Body::Ask(ask) => ask.roster != self.roster_proof.label(),
             Body::Roster(shown) => {
                 self.learn_roster(shown);
-                shown.rank() < self.roster_proof.rank()
+                self.meet_rival(now, shown, network);
+                self.roster_proof.roster().is_some_and(|own| shown.precedes(own))
             }
             _ => false,
         };
@@ -32,9 +43,46 @@ impl Node {
         }
     }
 
+    /// The roster of another side of a fork, until one of the two has superseded the other.
+    pub fn rival_roster(&self) -> Option<&Roster> {
+        let rival = self.rival.as_ref().filter(|rival| rival.network == self.network())?;
+        rival.proof.roster().filter(|roster| self.is_rival(roster))
+    }
+
+    /// Whether only an operator can say if these intakes or their rivals are the network's.
+    pub fn is_contested(&self) -> bool {
+        self.rival_roster().is_some_and(|rival| !rival.precedes(self.cx.roster()))
+    }
+
+    fn is_rival(&self, roster: &Roster) -> bool {
+        self.roster_proof.roster().is_some_and(|own| own.is_rival_of(roster))
+    }
+
+    fn meet_rival(&mut self, now: Time, shown: &RosterProof, network: &mut impl Network) {
+        let Some(roster) = shown.roster().filter(|roster| self.is_rival(roster)) else { return };
+        let is_due = self.rival.as_ref().is_none_or(|rival| rival.next_told <= now);
+        // An earlier roster of a rival must not hide the one that contests.
+        let would_hide = self.is_contested() && roster.precedes(self.cx.roster());
+        if !is_due || would_hide || self.check_roster(self.network(), shown).is_none() {
+            return;
+        }
+        self.rival = Some(RivalRoster {
+            proof: shown.clone(),
+            network: self.network(),
+            next_told: now + HOUSEKEEPING_INTERVAL,
+        });
+        let own_address = self.cx.address();
+        let intakes_of = |roster: &Roster| {
+            let present = roster.with_indexes().filter(|&(index, _)| roster.has(index));
+            Vec::from_iter(present.map(|(_, member)| member.address).filter(|&it| it != own_address))
+        };
+        self.show_roster(&intakes_of(roster), network);
+        network.send(&intakes_of(self.cx.roster()), self.cx.outbox.encode(&Body::Roster(shown.clone()), &[]));
+    }
+
     /// An intake whose config lists the voters takes no other's config for its own, and no node can forget a stream.
     pub fn learn_roster(&mut self, shown: &RosterProof) {
-        let Some(signed) = shown.0.as_ref().filter(|it| self.roster_proof.yields_to(&it.roster)) else {
+        let Some(signed) = shown.0.as_ref().filter(|it| self.roster_proof.precedes(&it.roster)) else {
             return;
         };
         let is_founder = self.cx.intake_keys().is_some() && !self.cx.roster().is_unknown();
@@ -52,7 +100,7 @@ impl Node {
 
     /// For an intake, with a roster that was chosen, or with its first once it has recovered under that.
     pub fn vouch_for_roster(&mut self, roster: &Roster) {
-        if self.roster_proof.yields_to(roster) && roster.members.len() >= self.cx.roster().members.len() {
+        if self.roster_proof.precedes(roster) && roster.members.len() >= self.cx.roster().members.len() {
             self.take_roster(roster, RosterProof::of(roster, self.network(), &self.cx.config().credentials));
         }
     }

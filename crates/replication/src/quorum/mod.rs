@@ -131,6 +131,8 @@ pub struct Quorum {
     is_sweeping: bool,
     /// Its next epoch opens with a sweep, whatever it recovers on. It is stored with the fences.
     pub owes_sweep: bool,
+    /// Rival intakes have gone on apart, so no majority of these proves that it has every purge and revocation.
+    pub is_contested: bool,
     synced: Positions,
     synced_table: Registers,
     peers: Vec<IntakePeer>,
@@ -164,6 +166,7 @@ impl Quorum {
             trusted: [None; _],
             is_sweeping: false,
             owes_sweep: false,
+            is_contested: false,
             synced,
             synced_table,
         }

@@ -105,7 +105,8 @@ impl Quorum {
         };
         let as_of = self.reached_by_majority(now, answers().map(|(asked, _)| asked))?;
         let versions = answers().filter(|&(asked, _)| asked >= as_of).map(|(_, version)| version);
-        Some((as_of, versions.fold(self.synced_version(), u64::max)))
+        // Every lease rests on one for the table, so this ends them all.
+        (!self.is_contested).then(|| (as_of, versions.fold(self.synced_version(), u64::max)))
     }
 
     /// How far a majority has synced each stream. A request is acknowledged once its frames are within this.
