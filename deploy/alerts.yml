@@ -60,7 +60,7 @@ groups:
           summary: "A cache in {{ $labels.city }} ignores purges, so no receipt is done; an intake's page names it"
           runbook: docs/operators/alerts.md#servers
       - alert: LarkspurCacheDown
-        expr: max by (city) (larkspur_city_cache_down_servers) > 0
+        expr: max by (city) (larkspur_city_cache_down_servers + larkspur_city_cache_unseen_servers) > 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -95,7 +95,7 @@ groups:
           summary: "{{ $labels.city }} loses over a quarter of its datagrams, so purges are late there"
           runbook: docs/operators/alerts.md#speed
       - alert: LarkspurEdgeUnconfirmed
-        expr: larkspur_ready == 0 and larkspur_cache_down + larkspur_cache_unguarded + larkspur_draining == 0
+        expr: larkspur_ready == 0 and larkspur_cache_down + larkspur_cache_unseen + larkspur_cache_unguarded + larkspur_draining == 0
         for: 30s
         labels: { severity: ticket }
         annotations:

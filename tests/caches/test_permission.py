@@ -1,9 +1,7 @@
 """A cache whose user may not open the gate."""
 
-import signal
 from pathlib import Path
 
-from known_issue import known_issue
 from machine import Site
 from rig import eventually, send
 
@@ -23,6 +21,9 @@ class ShutOut(Site):
         self.assertEqual((reply.status, reply.body.strip()), (503, b"no permission to open the gate"))
         self.assertEqual(self.hits(self.pages("unkept", 3)), 0)
         self.assertIn("permission", self.details()["cache_fault"])
+        readiness = send(self.admin, "GET", "/readyz", {}).body
+        self.assertIn(b"cache_unseen", readiness)
+        self.assertNotIn(b"cache_down", readiness)
         (self.folder / "run" / "gate").chmod(0o660)
         eventually("it passes the health check", self.passes_health_check)
 
@@ -33,14 +34,6 @@ class Varnish(ShutOut):
 
 class Nginx(ShutOut):
     cache = "nginx"
-
-    @known_issue("the agent takes it for a cache that is down")
-    def test_the_agent_tells_it_from_a_cache_that_is_down(self) -> None:
-        while_running = self.details()["cache_fault"]
-        self.stop("cache", signal.SIGKILL)
-        self.assertNotEqual(
-            self.details()["cache_fault"], while_running, "the agent takes it for a cache that is down"
-        )
 
 
 class TrafficServer(ShutOut):

@@ -81,9 +81,25 @@ class CacheWatch(Site):
         self.boot_without_cache()
         eventually("it counts as barred", lambda: self.receipt()["servers"]["barred"])
         self.assertTrue(self.receipt(20)["done"])
-        self.assertIn(b"cache_down", send(self.admin, "GET", "/readyz", {}).body)
+        self.assertIn(b"cache_unseen", send(self.admin, "GET", "/readyz", {}).body)
         self.start_cache()
         eventually("it passes the health check", self.passes_health_check)
+
+    def test_a_socket_that_nothing_serves_is_never_called_unguarded(self) -> None:
+        """The machine may end at any moment, and the agent's last word must not hold receipts for ever."""
+        self.await_caches(1)
+        self.stop("cache", signal.SIGKILL)
+        eventually("it is down", lambda: b"cache_down" in send(self.admin, "GET", "/readyz", {}).body)
+        # As a manager keeps it while its cache stops.
+        with socket.create_server(("127.0.0.1", self.port)):
+            words = []
+
+            def is_down() -> bool:
+                words.append(send(self.admin, "GET", "/readyz", {}).body)
+                return b"cache_down" in words[-1] and any(b"cache_down" not in word for word in words)
+
+            eventually("the agent finds the socket idle", is_down)
+        self.assertEqual([word for word in words if b"cache_unguarded" in word], [])
 
     def test_only_the_health_check_stops_a_program_that_takes_the_readers_on_another_port(self) -> None:
         """The guarantees assume such a check, since the agent cannot tell this from a dead cache."""

@@ -1,6 +1,6 @@
 //! What an agent knows of the cache beside it.
 
-pub const NEVER_SEEN: &str = "no cache with the module has opened the gate yet (if one runs, its /readyz says whether it lacks permission)";
+use larkspur_protocol::Symptom;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum CacheState {
@@ -8,7 +8,21 @@ pub enum CacheState {
     Down,
     /// The cache runs without consulting the gate, for this reason.
     Unguarded(String),
-    /// No cache has attended yet, which counts as down.
+    /// Nobody vouches for a socket where a cache listened, and nothing is known to serve there.
+    Suspect,
+    /// No cache has attended yet.
     #[default]
     NeverSeen,
+}
+
+impl CacheState {
+    pub fn symptom(&self) -> Option<Symptom> {
+        match self {
+            Self::Guarded => None,
+            Self::Down => Some(Symptom::CacheDown),
+            Self::Unguarded(_) => Some(Symptom::CacheUnguarded),
+            Self::Suspect => Some(Symptom::CacheSuspect),
+            Self::NeverSeen => Some(Symptom::CacheUnseen),
+        }
+    }
 }

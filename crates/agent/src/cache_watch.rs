@@ -5,6 +5,9 @@
 //! removes one, since a cache that has moved looks like one that is down beside a new one. Any socket at such an address
 //! is unguarded, unless a cache vouches for it now or nothing has taken its connections since one did. A cache that has
 //! never attended, or listens elsewhere, is left to the load balancer's health check.
+//!
+//! A cache that stops or starts leaves such a socket for a moment. So until something is seen to take its connections, and
+//! for a second at most, it is only *suspect*. Receipts wait for that too, but not beyond the lease if the agent dies.
 
 mod paused;
 
@@ -18,7 +21,7 @@ use std::{io, thread};
 use larkspur_shm::{Attendance, SocketGuard};
 
 use crate::cache_state::CacheState;
-use crate::knock::Knock;
+use crate::knock::{IDLE_AFTER, Knock};
 use crate::list_file::ListFile;
 use crate::listeners::{self, Listener};
 use crate::place::ListenAddress;
@@ -47,6 +50,8 @@ pub struct CacheWatch {
     sources: BTreeMap<u64, SocketAddr>,
     sources_file: ListFile,
     last_look: Option<Instant>,
+    /// Since when there has been a socket that is neither vouched for nor idle.
+    suspected_since: Option<Instant>,
 }
 
 impl CacheWatch {
@@ -67,6 +72,7 @@ impl CacheWatch {
             sources: sources_file.read().lines().filter_map(parse_source).collect(),
             sources_file,
             last_look: None,
+            suspected_since: None,
         };
         watch.update();
         let run = move || {
@@ -118,7 +124,10 @@ impl CacheWatch {
 
     fn look(&mut self) -> io::Result<CacheState> {
         let guards = self.refresh()?;
-        let impostor = self.find_impostor(&guards);
+        // Measured before the knocks are, so that a socket is found idle before its time is up.
+        let is_overdue = self.suspected_since.is_some_and(|since| since.elapsed() > IDLE_AFTER);
+        let (impostor, has_served) = self.find_impostor(&guards);
+        self.suspected_since = impostor.as_ref().map(|_| self.suspected_since.unwrap_or_else(Instant::now));
         self.save_sources();
         let writer = self.gate.writer.lock();
         // Readers hang at a socket that is frozen or idle, whatever another cache does.
@@ -126,6 +135,7 @@ impl CacheWatch {
             writer.is_cache_frozen() || guards.contains(&SocketGuard::Frozen) || !self.knocks.is_empty();
         Ok(match (writer.attendance(), impostor) {
             (Attendance::Unguarded(reason), _) => CacheState::Unguarded(reason),
+            (_, Some(_)) if !has_served && !is_overdue => CacheState::Suspect,
             (_, Some(place)) => CacheState::Unguarded(format!(
                 "something listens at {place}, where a cache did, and does not consult the gate \
                  (if that is no cache, delete its line from {} and restart the agent)",
@@ -146,7 +156,8 @@ impl CacheWatch {
         }
     }
 
-    fn find_impostor(&mut self, guards: &[SocketGuard]) -> Option<ListenAddress> {
+    /// Also returns whether any is known to have served.
+    fn find_impostor(&mut self, guards: &[SocketGuard]) -> (Option<ListenAddress>, bool) {
         let guarded = self.guarded_places(guards);
         let is_suspect = |found: &ListenAddress| {
             self.places.contains(found) || self.places.difference(&guarded).any(|place| found.overlaps(place))
@@ -157,7 +168,7 @@ impl CacheWatch {
                 suspects.entry(&listener.place).or_default().push(listener);
             }
         }
-        let (mut earlier, mut impostor) = (std::mem::take(&mut self.knocks), None);
+        let (mut earlier, mut impostor, mut has_served) = (std::mem::take(&mut self.knocks), None, false);
         let (now, was_idle) = (Instant::now(), std::mem::take(&mut self.idle));
         let has_watched = self.last_look.replace(now).is_some_and(|last| now - last < LONGEST_GAP);
         for (place, sockets) in suspects {
@@ -171,6 +182,8 @@ impl CacheWatch {
                     None => Knock::Answered,
                 }
             });
+            // A socket that closes seems to answer too, so an answer counts only if the next look still finds the socket.
+            has_served |= matches!(knock, Knock::Answered);
             let mut is_idle = knock.finds_idle(place, &sockets);
             // It may have served readers and been paused before the knock. If the agent cannot tell, receipts wait.
             if is_idle && !was_idle.contains(&inode) && paused::may_hold(inode).unwrap_or(true) {
@@ -183,7 +196,7 @@ impl CacheWatch {
             }
             self.knocks.insert(inode, knock);
         }
-        impostor
+        (impostor, has_served)
     }
 }
 

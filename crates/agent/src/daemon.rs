@@ -210,9 +210,10 @@ async fn deletion(gate: &Path) {
 async fn lasting_fault(gate: &SharedGateOwner) -> Option<String> {
     let began = Instant::now();
     loop {
-        let CacheState::Unguarded(reason) = gate.cache.lock().clone() else { return None };
-        if began.elapsed() > CACHE_STOPS_WITHIN {
-            return Some(reason);
+        match gate.cache.lock().clone() {
+            CacheState::Unguarded(reason) if began.elapsed() > CACHE_STOPS_WITHIN => return Some(reason),
+            CacheState::Unguarded(_) | CacheState::Suspect => {}
+            _ => return None,
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }

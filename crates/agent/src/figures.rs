@@ -3,7 +3,6 @@
 use std::fmt;
 use std::sync::Arc;
 
-use larkspur_protocol::Symptom;
 use larkspur_runtime::boot_time;
 use larkspur_service::Admin;
 use parking_lot::Mutex;
@@ -12,7 +11,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
-use crate::cache_state::{CacheState, NEVER_SEEN};
+use crate::cache_state::CacheState;
 use crate::checkpoints::Saving;
 use crate::shared::SharedGateOwner;
 
@@ -35,10 +34,8 @@ impl Figures {
         let details = move || {
             let (usage, saving) = (self.gate.writer.lock().usage(), self.saving.lock().clone());
             let cache_fault = match self.gate.cache.lock().clone() {
-                CacheState::Guarded => None,
                 CacheState::Unguarded(reason) => Some(reason),
-                CacheState::NeverSeen => Some(NEVER_SEEN.into()),
-                CacheState::Down => Some(Symptom::CacheDown.meaning().into()),
+                state => state.symptom().map(|symptom| symptom.meaning().into()),
             };
             serde_json::json!({
                 "gate_bytes": usage.tables.bytes,

@@ -14,7 +14,7 @@ use crate::place::ListenAddress;
 /// The kernel completes the handshake at once, unless the queue is full.
 const CONNECTS_WITHIN: Duration = Duration::from_millis(20);
 /// A program that is busy may serve the connections that it has for a while, and accept no new one.
-const IDLE_AFTER: Duration = Duration::from_secs(1);
+pub const IDLE_AFTER: Duration = Duration::from_secs(1);
 
 pub enum Knock {
     Due,

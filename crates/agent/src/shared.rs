@@ -137,11 +137,7 @@ impl Sink for SharedGateOwner {
     }
 
     fn cache_symptom(&self) -> Option<Symptom> {
-        match *self.cache.lock() {
-            CacheState::Guarded => None,
-            CacheState::Unguarded(_) => Some(Symptom::CacheUnguarded),
-            CacheState::Down | CacheState::NeverSeen => Some(Symptom::CacheDown),
-        }
+        self.cache.lock().symptom()
     }
 
     fn bookmark(&self) -> Option<Bookmark> {

@@ -81,8 +81,7 @@ impl KnownServer {
 
     /// Whether what its gate has applied is what its readers get.
     fn obeys(&self) -> bool {
-        let is_bypassed = [Symptom::CacheDown, Symptom::CacheUnguarded].map(|it| it.is_in(self.about.health));
-        self.about.is_confirmed && is_bypassed == [false; 2]
+        self.about.is_confirmed && !Symptom::all_in(self.about.health).any(Symptom::stops_service)
     }
 
     fn is_unguarded(&self, now: Time) -> bool {
@@ -98,7 +97,8 @@ impl KnownServer {
             _ if self.holds_receipts => ServerState::CacheUnguarded,
             _ if !self.is_live(now) => ServerState::Down,
             health if Symptom::CacheUnguarded.is_in(health) => ServerState::CacheUnguarded,
-            health if Symptom::CacheDown.is_in(health) => ServerState::CacheDown,
+            health if Symptom::CacheUnseen.is_in(health) => ServerState::CacheUnseen,
+            health if Symptom::all_in(health).any(Symptom::stops_service) => ServerState::CacheDown,
             _ if self.about.is_confirmed => ServerState::Serving,
             _ => ServerState::Unconfirmed,
         }
@@ -482,14 +482,17 @@ impl Fleet {
         self.cities.values().filter(|city| now - city.heard < SERVER_SILENT_AFTER).count()
     }
 
-    /// `done` says whether leases allow it, and may rest on the publisher's own bound.
-    pub fn receipt(&self, now: Time, id: PurgeId, done: bool, receipts: &Receipts) -> Receipt {
+    /// `done` says whether leases allow it, and may rest on the publisher's own bound. An unguarded cache holds the
+    /// receipt only if it `is_open`, since a purge that was done before the hold stays so.
+    pub fn receipt(&self, now: Time, id: PurgeId, done: bool, is_open: bool, receipts: &Receipts) -> Receipt {
         let (is_done_for_all, version) = (id.is_within(&receipts.done().positions), receipts.version_for(id));
         // Servers' words travel more slowly than `done`, which proves that every confirmed one has applied it.
         let has_applied = |server: &&KnownServer| {
             let has_said_so = id.is_within(&server.progress.positions) && server.progress.table >= version;
-            server.obeys() && (has_said_so || is_done_for_all && server.is_live(now))
+            let did_obey = server.obeys() || !is_open && server.is_unguarded(now);
+            did_obey && (has_said_so || is_done_for_all && server.is_live(now))
         };
+        let holds = |server: &&KnownServer| is_open && server.is_unguarded(now);
         let mut receipt = Receipt { done, ..Receipt::default() };
         for (name, city) in &self.cities {
             let servers = city.servers.len() as u32;
@@ -499,11 +502,11 @@ impl Fleet {
             };
             receipt.applied += applied;
             if applied < servers {
-                let is_pending = |server: &&KnownServer| !done || server.is_unguarded(now);
+                let is_pending = |server: &&KnownServer| !done || holds(server);
                 let pending =
                     city.servers.values().filter(|it| !has_applied(it)).filter(is_pending).count() as u32;
                 receipt.pending += pending;
-                for holder in city.servers.values().filter(|it| it.is_unguarded(now)) {
+                for holder in city.servers.values().filter(holds) {
                     receipt.unguarded += 1;
                     receipt.held_by.get_or_insert_with(|| holder.name());
                 }

@@ -171,6 +171,7 @@ pub enum ServerState {
     Unconfirmed,
     CacheDown,
     CacheUnguarded,
+    CacheUnseen,
     /// Silent, which may also mean cut off.
     Down,
 }

@@ -17,14 +17,25 @@ pub enum Symptom {
     BoundMissed = 4,
     /// Copies have lately been fetched again because the gate had no room for the purges since.
     GateShort = 8,
+    /// No cache has opened the gate yet.
+    CacheUnseen = 16,
+    /// The agent cannot yet tell a cache that is stopping or starting from an unguarded one. Its asks claim no purges.
+    CacheSuspect = 32,
 }
 
 impl Symptom {
-    pub const ALL: [Self; 4] = [Self::CacheDown, Self::CacheUnguarded, Self::BoundMissed, Self::GateShort];
+    pub const ALL: [Self; 6] = [
+        Self::CacheDown,
+        Self::CacheUnguarded,
+        Self::CacheUnseen,
+        Self::CacheSuspect,
+        Self::BoundMissed,
+        Self::GateShort,
+    ];
 
     /// Whether the server should be sent no readers.
     pub fn stops_service(self) -> bool {
-        matches!(self, Self::CacheDown | Self::CacheUnguarded)
+        !matches!(self, Self::BoundMissed | Self::GateShort)
     }
 
     pub fn is_in(self, health: u16) -> bool {
@@ -40,6 +51,8 @@ impl Symptom {
         match self {
             Self::CacheDown => "cache_down",
             Self::CacheUnguarded => "cache_unguarded",
+            Self::CacheUnseen => "cache_unseen",
+            Self::CacheSuspect => "cache_suspect",
             Self::BoundMissed => "bound_missed",
             Self::GateShort => "gate_short",
         }
@@ -49,6 +62,10 @@ impl Symptom {
         match self {
             Self::CacheDown => "the cache is down or frozen, or its log says that it cannot open the gate",
             Self::CacheUnguarded => "the cache does not consult the gate, so purges do not reach it",
+            Self::CacheUnseen => {
+                "no cache with the module has opened the gate yet (if one runs, its /readyz says whether it lacks permission)"
+            }
+            Self::CacheSuspect => "the cache is stopping or starting, or has lost its module",
             Self::BoundMissed => "a publisher's own bound is being missed, so its reads go to the origin",
             Self::GateShort => "the gate is short of memory, so old copies are fetched again",
         }

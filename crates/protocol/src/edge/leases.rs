@@ -10,7 +10,7 @@ use larkspur_delivery::courier::{GOODBYES, OpenPoll, OwnProgress, REPEAT_COPIES}
 use larkspur_delivery::{Overlay, courier};
 use larkspur_streams::Start;
 use larkspur_types::Time;
-use larkspur_types::position::Progress;
+use larkspur_types::position::{Position, Progress};
 use larkspur_wire::{
     About, Alias, AskBatch, Body, CarriedAsk, CarriedGrant, Confirmation, Consignment, GrantBatch, Handout,
     LeaseAsk, OriginGrant, PURGES_LATE, PackedAsks, RollCall, ShortAsk, SignedAsk, Symptom, Trail, Wants,
@@ -148,7 +148,7 @@ impl Edge {
         let is_due = |open: &mut OpenPoll| may_be_short || open.deadline <= now;
         let Some(OpenPoll { courier, poll, .. }) = self.schedule.open_poll.take_if(is_due) else { return };
         let about = self.take_about(now);
-        let short = (may_be_short && about.is_none() && self.remarks.echo.is_none())
+        let short = (may_be_short && about.is_none() && self.remarks.echo.is_none() && self.claims_purges())
             .then(|| self.short_ask(now, &poll.call, wants_lease));
         let ask = short.flatten().unwrap_or_else(|| CarriedAsk::Full(self.sign(self.full_ask(now, about))));
         let copies = if poll.is_repeat { REPEAT_COPIES } else { 1 };
@@ -236,13 +236,22 @@ impl Edge {
         }
     }
 
+    /// What the gate has applied says nothing of a cache that may not consult it.
+    fn claims_purges(&self) -> bool {
+        !Symptom::CacheSuspect.is_in(self.remarks.health)
+    }
+
     fn full_ask(&self, now: Time, about: Option<About>) -> LeaseAsk {
+        let mut progress = self.node.progress();
+        if !self.claims_purges() {
+            progress.positions.fill(Position(0));
+        }
         LeaseAsk {
             edge: self.keys().id,
             nonce: self.node.cx.nonce(now),
             network: self.node.network(),
-            progress: self.node.progress(),
-            mark: self.node.lease.is_valid(now).then(|| self.node.streams.mark()),
+            progress,
+            mark: (self.node.lease.is_valid(now) && self.claims_purges()).then(|| self.node.streams.mark()),
             branches: self.node.lease.branches(),
             dated: self.node.lease.dated(),
             wants: self.wants(now),

@@ -26,8 +26,10 @@ impl Fleet {
 
     /// That process has said goodbye. A built-in edge's cache goes with it, but an agent's does not.
     pub(super) fn see_off(&mut self, edge: EdgeId) {
+        let is_without_cache =
+            |health| Symptom::CacheDown.is_in(health) || Symptom::CacheUnseen.is_in(health);
         let may_have_readers =
-            |it: &KnownServer| !it.about.asks_origins && !Symptom::CacheDown.is_in(it.about.health);
+            |it: &KnownServer| !it.about.asks_origins && !is_without_cache(it.about.health);
         if let Some(server) = self.take(edge).filter(may_have_readers) {
             self.absent.insert(edge, (Absence::AgentStopped, server));
         }

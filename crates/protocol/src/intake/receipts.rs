@@ -74,7 +74,7 @@ impl Intake {
             || rerouted_at <= self.routes_done() && !self.unguarded.is_empty() && id.is_within(self.done());
         let applied = &self.in_touch.all;
         let is_connected = id.is_within(&applied.positions) && applied.table >= self.receipts.version_for(id);
-        let mut receipt = self.fleet.receipt(now, id, are_leases_done, &self.receipts);
+        let mut receipt = self.fleet.receipt(now, id, are_leases_done, !is_done, &self.receipts);
         (receipt.done, receipt.connected) = (is_done, is_done || is_connected);
         let repeat = self.replication.repeats.bound(id, self.replication.quorum().synced());
         receipt.is_repeated = is_done && repeat.is_some_and(|bound| done.covers(bound));

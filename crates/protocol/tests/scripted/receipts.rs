@@ -315,6 +315,44 @@ fn an_unguarded_cache_holds_later_receipts_until_it_is_mended() {
 }
 
 #[test]
+fn a_receipt_that_was_done_before_a_hold_counts_nobody_as_pending() {
+    let mut net = Net::new(3);
+    let edge = add_unguarded_cache(&mut net);
+    net[edge].edge_mut().unwrap().set_symptoms([]);
+    net.run(secs(10));
+    let earlier = saved_purge(&mut net);
+    net.run(secs(1));
+    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.run(secs(1));
+    let later = saved_purge(&mut net);
+    let counts = [earlier, later].map(|purge| {
+        let receipt = net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None, 0));
+        (receipt.done, receipt.unguarded, receipt.held_by.is_some())
+    });
+    assert_eq!(counts, [(true, 0, false), (false, 1, true)]);
+    let receipt = net.with_intake(0, |intake, now, _| intake.receipt(now, earlier, None, 0));
+    assert_eq!((receipt.applied, receipt.pending, receipt.lagging.len()), (2, 0, 0));
+}
+
+#[test]
+fn a_suspect_cache_holds_receipts_but_not_beyond_the_lease_of_an_agent_that_dies() {
+    for dies in [false, true] {
+        let mut net = Net::new(3);
+        let [edge, _neighbour] = net.add_city("north");
+        net.run(secs(11));
+        net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheSuspect]);
+        let purge = saved_purge(&mut net);
+        net.run_while(secs(2), |net| is_held(net, purge));
+        if dies {
+            net.crash(edge);
+        } else {
+            net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheDown]);
+        }
+        net.run_until(if dies { secs(10) } else { ms(600) }, |net| !is_held(net, purge));
+    }
+}
+
+#[test]
 fn nobody_is_named_as_holding_receipts_once_they_go_on() {
     for unguarded_ms in (0..8).map(|step| step * 60) {
         let mut net = Net::new(1);

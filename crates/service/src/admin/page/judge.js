@@ -35,6 +35,18 @@ const SYMPTOMS = {
     isOut: true,
     effect: "The cache is stopped or frozen, so reads there fail",
   },
+  cache_unseen: {
+    state: "cache not seen",
+    tone: "bad",
+    isOut: true,
+    effect: "No cache has opened the gate yet. If one runs, it lacks the module or permission",
+  },
+  cache_suspect: {
+    state: "cache changing",
+    tone: "warn",
+    isOut: true,
+    effect: "The cache is stopping or starting, or has lost its module",
+  },
   bound_missed: {
     state: "tight bound missed",
     tone: "warn",
