@@ -222,24 +222,16 @@ impl Replication {
 
     pub fn follow_roster(&mut self, config: &Config) {
         let (roster, intakes) = (&config.roster, config.roster.members.len());
-        let standing_in = |roster: &Roster| roster.standing_of(self.index, &config.city.name);
-        let is_elsewhere = |roster: &Roster| {
-            roster.find(&config.city.name).is_some_and(|(_, it)| it.address != config.address)
-        };
-        let is_added_again = self.roster.as_deref().is_some_and(|former| {
-            match (standing_in(former), standing_in(roster)) {
-                // It may have been down through both changes.
-                (Standing::Voting, Standing::Voting) => {
-                    !is_elsewhere(former) && former.voters() != roster.voters()
-                }
-                (Standing::Joining, _) | (_, Standing::Leaving | Standing::Removed) => false,
-                _ => true,
-            }
-        });
+        let is_elsewhere = roster.find(&config.city.name).is_some_and(|(_, it)| it.address != config.address);
+        let is_added_again = self
+            .roster
+            .as_deref()
+            .is_some_and(|former| former.added_at(self.index) != roster.added_at(self.index));
         // An empty disk at another address is a replacement.
         let has_served = self.had_served || self.has_ever_recovered();
-        self.has_successor = is_elsewhere(roster) && (self.has_successor || is_added_again && has_served);
-        self.is_unlisted = standing_in(roster) == Standing::Removed || self.has_successor;
+        self.has_successor = is_elsewhere && (self.has_successor || is_added_again && has_served);
+        self.is_unlisted =
+            self.has_successor || roster.standing_of(self.index, &config.city.name) == Standing::Removed;
         // The first is kept too, since the config may be given an `index` in its place.
         let is_tried = self.has_ever_recovered() && !roster.is_unknown();
         if roster.version > 0 || is_tried || roster.voters() != self.quorum.voters() {
@@ -351,6 +343,7 @@ impl Replication {
             _ if self.quorum.is_stuck => IntakeState::DiskFailed,
             Phase::DiskFailed => IntakeState::DiskFailed,
             _ if self.is_unlisted => IntakeState::Unlisted,
+            _ if self.quorum.is_contested => IntakeState::Contested,
             Phase::Recovered if self.lacks_table() => IntakeState::LacksTable,
             Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
             Phase::Recovered => IntakeState::NoMajority,
@@ -401,6 +394,7 @@ impl Replication {
                     | IntakeState::Replaced
                     | IntakeState::Outlived
                     | IntakeState::Unlisted
+                    | IntakeState::Contested
                     | IntakeState::DiskFailed
             )
     }

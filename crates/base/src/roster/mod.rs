@@ -232,7 +232,9 @@ impl Roster {
         if self.voters() != previous.voters() {
             self.voters_since = version;
             let bytes = postcard::to_stdvec(&self).expect("a Vec takes any write");
-            self.ancestry.begin_generation(previous.generation(), crc32fast::hash(&bytes).to_le_bytes());
+            // A CRC would give rivals one name, since these bytes end with the CRC of much the same bytes.
+            let [a, b, c, d, ..] = larkspur_credentials::digest(&[&bytes]);
+            self.ancestry.begin_generation(previous.generation(), [a, b, c, d]);
         }
         self
     }

@@ -1,10 +1,10 @@
 //! Machines of removed intakes run again.
 
-use larkspur_protocol::{IntakeState, RosterChange, Standing};
+use larkspur_protocol::{IntakeState, Roster, RosterChange, Standing};
 use larkspur_types::reports_loss;
 
-use super::{add, change, network, removal, revive_former_voters, roster, standing};
-use crate::network::{Disk, address, secs};
+use super::{add, change, network, removal, remove, revive_former_voters, roster, standing};
+use crate::network::{Disk, Machine, address, secs};
 
 #[test]
 fn a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city() {
@@ -56,6 +56,27 @@ fn a_removed_intake_that_starts_again_does_not_take_the_place_of_a_successor_tha
         net.restart(3);
         net.run_until(secs(12), |net| roster(net, 0).members[3].address == address(3));
     }
+}
+
+/// Seed 12100358 of `chaos` found it. The machine took its predecessor's address in the roster for a successor's.
+#[test]
+fn a_replacement_on_a_disk_from_before_a_change_of_voters_keeps_its_place() {
+    let mut net = network(4);
+    net.run(secs(2));
+    let copy = net[2].host.disk.clone();
+    remove(&mut net, 0, 3);
+    net.crash(2);
+    let replacement = net.add_intake(2);
+    net.crash(replacement);
+    let Machine { config, host, .. } = &mut net[replacement];
+    let listed = |node| (format!("intake-{node}"), address(if node == 2 { replacement } else { node }));
+    config.roster = Roster::founding((0..4).map(listed));
+    (config.intakes, host.disk) = (config.roster.addresses(), copy);
+    net.restart(replacement);
+    net.run_until(secs(20), |net| {
+        net.state(replacement) == IntakeState::Accepting
+            && roster(net, 0).members[2].address == address(replacement)
+    });
 }
 
 #[test]
