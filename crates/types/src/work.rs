@@ -53,6 +53,8 @@ kinds! {
     AppliedPurge "applied_purge",
     Request "request",
     LeaseAsk "lease_ask",
+    /// The short asks that one courier has gathered.
+    AskTally "ask_tally",
     ShortLeaseAsk "short_lease_ask",
 }
 
@@ -66,6 +68,8 @@ struct Counts {
     counted: Cell<u32>,
     units: [Cell<u64>; KINDS],
     timed_ns: [Cell<u64>; KINDS],
+    /// While a timer runs: how much of its time has gone to operations inside its own.
+    inner_ns: Cell<Option<u64>>,
 }
 
 thread_local! {
@@ -74,6 +78,7 @@ thread_local! {
             counted: Cell::new(0),
             units: [const { Cell::new(0) }; KINDS],
             timed_ns: [const { Cell::new(0) }; KINDS],
+            inner_ns: Cell::new(None),
         }
     };
 }
@@ -89,27 +94,44 @@ impl Work {
         })
     }
 
-    /// Counts one operation, which lasts until the timer is dropped. Timers must not overlap.
+    /// Counts one operation, which lasts until the timer is dropped. What is timed inside it is left out of its time.
     #[inline]
     #[must_use]
     pub fn time(self) -> Option<Timer> {
-        let cpu_ns = self.count(1).is_multiple_of(TIMED_ONE_IN).then(|| THREAD_CPU_NS.get())??;
-        // The gap between two readings is what the clock itself adds.
-        let (first_ns, second_ns) = (cpu_ns(), cpu_ns());
-        Some(Timer { work: self, cpu_ns: *cpu_ns, began_ns: 2 * second_ns - first_ns })
+        let (is_sampled, cpu_ns) = (self.count(1).is_multiple_of(TIMED_ONE_IN), *THREAD_CPU_NS.get()?);
+        let outer = COUNTS
+            .with(|it| (is_sampled || it.inner_ns.get().is_some()).then(|| it.inner_ns.replace(Some(0))))?;
+        let (first_ns, began_ns) = (cpu_ns(), cpu_ns());
+        Some(Timer {
+            work: is_sampled.then_some(self),
+            cpu_ns,
+            began_ns,
+            reading_ns: began_ns - first_ns,
+            outer,
+        })
     }
 }
 
 pub struct Timer {
-    work: Work,
+    /// There is none if it runs only for the sake of an outer timer.
+    work: Option<Work>,
     cpu_ns: fn() -> u64,
     began_ns: u64,
+    /// What one reading of the clock takes.
+    reading_ns: u64,
+    outer: Option<u64>,
 }
 
 impl Drop for Timer {
     fn drop(&mut self) {
-        let ns = (self.cpu_ns)().saturating_sub(self.began_ns) * TIMED_ONE_IN;
-        COUNTS.with(|counts| counts.timed_ns[self.work as usize].update(|total| total + ns));
+        let ns = (self.cpu_ns)() - self.began_ns;
+        COUNTS.with(|counts| {
+            let inner_ns = counts.inner_ns.replace(self.outer.map(|it| it + ns + 2 * self.reading_ns));
+            if let Some(work) = self.work {
+                let own_ns = ns.saturating_sub(self.reading_ns + inner_ns.unwrap_or(0));
+                counts.timed_ns[work as usize].update(|total| total + own_ns * TIMED_ONE_IN);
+            }
+        });
     }
 }
 
@@ -162,15 +184,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sample_of_timings_stands_for_all_and_leaves_out_the_clocks_own_cost() {
+    fn a_sample_of_timings_stands_for_all_and_leaves_out_the_clock_and_inner_work() {
         thread_local!(static NOW_NS: Cell<u64> = const { Cell::new(0) });
         time_by(|| NOW_NS.replace(NOW_NS.get() + 7));
         for _ in 0..3 * TIMED_ONE_IN {
             let _timer = Work::Signing.time();
             NOW_NS.set(NOW_NS.get() + 100);
+            for _ in 0..2 {
+                let _timer = Work::Hash.time();
+                NOW_NS.set(NOW_NS.get() + 20);
+            }
         }
         let totals = Vec::from_iter(Totals::read().unwrap().named("it"));
-        assert_eq!(totals[..2], [("it.signing_ns".into(), 9300), ("it.signing".into(), 93)]);
+        let expected = [("it.signing_ns", 9300), ("it.signing", 93), ("it.hash_ns", 3720), ("it.hash", 186)];
+        assert_eq!(totals[..4], expected.map(|(name, total)| (name.to_owned(), total)));
     }
 
     #[test]

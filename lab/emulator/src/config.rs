@@ -17,7 +17,7 @@ pub struct LabConfig {
     pub map: Option<PathBuf>,
     /// [`crate::Faults`], read again within 50 ms of a change. No file means no faults.
     pub faults: PathBuf,
-    /// Where to append a [`crate::TraceRecord`] for each frame applied. With it, the node times its work too.
+    /// Where to append a [`crate::TraceRecord`] for each frame applied.
     pub trace: Option<PathBuf>,
     /// The same on every node, so that they agree on spells of loss.
     #[serde(default)]
@@ -52,13 +52,13 @@ pub fn seams<S>(config: &NodeConfig<S>) -> Result<Seams> {
     let mut seams = Seams::default();
     let Some(lab) = LabConfig::of(config)? else { return Ok(seams) };
     seams.machine = lab.machine;
+    larkspur_types::work::time_by(thread_cpu_ns);
     if let Some(map) = &lab.map {
         let links = EmulatedLinks::open(map, &lab, config.address)?;
         seams.clock = Clock::new(BentClock::new(&lab.faults, links.node, boot_time()));
         seams.transport = Some(Box::new(links));
     }
     if let Some(path) = &lab.trace {
-        larkspur_types::work::time_by(thread_cpu_ns);
         seams.observer = Some(Arc::new(Trace::open(path)?));
     }
     Ok(seams)

@@ -75,12 +75,9 @@ impl Intake {
             grants: Vec::new(),
             strangers: Vec::new(),
         };
-        let (counters, short) =
-            (&mut self.node.cx.counters, asks.tallies.iter().map(|it| it.asks.len()).sum());
-        Work::LeaseAsk.count(asks.full.len());
-        Work::ShortLeaseAsk.count(short);
+        let counters = &mut self.node.cx.counters;
         counters.lease_asks += asks.full.len() as u64;
-        counters.short_lease_asks += short as u64;
+        counters.short_lease_asks += asks.tallies.iter().map(|it| it.asks.len() as u64).sum::<u64>();
         let known = self.fleet.count();
         asks.full.iter().for_each(|signed| self.take_full_ask(now, signed, &mut reply));
         asks.tallies.iter().for_each(|tally| self.take_tally(now, tally, &mut reply));
@@ -105,7 +102,7 @@ impl Intake {
     }
 
     fn take_full_ask(&mut self, now: Time, signed: &SignedAsk, reply: &mut BatchReply) {
-        let ask = &signed.ask;
+        let (_timer, ask) = (Work::LeaseAsk.time(), &signed.ask);
         if self.granter.has_heard(asker(ask), ask.nonce.sent) {
             return;
         }
@@ -155,7 +152,8 @@ impl Intake {
 
     /// A short ask counts as a full one that has no `About`, and does not say how its edge's lease is dated.
     fn take_tally(&mut self, now: Time, tally: &AskTally, reply: &mut BatchReply) {
-        let AskTally { call, has_reached, asks } = tally;
+        let (_timer, AskTally { call, has_reached, asks }) = (Work::AskTally.time(), tally);
+        Work::ShortLeaseAsk.count(asks.len());
         let (subject, mut progress) = (tally.subject(self.network()), Progress::zero(call.mark.len()));
         let is_early = *has_reached
             && call.branches == self.branches
