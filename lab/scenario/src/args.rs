@@ -30,6 +30,9 @@ pub struct Args {
     /// Grows the world to this many cities. In `large`, it is the number of sites
     #[arg(long, value_name = "N", conflicts_with = "workload")]
     pub cities: Option<usize>,
+    /// Starts the table with this many publishers [default: the scenario's, which in `large` scale with the servers]
+    #[arg(long, value_name = "N", conflicts_with = "workload")]
+    pub publishers: Option<u32>,
     /// How many intakes, or their cities with commas between them
     #[arg(long, value_name = "N|CITIES", value_delimiter = ',')]
     pub intakes: Vec<String>,

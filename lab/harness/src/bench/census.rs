@@ -12,6 +12,7 @@ use larkspur_service::Status;
 use serde::{Deserialize, Serialize};
 
 use super::stage::Stage;
+use super::threads::NodeSecond;
 use crate::blueprint::Blueprint;
 use crate::client::{self, Client};
 
@@ -22,7 +23,7 @@ const PATIENCE: Duration = Duration::from_millis(900);
 pub struct RoleCost {
     pub node_seconds: f64,
     /// The growth of each counter.
-    pub totals: BTreeMap<String, u64>,
+    pub totals: Counters,
     /// Of one node's protocol thread in one second, as a share of a core.
     pub peak_protocol_cpu: f64,
     pub peak_resident_bytes: u64,
@@ -57,6 +58,19 @@ pub struct Census {
     pub nodes: Vec<NodeCost>,
     pub traffic: Vec<Traffic>,
     pub roles: Roles,
+    /// The role and the work in each status, by node and second.
+    statuses: BTreeMap<(usize, Micros), (Role, Counters)>,
+}
+
+type Counters = BTreeMap<String, u64>;
+
+impl Census {
+    /// Adds to what the kernel says of a node's second what the node said itself.
+    pub fn complete(&mut self, key @ (node, _): (usize, Micros), second: &mut NodeSecond) {
+        let last = self.statuses.range((node, Micros::MIN)..=key).next_back();
+        second.role = role_name(last.map_or(Role::Joining, |(_, (role, _))| *role));
+        second.work = self.statuses.get_mut(&key).map(|(_, work)| std::mem::take(work)).unwrap_or_default();
+    }
 }
 
 pub async fn run(stage: &Arc<Stage>, blueprint: &Blueprint) -> Census {
@@ -84,6 +98,7 @@ pub async fn run(stage: &Arc<Stage>, blueprint: &Blueprint) -> Census {
     for watcher in join_all(watchers).await.into_iter().flatten() {
         census.nodes.push(watcher.cost);
         census.roles.merge(watcher.roles);
+        census.statuses.extend(watcher.statuses);
         let city = blueprint.world.nodes()[watcher.cost.node].city;
         for (second, [datagrams, bytes]) in (0..).zip(watcher.received) {
             let total =
@@ -98,10 +113,11 @@ pub async fn run(stage: &Arc<Stage>, blueprint: &Blueprint) -> Census {
 struct Watcher {
     load_us: Micros,
     /// The time, the uptime and the counters of the last status.
-    last: Option<(Micros, u64, BTreeMap<String, u64>)>,
+    last: Option<(Micros, u64, Counters)>,
     role: Role,
     cost: NodeCost,
     roles: Roles,
+    statuses: BTreeMap<(usize, Micros), (Role, Counters)>,
     /// An edge's datagrams and bytes, by second.
     received: Vec<[f64; 2]>,
 }
@@ -115,6 +131,7 @@ impl Watcher {
             role: Role::Joining,
             cost,
             roles: Roles::default(),
+            statuses: BTreeMap::new(),
             received: Vec::new(),
         }
     }
@@ -127,16 +144,19 @@ impl Watcher {
 
         let role_before = std::mem::replace(&mut self.role, node.role);
         let now = counters(&status);
+        let (_, work) = (self.statuses.entry((self.cost.node, at_us.div_euclid(SECOND))))
+            .or_insert((node.role, Counters::new()));
         let Some((from_us, uptime_s, before)) = self.last.replace((at_us, status.uptime_s, now.clone()))
         else {
             return;
         };
-        let restarted = status.uptime_s < uptime_s || now.iter().any(|(name, count)| *count < before[name]);
+        let before = |name: &str| before.get(name).copied().unwrap_or(0);
+        let restarted = status.uptime_s < uptime_s || now.iter().any(|(name, count)| *count < before(name));
         if !restarted {
             self.cost.note_roles(role_before, node.role);
         }
         let growth = |(name, count): (String, u64)| {
-            (name.clone(), if restarted { count } else { count - before[&name] })
+            (name.clone(), if restarted { count } else { count - before(&name) })
         };
         let mut used = RoleCost {
             node_seconds: (at_us - from_us) as f64 / 1e6,
@@ -145,6 +165,9 @@ impl Watcher {
             peak_resident_bytes: status.resident_bytes,
             peak_state_bytes: node.state_bytes as u64,
         };
+        for name in status.work.keys() {
+            *work.entry(name.clone()).or_default() += used.total(name);
+        }
         used.peak_protocol_cpu = used.total("protocol_cpu_ns") as f64 / 1e9 / used.node_seconds;
         self.cost.last_resorts += used.total("last_resorts");
         if is_edge {
@@ -159,11 +182,12 @@ impl Watcher {
     }
 }
 
-fn counters(status: &Status) -> BTreeMap<String, u64> {
+fn counters(status: &Status) -> Counters {
     let cpu = serde_json::json!({"protocol_cpu_ns": status.protocol_cpu_ns, "process_cpu_ns": status.process_cpu_ns});
     [cpu, serde_json::json!(status.traffic), serde_json::json!(status.report.node().counters)]
         .into_iter()
-        .flat_map(|group| serde_json::from_value::<BTreeMap<String, u64>>(group).unwrap_or_default())
+        .flat_map(|group| serde_json::from_value::<Counters>(group).unwrap_or_default())
+        .chain(status.work.clone())
         .collect()
 }
 

@@ -11,6 +11,7 @@ use super::census::{RoleCost, Roles};
 use super::incidents::Incident;
 use super::lags;
 use super::machine::MachineLoad;
+use super::threads::RoleSeconds;
 
 /// Past these, processes wait for a core long enough to show in the latency.
 const BUSY_PERCENT: f64 = 65.0;
@@ -23,6 +24,7 @@ pub struct Findings {
     pub machines: Vec<MachineLoad>,
     pub starved_nodes: BTreeSet<usize>,
     pub roles: Roles,
+    pub role_seconds: RoleSeconds,
     pub readings: Readings,
     /// Part 0 adds them once all else is merged.
     pub incidents: Vec<Incident>,
@@ -30,6 +32,8 @@ pub struct Findings {
     pub read_wait: Histogram,
     /// Nodes that ended unasked.
     pub failures: Vec<String>,
+    /// The parts that did not come back after the load. Part 0 adds them too.
+    pub lost_parts: Vec<usize>,
 }
 
 impl Findings {
@@ -37,6 +41,7 @@ impl Findings {
         self.machines.extend(other.machines);
         self.starved_nodes.extend(other.starved_nodes);
         self.roles.merge(other.roles);
+        self.role_seconds.merge(other.role_seconds);
         self.readings.merge(&other.readings);
         self.load_lateness.merge(&other.load_lateness);
         self.read_wait.merge(&other.read_wait);
@@ -61,12 +66,20 @@ impl Findings {
                 json!({"p50": self.read_wait.quantile_ms(0.5), "p95": self.read_wait.quantile_ms(0.95)}),
             ),
             ("roles", json!(roles)),
+            ("role_seconds", self.role_seconds.into_json()),
+            ("lost_parts", json!(self.lost_parts)),
             ("lag_ms", lags::figures(&self.readings)),
             ("lost_between_machines_ratio", json!(lags::lost_ratio(&self.readings))),
             ("incidents", json!(self.incidents)),
             ("failed_nodes", json!(self.failures.len())),
         ];
         let mut warnings: Vec<String> = self.failures.into_iter().take(FAILURES_NAMED).collect();
+        if !self.lost_parts.is_empty() {
+            warnings.push(format!(
+                "Parts {:?} were lost. Their servers are not judged, and a check that needed their purges may fail wrongly.",
+                self.lost_parts
+            ));
+        }
         if !limits.is_empty() {
             warnings
                 .push(format!("The machine, not the system, limits these figures: {}.", limits.join("; ")));

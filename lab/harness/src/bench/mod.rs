@@ -18,9 +18,13 @@ mod publishers;
 mod readers;
 mod stage;
 mod team;
+mod threads;
 mod traces;
 
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -36,8 +40,10 @@ use operators::Operators;
 pub use part::Part;
 use publishers::Publishers;
 pub use stage::Stage;
-use team::Team;
+use team::{ASSEMBLY_TIME, SILENCE, Team};
+use threads::RoleSeconds;
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use crate::blueprint::Blueprint;
 use crate::client::Client;
@@ -59,7 +65,7 @@ const MAX_INTAKE_THREADS: usize = 4;
 pub struct BenchArgs {
     #[command(flatten)]
     pub lab: larkspur_scenario::Args,
-    /// Keeps each node's config, log, data and trace in this new folder [default: a temporary one]
+    /// Keeps each node's config, log, data, trace and CPU by second in this new folder [default: a temporary one]
     #[arg(long, value_name = "FOLDER")]
     pub dir: Option<PathBuf>,
     #[command(flatten)]
@@ -180,9 +186,7 @@ async fn take_part(
     let (record, mut findings, seconds) = perform(&stage, fleet, operators, watch, team).await?;
     std::fs::write(fleet.blueprint.folder.join("machine.json"), serde_json::to_vec(&seconds)?)?;
     findings.machines.iter_mut().for_each(|machine| machine.cores = cores);
-    // No node stops before every part has finished, and the counting then has the machines to itself.
-    team.barrier().await?;
-    fleet.stop().await;
+    let lost_parts = finish(team, fleet).await?;
     let pooled = pool(team, &stage, &fleet.blueprint, cores, (record, findings)).await?;
     let mut incidents =
         team.spread(pooled.as_ref().map(|(record, _)| incidents::choose(plan, &record.tally))).await?;
@@ -192,8 +196,22 @@ async fn take_part(
     else {
         return Ok(ExitCode::SUCCESS);
     };
-    let findings = Findings { incidents, ..findings };
-    Report::new(plan, &record, findings.into_harness(notes)).deliver(&args.lab)
+    let (is_whole, findings) = (lost_parts.is_empty(), Findings { incidents, lost_parts, ..findings });
+    let code = Report::new(plan, &record, findings.into_harness(notes)).deliver(&args.lab)?;
+    Ok(if is_whole { code } else { ExitCode::FAILURE })
+}
+
+/// Stops the nodes once every part has finished, and returns the parts that are lost. Nodes that have collapsed can
+/// keep the parts from reaching each other, so they stop in any case after a while.
+async fn finish(team: &mut Team, fleet: &Fleet) -> Result<Vec<usize>> {
+    let mut regrouping = pin!(team.regroup(ASSEMBLY_TIME));
+    match timeout(SILENCE, &mut regrouping).await {
+        Ok(lost_parts) => {
+            fleet.stop().await;
+            lost_parts
+        }
+        Err(_) => tokio::join!(regrouping, fleet.stop()).0,
+    }
 }
 
 /// Faults spare every other real cache, and strike only its agent.
@@ -221,18 +239,30 @@ fn schedule_faults(stage: &Stage, fleet: &Fleet) -> Result<Vec<String>> {
     Ok(notes)
 }
 
-/// Part 0 shows how far all have come. A part that is lost ends the run here, and not minutes later.
-async fn follow_progress(stage: &Stage, publishers: &Publishers, team: &mut Team) -> Result<()> {
+/// Part 0 shows how far all have come, for as long as they stay in touch. The run does not depend on that.
+async fn follow_progress(stage: &Stage, publishers: &Publishers, team: &mut Team) {
     let mut progress = None;
-    for at_us in (stage.plan.start_us..stage.plan.end_us).step_by(SECOND as usize) {
-        stage.sleep_until(at_us).await;
-        let ours = publishers.purges_acknowledged.load(Ordering::Relaxed);
-        if let Some(all) = team.gather(ours, |all, theirs| *all += theirs).await? {
-            progress.get_or_insert_with(|| Progress::new(&stage.plan)).update(at_us, all);
+    let following = async {
+        for at_us in (stage.plan.start_us..stage.plan.end_us).step_by(SECOND as usize) {
+            stage.sleep_until(at_us).await;
+            let ours = publishers.purges_acknowledged.load(Ordering::Relaxed);
+            match team.gather(ours, |all, theirs| *all += theirs).await {
+                Ok(Some(all)) => {
+                    progress.get_or_insert_with(|| Progress::new(&stage.plan)).update(at_us, all)
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    eprintln!("{error:#}. The run goes on, and the parts meet again at its end.");
+                    break;
+                }
+            }
         }
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = following => {}
+        () = stage.sleep_until(stage.plan.end_us + TRACE_FLUSH_US) => {}
     }
-    stage.sleep_until(stage.plan.end_us + TRACE_FLUSH_US).await;
-    Ok(())
 }
 
 /// Runs this part's publishers, readers and operators to the plan's end, and gives their notes on the plan's time.
@@ -250,11 +280,18 @@ async fn perform(
             tokio::spawn(readers::run(Arc::clone(stage), Arc::clone(fleet))),
             async { Ok(census::run(stage, &fleet.blueprint).await) },
             tokio::spawn(watch),
+            tokio::spawn(threads::watch(Arc::clone(stage), Arc::clone(fleet))),
             tokio::spawn(OptionFuture::from(operators.map(Operators::run))),
         )?)
     };
-    let ((load, reads, census, machine, operated), ()) =
-        tokio::try_join!(actors, follow_progress(stage, &publishers, team))?;
+    let (actors, ()) = tokio::join!(actors, follow_progress(stage, &publishers, team));
+    let (load, reads, mut census, machine, mut node_seconds, operated) = actors?;
+    let mut file = BufWriter::new(File::create(fleet.blueprint.folder.join("seconds.jsonl"))?);
+    for (&key, second) in &mut node_seconds {
+        census.complete(key, second);
+        writeln!(file, "{}", serde_json::to_string(second)?)?;
+    }
+    file.flush()?;
     let (load, errors_us) = (load?, stage.clock_errors_us());
     let Watched { load: machine, seconds, readings } = machine?;
     let machine = MachineLoad {
@@ -284,8 +321,10 @@ async fn perform(
         starved_nodes: fleet.blueprint.local.iter().copied().filter(|_| machine.was_starved()).collect(),
         machines: vec![machine],
         roles: census.roles,
+        role_seconds: RoleSeconds::of(node_seconds.values()),
         readings,
         incidents: Vec::new(),
+        lost_parts: Vec::new(),
         load_lateness: load.lateness,
         read_wait: load.read_wait,
         failures: fleet.failures(),

@@ -1,7 +1,7 @@
 //! How the parts of a benchmark pool their measurements: over TCP, along a tree rooted at part 0.
 //!
 //! Every part makes the same calls in the same order. A tree keeps each machine's share of a large
-//! record constant, however many parts there are.
+//! record constant, however many parts there are. The load may break its links, so the parts make a new one afterwards.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,14 +12,15 @@ use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 const FAN_OUT: usize = 4;
 const MAX_MESSAGE_BYTES: u64 = 4 << 30;
-const ASSEMBLY_TIME: Duration = Duration::from_secs(180);
+pub const ASSEMBLY_TIME: Duration = Duration::from_secs(180);
 const GREETING_TIME: Duration = Duration::from_secs(5);
+const RETRY_TIME: Duration = Duration::from_millis(200);
 /// A machine that has lost its power closes no connection. It is given up after this long without a packet.
-const SILENCE: Duration = Duration::from_secs(40);
+pub const SILENCE: Duration = Duration::from_secs(40);
 /// In place of a length: what follows is why the run has failed.
 const FAILURE_MARK: u64 = u64::MAX;
 
@@ -71,8 +72,58 @@ impl Link {
 #[derive(Default)]
 pub struct Team {
     part: usize,
+    /// A part on its own has none.
+    venue: Option<Venue>,
     parent: Option<Link>,
     children: Vec<Link>,
+}
+
+/// Where the parts find each other.
+struct Venue {
+    listener: TcpListener,
+    addresses: Vec<SocketAddr>,
+    greeting: Greeting,
+}
+
+impl Venue {
+    /// Takes connections until all these parts have come, or the time is up. Leaves those that have not come.
+    async fn admit(&self, missing: &mut Vec<usize>, patience: Duration) -> Result<Vec<(usize, TcpStream)>> {
+        let (deadline, mut come) = (Instant::now() + patience, Vec::new());
+        while !missing.is_empty()
+            && let Ok(accepted) = timeout_at(deadline, self.listener.accept()).await
+        {
+            let (mut stream, _) = accepted?;
+            // Anything else that connects is dropped.
+            if let Ok(Ok(part)) = timeout(GREETING_TIME, read_greeting(&mut stream, self.greeting)).await
+                && missing.contains(&part)
+                && stream.write_u8(0).await.is_ok()
+            {
+                missing.retain(|&other| other != part);
+                come.push((part, stream));
+            }
+        }
+        Ok(come)
+    }
+
+    /// Part 0 learns which parts are still there, and tells those.
+    async fn call_roll(&self, part: usize, patience: Duration) -> Result<Vec<usize>> {
+        if part > 0 {
+            let answering = async {
+                loop {
+                    match greet(self.addresses[0], part, self.greeting).await {
+                        Ok(stream) => return decode(&Link { part: 0, stream }.receive().await?),
+                        Err(_) => sleep(RETRY_TIME).await,
+                    }
+                }
+            };
+            return timeout(2 * patience, answering).await.context("lost part 0")?;
+        }
+        let mut lost = Vec::from_iter(1..self.addresses.len());
+        for (part, stream) in self.admit(&mut lost, patience).await? {
+            Link { part, stream }.send(&postcard::to_stdvec(&lost)?).await?;
+        }
+        Ok(lost)
+    }
 }
 
 impl Team {
@@ -83,41 +134,37 @@ impl Team {
         addresses: &[SocketAddr],
         greeting: Greeting,
     ) -> Result<Self> {
-        let mut team = Self { part, ..Self::default() };
-        let joined = team.connect(listener, addresses, greeting).await;
+        let venue = Some(Venue { listener, addresses: addresses.to_vec(), greeting });
+        let mut team = Self { part, venue, ..Self::default() };
+        let joined = team.connect(&[]).await;
         team.pass_on(joined).await.map(|()| team)
     }
 
-    async fn connect(
-        &mut self,
-        listener: TcpListener,
-        addresses: &[SocketAddr],
-        greeting: Greeting,
-    ) -> Result<()> {
-        let part = self.part;
-        let children =
-            (part * FAN_OUT + 1).min(addresses.len())..((part + 1) * FAN_OUT + 1).min(addresses.len());
-        if part > 0 {
-            let parent = (part - 1) / FAN_OUT;
-            let stream = timeout(ASSEMBLY_TIME, greet(addresses[parent], part, greeting))
+    /// Makes a new tree of the parts that reach part 0 in time, and returns the others. It is also a barrier.
+    pub async fn regroup(&mut self, patience: Duration) -> Result<Vec<usize>> {
+        let Some(venue) = &self.venue else { return Ok(Vec::new()) };
+        (self.parent, self.children) = Default::default();
+        let lost = venue.call_roll(self.part, patience).await?;
+        self.connect(&lost).await.map(|()| lost)
+    }
+
+    async fn connect(&mut self, lost: &[usize]) -> Result<()> {
+        let Some(venue) = &self.venue else { return Ok(()) };
+        let members = Vec::from_iter((0..venue.addresses.len()).filter(|part| !lost.contains(part)));
+        let place = members.partition_point(|&part| part < self.part);
+        if place > 0 {
+            let parent = members[(place - 1) / FAN_OUT];
+            let address = venue.addresses[parent];
+            let stream = timeout(ASSEMBLY_TIME, greet(address, self.part, venue.greeting))
                 .await
-                .map_err(|_| anyhow!("part {parent} did not answer at {}", addresses[parent]))??;
+                .map_err(|_| anyhow!("part {parent} did not answer at {address}"))??;
             self.parent = Some(Link::new(parent, stream)?);
         }
-        let mut missing: Vec<usize> = children.collect();
-        while !missing.is_empty() {
-            let (mut stream, _) = timeout(ASSEMBLY_TIME, listener.accept()).await.map_err(|_| {
-                anyhow!("parts {missing:?} did not connect with the same key and arguments")
-            })??;
-            // Anything else that connects is dropped.
-            if let Ok(Ok(child)) = timeout(GREETING_TIME, read_greeting(&mut stream, greeting)).await
-                && missing.contains(&child)
-            {
-                missing.retain(|&other| other != child);
-                stream.write_u8(0).await?;
-                self.children.push(Link::new(child, stream)?);
-            }
+        let mut missing = Vec::from_iter(members.into_iter().skip(place * FAN_OUT + 1).take(FAN_OUT));
+        for (child, stream) in venue.admit(&mut missing, ASSEMBLY_TIME).await? {
+            self.children.push(Link::new(child, stream)?);
         }
+        ensure!(missing.is_empty(), "parts {missing:?} did not connect with the same key and arguments");
         Ok(())
     }
 
@@ -184,7 +231,8 @@ fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
 
 async fn greet(address: SocketAddr, part: usize, greeting: Greeting) -> Result<TcpStream> {
     loop {
-        if let Ok(mut stream) = TcpStream::connect(address).await {
+        // The kernel would wait longer and longer between its own tries.
+        if let Ok(Ok(mut stream)) = timeout(GREETING_TIME, TcpStream::connect(address)).await {
             stream.write_all(&greeting).await?;
             stream.write_u32(part as u32).await?;
             (stream.read_u8().await).with_context(|| {
@@ -192,7 +240,7 @@ async fn greet(address: SocketAddr, part: usize, greeting: Greeting) -> Result<T
             })?;
             return Ok(stream);
         }
-        sleep(Duration::from_millis(200)).await;
+        sleep(RETRY_TIME).await;
     }
 }
 
@@ -239,6 +287,21 @@ mod tests {
         });
         for (error, team) in JoinSet::from_iter(failing).join_all().await {
             assert_eq!(error, if team.part == 77 { "disk full" } else { "part 77 failed: disk full" });
+        }
+    }
+
+    #[tokio::test]
+    async fn parts_that_have_lost_touch_meet_again_without_those_that_are_gone() {
+        for gone in [vec![], vec![1, 9]] {
+            let mut teams = teams(30).await;
+            teams.retain(|team| !gone.contains(&team.part));
+            teams.iter_mut().for_each(|team| team.children.truncate(1));
+            let meeting = teams.into_iter().map(|mut team| async move {
+                let lost = team.regroup(2 * GREETING_TIME).await.unwrap();
+                (lost, team.share(team.part, |sum, other| *sum += other).await.unwrap())
+            });
+            let expected = (gone.clone(), 435 - gone.iter().sum::<usize>());
+            assert_eq!(JoinSet::from_iter(meeting).join_all().await, vec![expected; 30 - gone.len()]);
         }
     }
 

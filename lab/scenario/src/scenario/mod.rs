@@ -242,6 +242,7 @@ impl Scenario {
                 (self.publishers as usize * world.servers().min(nominal) / nominal.max(1)) as u32;
             self.servers = Some(world.servers());
         }
+        self.publishers = args.publishers.unwrap_or(self.publishers);
         let (incidents, load_s) = (std::mem::take(&mut self.incidents), args.seconds.unwrap_or(self.seconds));
         self.faults.extend(incidents.draw(&world, self.seconds, load_s, args.seed));
         Ok(world)
