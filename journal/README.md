@@ -20,6 +20,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [sound-disks](sound-disks.md) | Let no empty or provably old disk found an era, since nothing stands in for a lost revocation. | **Mostly**, by [coming-back-without-a-wipe](coming-back-without-a-wipe.md), except for mileages. |
 | [remembering-intakes](remembering-intakes.md) | Keep moved intakes' addresses on disk, where nothing safe rests on them. | By [changing-intakes](changing-intakes.md) |
 | [changing-intakes](changing-intakes.md) | Agree on a roster through the table, and change one voter at a time. | |
+| [rival-rosters](rival-rosters.md) | Yield only to voters that descend from one's own. Rivals stop until an operator chooses. | |
 
 ## Leases, receipts and clocks
 
