@@ -150,8 +150,9 @@ impl Intake {
     /// Takes an operator's word that the missing intakes are off, and that changes which only they hold may be lost. This
     /// intake and the majority that it hears then go on whatever their disks are, and the table takes changes again.
     pub fn trust_disks(&mut self) {
-        self.replication.trust_disks();
+        // This may begin another recovery, for which the word must still hold.
         self.defeat_rival();
+        self.replication.trust_disks();
         // Nobody waits for the answers, so the number need not be new.
         self.take_word(self.next_tick, 0, larkspur_wire::OperatorsWord::FilesAreCurrent);
     }
