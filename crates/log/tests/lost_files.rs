@@ -4,7 +4,9 @@ mod common;
 
 use common::*;
 use larkspur_log::{Damage, LogOptions, MemoryDisk, Storage};
-use larkspur_protocol::{Batch, Home, MAX_INTAKES, Marks, NetworkId, NetworkMarks, Position, Roster, Stored};
+use larkspur_protocol::{
+    Batch, Home, MAX_INTAKES, Marks, Member, NetworkId, NetworkMarks, Position, Roster, Standing, Stored,
+};
 
 const CHECKPOINT: &str = "checkpoint";
 /// The log's own stream.
@@ -198,7 +200,12 @@ fn a_log_grows_with_its_roster_which_outlives_either_the_checkpoint_or_every_seg
     // The largest that there can be.
     let member = |index| (format!("{index:048}"), ([0xffff; 8], 7400).into());
     let mut roster = Roster::founding((0..MAX_INTAKES).map(member));
-    roster.version = u64::MAX;
+    for step in 0..3 * MAX_INTAKES {
+        let (index, standing) =
+            (step / 3, [Standing::Removed, Standing::Joining, Standing::Voting][step % 3]);
+        let member = Member { standing, ..roster.members[index].clone() };
+        roster = roster.with(index as u8, member).numbered(&roster, u64::MAX - 100 + step as u64);
+    }
     let mut grown = Marks { roster: Some(roster.into()), ..marks(1) };
     grown.resize(MAX_INTAKES);
     for loses_checkpoint in [true, false] {

@@ -1,6 +1,7 @@
 //! Intakes are added, removed and moved while the network runs.
 
 mod former;
+mod rivals;
 
 use std::collections::BTreeMap;
 
