@@ -16,7 +16,7 @@ from typing import ClassVar
 from unittest import mock
 
 import sites
-from joiners import joiner_gets_old_page
+from joiners import assert_joiners_get_their_own_page
 from known_issue import known_issue
 from nginx_case import needs_slice, without_module
 from rig import PAGES, Cluster, Origin, OriginServer, Page, eventually, free_port, port_of, send
@@ -536,17 +536,10 @@ class Nginx(Children):
         server = "location / { proxy_pass http://moved; proxy_set_header Host $host; }"
         return sites.nginx(sites.beside(self.cluster), server, upstream)
 
-    def assert_joiner_gets_no_old_page(self, way: str) -> None:
-        is_old = joiner_gets_old_page(self, self.cluster, self.child("chunks"), self.child("chunks"), way)
-        self.assertFalse(is_old, "the purged page was served")
-
-    @known_issue("the purged page was served")
-    def test_a_child_that_joins_at_its_shield_gives_no_purged_page_by_a_304(self) -> None:
-        self.assert_joiner_gets_no_old_page("conditional")
-
-    @known_issue("the purged page was served")
-    def test_a_child_that_joins_at_its_shield_gives_no_purged_page_by_http_1_0(self) -> None:
-        self.assert_joiner_gets_no_old_page("old-http")
+    def test_no_reader_joins_a_page_that_a_trailer_calls_private_or_purged(self) -> None:
+        first = self.child("chunks")
+        for second in first, self.child("chunks"):
+            assert_joiners_get_their_own_page(self, self.cluster, first, second)
 
     def test_the_origin_gets_a_header_that_a_readers_connection_names(self) -> None:
         lines = "proxy_set_header Connection $http_connection; proxy_set_header X-Forwarded-Proto https;"

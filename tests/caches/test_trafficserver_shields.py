@@ -11,7 +11,7 @@ from dataclasses import replace
 
 import traffic_server
 from contract import LONG_AGO
-from joiners import joiner_gets_old_page
+from joiners import assert_joiners_get_their_own_page
 from known_issue import known_issue
 from rig import PAGES, WITHHELD, Origin, OriginServer, eventually, free_port, port_of, send
 from shielded import OtherSite, impostor_of, serving
@@ -56,10 +56,8 @@ class Shields(Case):
             [site.get(path).body for site in (shielded, self.start(Config(rule)))], [b"1", b"another site"]
         )
 
-    @known_issue("the purged page was served")
-    def test_a_child_that_joins_at_its_shield_gives_no_purged_page_by_http_1_0(self) -> None:
-        is_old = joiner_gets_old_page(self, self.cluster, *self.children(Config(SHIELDED)), "old-http")
-        self.assertFalse(is_old, "the purged page was served")
+    def test_no_child_joins_a_page_that_a_trailer_calls_private_or_purged(self) -> None:
+        assert_joiners_get_their_own_page(self, self.cluster, *self.children(Config(SHIELDED)))
 
     def test_a_label_that_is_borrowed_from_another_edge_is_not_believed(self) -> None:
         edge = next(port_of(edge) for edge in self.cluster.edges if not edge.get("cache"))

@@ -1,18 +1,19 @@
 """Tags that follow a body."""
 
-import contextlib
-import http.client
-import itertools
-import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterator
 from dataclasses import dataclass
 from unittest import mock
 
-from joiners import WAYS_TO_ASK, ask, is_old_and_whole
-from known_issue import known_issue
-from rig import PATIENCE_S, Origin, eventually
+from joiners import (
+    OLD_BODY,
+    TAG,
+    arriving,
+    ask,
+    assert_joiners_get_their_own_page,
+    assert_slow_page_is_stored,
+)
+from rig import Origin, eventually
 from sites import Site
 from traffic_server import FOLLOWING, Config
 from traffic_server_case import PLAIN, SHIELDED, Case, scripted
@@ -24,7 +25,6 @@ LUA_DAWDLING = """function do_remap()
 end"""
 # The shield refuses it, so a child goes on to the origin.
 REFUSED_HOST = "www.p0.example"
-TAG = b"Surrogate-Key: late\r\n"
 # With the line break that ends its chunk, this data looks like the end of a body.
 FALSE_END = b"\n0\n"
 
@@ -34,9 +34,8 @@ class Chunked:
     body: bytes = b"old"
     head: bytes = b""
     trailers: bytes = b""
-    # The origin pauses this many bytes before the end, and for as long as `hold` lasts.
+    # The origin pauses this many bytes before the end.
     pause_before: int = 0
-    hold: threading.Event | None = None
     # It is sent once in place of the page.
     first_reply: bytes | None = None
 
@@ -50,14 +49,12 @@ def send_chunked(origin: Origin) -> None:
         reply, page.first_reply, origin.close_connection = page.first_reply, None, True
         origin.wfile.write(reply)
         return
-    hold, origin.close_connection = page.hold, False
+    origin.close_connection = False
     head = b"HTTP/1.1 200 OK\r\nCache-Control: max-age=3600\r\nTransfer-Encoding: chunked\r\n" + page.head
     whole = b"%s\r\n%x\r\n%s\r\n0\r\n%s\r\n" % (head, len(page.body), page.body, page.trailers)
     origin.wfile.write(whole[: len(whole) - page.pause_before])
     if page.pause_before:
         time.sleep(0.05)
-        if hold:
-            hold.wait(PATIENCE_S)
         origin.wfile.write(whole[-page.pause_before :])
 
 
@@ -146,48 +143,6 @@ class Trailers(ChunkedCase):
         CHUNKED[path] = Chunked(trailers=TAG, first_reply=redirect.encode())
         self.assert_tag_is_purged(site, path)
 
-
-class Joiners(ChunkedCase):
-    """Readers who come while a body is arriving. They can join it once a fragment of 1 MB is stored."""
-
-    @contextlib.contextmanager
-    def arriving(self, site: Site, path: str, end: bytes, trailers: bytes = TAG) -> Iterator[None]:
-        """The origin holds back the last chunk meanwhile, and the first reader must get the whole page."""
-        body, hold = b"old" * 1_000_000 + end, threading.Event()
-        self.addCleanup(hold.set)
-        CHUNKED[path] = Chunked(body, b'ETag: "old"\r\n', trailers, len(trailers) + 5, hold)
-        (first := ask(self, site, path)).read(len(body))
-        yield
-        hold.set()
-        self.assertEqual(first.read(), b"")
-
-    def test_no_reader_who_comes_after_the_purge_gets_the_old_page_whole(self) -> None:
-        site = self.ready(Config(f"{PLAIN} @plugin=esi.so"))
-        for way, end in itertools.product([*WAYS_TO_ASK, "head", "fragment"], [b"", FALSE_END]):
-            path = self.page(f"{way}/{len(end)}")[0]
-            template = f'<esi:include src="http://p0.example{path}"/>'.encode()
-            CHUNKED[f"{path}-whole"] = Chunked(template, b"X-Esi: 1\r\nContent-Type: text/html\r\n")
-            with self.subTest(way, end=end):
-                with self.arriving(site, path, end):
-                    CHUNKED[path] = Chunked(b"new")
-                    self.cluster.purge(tags=["late"])
-                    joiner = (
-                        ask(self, site, f"{path}-whole") if way == "fragment" else ask(self, site, path, way)
-                    )
-                self.assertFalse(is_old_and_whole(joiner))
-
-    def test_readers_who_can_be_cut_off_share_the_fetch(self) -> None:
-        site = self.ready(Config(PLAIN))
-
-        def is_shared(way: str, attempts: Iterator[int]) -> bool:
-            with self.arriving(site, path := self.page(f"{way}/{next(attempts)}")[0], b"", b""):
-                CHUNKED[path] = Chunked(b"another fetch")
-                joiner = ask(self, site, path, way)
-            return joiner.read() == b"old" * 1_000_000
-
-        for way in "plain", "old-http", "conditional":
-            eventually(f"a {way} reader joins", is_shared, way, itertools.count())
-
     def test_a_head_gets_a_hit_in_the_end_though_the_pages_first_reader_stalls(self) -> None:
         site, path = self.ready(Config(PLAIN, files={"storage.config": ". 256M"})), self.page()[0]
         CHUNKED[path] = Chunked(b"old" * 3_000_000, pause_before=5)
@@ -195,14 +150,16 @@ class Joiners(ChunkedCase):
         CHUNKED[path] = Chunked(b"another fetch", b"Cache-Control: no-store\r\n")
         eventually("it is a hit", lambda: "; hit" in ask(self, site, path, "head").headers["Cache-Status"])
 
-    @known_issue("the joiner's reply broke off")
-    def test_a_reader_who_joins_a_page_with_tags_in_its_trailer_gets_it_whole(self) -> None:
-        site = self.ready(Config(PLAIN))
-        # A reader goes to the origin if it comes before the first fragment is stored, or in a moment of doubt.
-        for attempt in range(20):
-            with self.arriving(site, path := self.page(attempt)[0], b""):
-                joiner = ask(self, site, path)
-            try:
-                joiner.read()
-            except (http.client.IncompleteRead, ConnectionError):
-                self.fail("the joiner's reply broke off")
+
+class Joiners(Case):
+    def test_no_reader_joins_a_page_that_a_trailer_calls_private_or_purged(self) -> None:
+        site = self.start(Config(f"{PLAIN} @plugin=esi.so"))
+        assert_joiners_get_their_own_page(self, self.cluster, site, site, has_esi=True)
+
+    def test_data_that_looks_like_a_last_chunk_lets_no_reader_join(self) -> None:
+        site, path = self.start(Config(PLAIN)), self.page()[0]
+        with arriving(self, site, path, TAG, OLD_BODY + FALSE_END):
+            self.assertEqual(ask(self, site, path).headers["ETag"], '"new"')
+
+    def test_a_slow_page_is_stored_though_its_other_readers_have_fetched_for_themselves(self) -> None:
+        assert_slow_page_is_stored(self, self.start(Config(PLAIN)))

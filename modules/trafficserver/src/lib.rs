@@ -3,6 +3,7 @@
 //! `larkspur-policy` makes every decision. `journal/traffic-server.md` says what each hook promises.
 #![expect(clippy::missing_safety_doc, reason = "only Traffic Server calls these, as its headers say")]
 
+mod arriving;
 mod bypass;
 mod conditions;
 mod entry;
@@ -13,7 +14,6 @@ mod fetch;
 mod head;
 mod hidden;
 mod hooks;
-mod joiners;
 mod names;
 mod parts;
 mod relay;

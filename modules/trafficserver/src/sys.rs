@@ -139,7 +139,6 @@ unsafe extern "C" {
     pub fn TSHttpTxnIsInternal(txn: Handle) -> c_int;
     pub fn TSHttpTxnClientAddrGet(txn: Handle) -> *const sockaddr;
     pub fn TSHttpTxnServerFdGet(txn: Handle, socket: &mut c_int) -> c_int;
-    pub fn TSHttpTxnClientFdGet(txn: Handle, socket: &mut c_int) -> c_int;
     pub fn TSHttpTxnServerVConnGet(txn: Handle) -> Handle;
     pub fn TSHttpTxnMilestoneGet(txn: Handle, milestone: c_int, time: &mut i64) -> c_int;
     pub fn TSHttpTxnResponseActionSet(txn: Handle, action: &ResponseAction);

@@ -169,13 +169,6 @@ impl Transaction {
         (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })
     }
 
-    /// `None` for a request that a plugin has made.
-    pub fn reader_connection(&self) -> Option<BorrowedFd<'_>> {
-        let mut descriptor = -1;
-        (!self.is_internal()).then(|| unsafe { TSHttpTxnClientFdGet(self.0, &mut descriptor) });
-        (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })
-    }
-
     /// The reading of a server's reply.
     pub fn server_transfer(&self) -> Option<Handle> {
         let connection = Some(unsafe { TSHttpTxnServerVConnGet(self.0) }).filter(|it| !it.is_null())?;

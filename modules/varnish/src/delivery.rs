@@ -5,7 +5,7 @@ use larkspur_policy::{Served, head, is_failure, is_tag_header, reader_has_date};
 use crate::broken;
 use crate::config::Vcl;
 use crate::handover::Handover;
-use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, RANGE, VarnishHeaderName, X_VARNISH};
+use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, VarnishHeaderName, X_VARNISH};
 use crate::object::StoredObject;
 use crate::reader::{ClientTask, FallbackStage};
 use crate::relay::is_for_intake;
@@ -109,10 +109,6 @@ fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
         turn_into_hit(ctx, task, object.core);
     }
     limit_conditions(Ptr(req.http), reply, is_assembled);
-    if vcl.settings().reading.tries_shield && req.is_hit() != 0 && object.may_have_trailer() {
-        // The trailer may name a tag that was purged before this reader came. Only a whole body can then be broken off.
-        [IF_NONE_MATCH, IF_MODIFIED_SINCE, RANGE].into_iter().for_each(|name| Ptr(req.http).unset(name));
-    }
     if vcl.settings().may_add_filter {
         broken::watch(ctx, object);
     }

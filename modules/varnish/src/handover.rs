@@ -12,6 +12,8 @@ pub struct Handover {
     pub front_host: &'static [u8],
     /// The request wants a newer copy than the cache would otherwise give.
     pub is_forced: bool,
+    /// The reply is for this reader alone, and must not hide the body that is arriving for another.
+    pub is_aside: bool,
 }
 
 impl Handover {
@@ -29,7 +31,7 @@ impl Handover {
     /// VCL may put any text in a URL, so each part has its length. It returns whether there was room.
     pub fn write_to(self, request: Http) -> bool {
         let urls = self.request().urls;
-        let mut value = vec![if self.is_forced { b'F' } else { b'-' }];
+        let mut value = vec![b'0' + u8::from(self.is_forced), b'0' + u8::from(self.is_aside)];
         for part in [self.front_host].into_iter().chain(urls.iter().flat_map(|url| [url.host, url.target])) {
             value.extend([format!("{}:", part.len()).as_bytes(), part].concat());
         }
@@ -38,7 +40,8 @@ impl Handover {
     }
 
     pub fn read_from(request: Http) -> Option<Self> {
-        let (&flag, mut rest) = request.get(ASKED)?.split_first()?;
+        let (flags, mut rest) = request.get(ASKED)?.split_first_chunk()?;
+        let [is_forced, is_aside] = flags.map(|flag| flag == b'1');
         let mut part = || {
             let digits = rest.split_off(..=rest.iter().position(|&byte| byte == b':')?)?;
             rest.split_off(..str::from_utf8(digits).ok()?.trim_end_matches(':').parse().ok()?)
@@ -46,6 +49,6 @@ impl Handover {
         let front_host = part()?;
         let mut url = || Some(Spelling { host: part()?, target: part()? });
         let sent = url()?;
-        Some(Self { urls: [sent, url().unwrap_or(sent)], front_host, is_forced: flag == b'F' })
+        Some(Self { urls: [sent, url().unwrap_or(sent)], front_host, is_forced, is_aside })
     }
 }

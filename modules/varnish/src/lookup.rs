@@ -10,6 +10,7 @@ use crate::reader::{ClientTask, FallbackStage};
 use crate::restart;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr};
+use crate::trailer;
 
 type FilterStep = *const [vcf_return; 1];
 
@@ -166,29 +167,23 @@ extern "C" fn vmod_guard_lookup(ctx: Ctx, vcl: Vcl) {
     Ptr(req.http0).whole_lines().filter(is_capability).for_each(|line| hash(ctx, line));
 }
 
-/// A shield's trailer may show that the page was purged before this reader came. Neither a `HEAD` nor an ESI page can be
-/// broken off then. The page waits for the outcome, since it could not end sooner anyway.
-fn must_avoid_trailer(task: Ptr<ClientTask>) -> bool {
-    let (req, is_fragment) = (task.req, task.req.esi_level > 0);
-    task.settings.is_some_and(|settings| settings.reading.tries_shield)
-        && (is_fragment || Ptr(req.http).method() == b"HEAD")
-        && StoredObject::new(req.wrk, req.objcore).is_some_and(|object| {
-            object.may_have_trailer()
-                && (object.is_unfinished(is_fragment) || object.is_any(OC_F_DYING | OC_F_FAILED))
-        })
-}
-
 #[unsafe(no_mangle)]
 extern "C" fn vmod_prepare_fetch(ctx: Ctx) -> VCL_BOOL {
     let Some(mut task) = ClientTask::of(ctx, VCL_MET_MISS | VCL_MET_HIT) else { return 0 };
-    let may_refetch = task.req.esi_level > 0 && !restart::is_refetch(task);
+    task.asked.is_aside = restart::is_aside(task);
     // VCL may not return once the task has failed or been restarted.
     if !restart::after_hash(ctx, task) {
         return 1;
     }
-    if ctx.method == VCL_MET_HIT && must_avoid_trailer(task) {
+    if task.asked.is_aside {
+        task.req.set_hash_always_miss(0);
+        // If the origin refuses this fetch, the reader looks again, and waits for the body after all.
+        task.fallback = FallbackStage::Possible;
+    }
+    if ctx.method == VCL_MET_HIT && !trailer::outwait(task) {
         // A pass goes straight to the origin, whose trailer would fail the body. A miss goes through the shield.
-        return (may_refetch && restart::begin(ctx, task, restart::Purpose::Refetch)).into();
+        let may_miss = task.fallback != FallbackStage::Taken;
+        return (may_miss && restart::begin(ctx, task, restart::Purpose::FetchAside)).into();
     }
     let digest = Some(task.req.digest);
     task.has_spurned_hit = task.last_hit == digest;

@@ -35,25 +35,22 @@ impl StoredObject {
         // A trailer kills the object before its fetch ends, so the two are read in the other order.
         let has_fetch_state = !unsafe { (&raw const (*self.core.0).boc).read_volatile() }.is_null();
         // A slow reader keeps that state after the fetch has ended. Only a lock can tell, which most hits are spared.
-        let is_arriving = has_fetch_state && self.is_unfinished(false);
+        let is_arriving = has_fetch_state && self.is_unfinished();
         fence(Ordering::Acquire);
         (is_arriving || self.is_any(OC_F_DYING | OC_F_FAILED))
             && self.value(c"\x0fContent-Length:").is_empty()
     }
 
-    /// Whether its fetch has yet to end. With `waits`, it first waits for that.
-    pub fn is_unfinished(self, waits: bool) -> bool {
-        // SAFETY: the reference keeps the state of the fetch, which only an unfinished one gives out.
+    /// Whether its fetch has yet to end.
+    pub fn is_unfinished(self) -> bool {
+        // SAFETY: the caller holds the object. Only an unfinished fetch gives out its state, which goes back at once.
         unsafe {
             if HSH_RefBoc(self.core.0).is_null() {
                 return false;
             }
-            if waits {
-                ObjWaitState(self.core.0, BOS_FINISHED);
-            }
             HSH_DerefBoc(self.worker, self.core.0);
         }
-        !waits
+        true
     }
 
     pub fn status(self) -> u16 {

@@ -124,7 +124,7 @@ impl ClientTask {
         Self {
             req,
             visit: Visit::arrive(),
-            asked: Handover { urls, front_host: front_hosts(ctx), is_forced: false },
+            asked: Handover { urls, front_host: front_hosts(ctx), is_forced: false, is_aside: false },
             is_last_url_canonical: false,
             filter: vcf::default(),
             settings: None,

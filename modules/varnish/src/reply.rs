@@ -73,6 +73,12 @@ extern "C" fn stamp_last(ctx: *const vrt_ctx, filters: *mut vfp_ctx, entry: *mut
     } else {
         task.write_stamp(ctx, None);
     }
+    if task.asked.is_aside {
+        // Lookups pass over an object with no lifetime.
+        let mut object = Ptr(bo.fetch_objcore);
+        (object.ttl, object.grace, object.keep) = (0.0, 0.0, 0.0);
+        bo.set_uncacheable(1);
+    }
     if task.expect_trailer() { VFP_OK } else { VFP_NULL }
 }
 

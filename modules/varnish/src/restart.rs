@@ -13,8 +13,8 @@ use crate::task::{Ctx, Ptr};
 pub enum Purpose {
     /// The fetch has failed, and a stale copy may stand in.
     Lookup,
-    /// The fetch that an ESI fragment waited for has left no copy.
-    Refetch,
+    /// The reader has waited in vain for a body that may have trailers, and fetches for itself.
+    FetchAside,
     /// `vcl_hit` has passed the request, and left it like this.
     Pass(Http),
 }
@@ -50,14 +50,16 @@ pub fn before_hash(mut task: Ptr<ClientTask>) {
     };
     req.restarts = restart.restarts;
     unsafe { HTTP_Dup(req.http, restart.before_hash.0) };
-    if matches!(restart.purpose, Purpose::Lookup) {
-        task.fallback = FallbackStage::Taken;
+    match restart.purpose {
+        Purpose::Lookup => task.fallback = FallbackStage::Taken,
+        Purpose::FetchAside => req.set_hash_always_miss(1),
+        Purpose::Pass(_) => {}
     }
 }
 
 /// Ask before [`after_hash`].
-pub fn is_refetch(task: Ptr<ClientTask>) -> bool {
-    task.resumed.is_some_and(|restart| matches!(restart.purpose, Purpose::Refetch))
+pub fn is_aside(task: Ptr<ClientTask>) -> bool {
+    task.resumed.is_some_and(|restart| matches!(restart.purpose, Purpose::FetchAside))
 }
 
 /// For the first subroutine after `vcl_hash`. Returns false once it has failed the task.
@@ -84,7 +86,7 @@ extern "C" fn vmod_owes_pass(ctx: Ctx) -> VCL_BOOL {
 
 #[unsafe(no_mangle)]
 extern "C" fn vmod_owes_lookup(ctx: Ctx) -> VCL_BOOL {
-    matches!(owed(ctx), Some(Purpose::Lookup | Purpose::Refetch)).into()
+    matches!(owed(ctx), Some(Purpose::Lookup | Purpose::FetchAside)).into()
 }
 
 #[unsafe(no_mangle)]

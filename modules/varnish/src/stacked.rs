@@ -17,6 +17,7 @@ fn as_sent(request: Http) -> Handover {
         urls: [request.url(); 2],
         front_host: request.value(c"\x11X-Forwarded-Host:"),
         is_forced: false,
+        is_aside: false,
     }
 }
 

@@ -1,11 +1,15 @@
-//! Takes the trailer by which a shield says that the origin's had tags. Varnish alone fails a body at any trailer.
+//! Keeps a body from other readers while it may have trailers, and takes the one by which a shield says that the origin's
+//! had tags. Varnish alone fails a body at any trailer.
 
 use std::ffi::c_void;
+use std::time::{Duration, Instant};
 
 use larkspur_policy::unkept;
 
 use crate::fetch::{BackendTask, Leg};
 use crate::http::{Http, VarnishHeaderName};
+use crate::object::StoredObject;
+use crate::reader::{ClientTask, FallbackStage};
 use crate::sys::*;
 use crate::task::Ptr;
 
@@ -13,9 +17,33 @@ const TE: VarnishHeaderName = c"\x03TE:";
 const TRAILER: VarnishHeaderName = c"\x08Trailer:";
 const VERDICT: &[u8] = b"larkspur-tags: hidden\r\n\r\n";
 
+/// How long a reader waits for another's body before it fetches for itself, and how long once that fetch has failed.
+const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE_AFTER_FAILURE: Duration = Duration::from_secs(30);
+
 unsafe extern "C" {
     /// Its header is not installed.
     fn HSH_Kill(object: *mut objcore);
+}
+
+/// For `vcl_hit`. Waits while a trailer may yet call the object private or name a tag that was purged, and returns
+/// whether the reader may have it.
+pub fn outwait(task: Ptr<ClientTask>) -> bool {
+    // This is set only if the module itself runs `vcl_hit`, for the reader's own fetch.
+    let is_own = task.req.is_hit() != 0;
+    let Some(object) = StoredObject::new(task.req.wrk, task.req.objcore).filter(|_| !is_own) else {
+        return true;
+    };
+    if !object.may_have_trailer() {
+        return true;
+    }
+    let patience = if task.fallback == FallbackStage::Taken { PATIENCE_AFTER_FAILURE } else { PATIENCE };
+    let began = Instant::now();
+    // Varnish's own wait has no timeout.
+    while object.is_unfinished() && began.elapsed() < patience {
+        std::thread::sleep(Duration::from_millis(1) + began.elapsed().min(PATIENCE) / 64);
+    }
+    !object.may_have_trailer()
 }
 
 /// A later release might skip a trailer unseen. Without this line, a shield breaks such a body off.
@@ -77,10 +105,6 @@ pub extern "C" fn pull(
         unkept::note(task.page(), false);
         if task.bo.uncacheable() == 0 {
             unsafe { HSH_Kill(object.0) };
-            // Those who have joined may have come after a purge of the tag, and only a failure reaches them all.
-            if object.hits > 0 {
-                return status;
-            }
         }
         (Ptr(filters).failed, *Ptr(length)) = (0, 0);
         Ptr(task.bo.htc).doclose = (&raw const SC_RESP_CLOSE).cast();

@@ -5,10 +5,10 @@ use std::sync::{Arc, Weak};
 use larkspur_policy::{BodyEnding, unkept};
 
 use super::Exchange;
+use crate::arriving::ArrivingBody;
 use crate::conditions;
 use crate::entry::CacheEntry;
 use crate::fetch::OriginFetch;
-use crate::joiners::ArrivingBody;
 use crate::route;
 use crate::stored;
 use crate::sys::*;
@@ -74,7 +74,8 @@ impl Exchange {
         // A reboot may make the gate forget, so the entry goes too.
         self.settings.gate.drop_copies(&stamp, true);
         entry.into_iter().for_each(CacheEntry::remove);
-        arriving.cut_off_joiners();
+        // Readers are kept from the copy until the gate refuses it.
+        drop(arriving);
         Some(())
     }
 }

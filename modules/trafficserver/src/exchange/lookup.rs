@@ -3,11 +3,11 @@
 use larkspur_policy::{Occasion, Served, unkept};
 
 use super::{Exchange, NextHook, store_only_template};
+use crate::arriving;
 use crate::conditions;
 use crate::fallback::{self, FoundCopy, StaleTerms};
 use crate::head::MessageHead;
 use crate::hidden::{self, HiddenCopy};
-use crate::joiners;
 use crate::retry::Attempts;
 use crate::route::{self, ShieldRoute};
 use crate::slices;
@@ -42,9 +42,8 @@ impl Exchange {
         self.has_met_copy |= self.found.is_some();
         let is_allowed = transaction.copy().is_some_and(|copy| {
             let stamp = stored::stamp(&copy);
-            match joiners::join(transaction, stamp) {
-                Ok(joined) => self.joined = joined,
-                Err(_) => self.found.iter_mut().for_each(|found| found.is_unwanted = true),
+            if arriving::contains(stamp) {
+                self.found.iter_mut().for_each(|found| found.is_unwanted = true);
             }
             stored::targets(&copy).for_each(|target| self.names.note_target(target));
             is_template = copy.is_assembled();
@@ -79,7 +78,6 @@ impl Exchange {
                 TS_CACHE_LOOKUP_HIT_STALE
             });
         }
-        self.joined.take_if(|_| !is_hit);
         self.hidden = self.stand_in.map(HiddenCopy::of);
         if has_lost_lock && self.has_stand_in(transaction) {
             self.wait = self.hidden.take().map(HiddenCopy::into_wait);

@@ -11,7 +11,6 @@ mod lookup;
 mod upstream;
 
 use std::ffi::c_int;
-use std::net::TcpStream;
 use std::sync::Arc;
 
 use larkspur_policy::{self as policy, Served, Visit};
@@ -62,8 +61,6 @@ pub struct Exchange {
     is_for_intake: bool,
     fetch: Option<Box<OriginFetch>>,
     body: Option<Box<ChunkedBody>>,
-    /// See [`crate::joiners`].
-    joined: Option<Arc<TcpStream>>,
     /// Whether a transform's output must stay out of the cache.
     withholds_output: bool,
     found: Option<FoundCopy>,
@@ -110,7 +107,6 @@ impl Exchange {
             is_for_intake: false,
             fetch: None,
             body: None,
-            joined: None,
             withholds_output: false,
             found: None,
             has_met_copy: false,
