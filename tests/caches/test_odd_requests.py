@@ -1,7 +1,10 @@
 """Varnish and nginx with hosts, methods and bodies that are seldom seen."""
 
 import contextlib
+import gzip
+import os
 import threading
+import time
 import unittest
 from http.client import IncompleteRead
 from unittest import mock
@@ -79,6 +82,24 @@ class OddRequests(ConfigTest):
         threading.Timer(0.3, end.set).start()
         with contextlib.suppress(IncompleteRead, ConnectionError):
             self.assertNotEqual(site.get("/broken").status, 200)
+
+    def test_nor_does_one_that_is_unzipped_for_its_reader_or_whose_range_is_ignored(self) -> None:
+        site = self.varnish("import vtc; sub vcl_deliver { vtc.sleep(1s); }")
+        zipped = gzip.compress(os.urandom(50_000))
+        replies = {
+            "/cut/zipped": b"Content-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s"
+            % (len(zipped), zipped[:-9]),
+            "/cut/ranged": b"Transfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n",
+        }
+
+        def break_off(origin: Origin) -> None:
+            origin.wfile.write(b"HTTP/1.1 200 OK\r\nCache-Control: max-age=60\r\n" + replies[origin.path])
+            time.sleep(0.3)
+
+        with mock.patch.object(Origin, "do_GET", break_off):
+            for path, headers in ("/cut/zipped", {}), ("/cut/ranged", {"Range": "bytes=0-"}):
+                with self.subTest(path), contextlib.suppress(IncompleteRead, ConnectionError):
+                    self.assertEqual(site.get(path, **headers).status, 503)
 
     def test_a_reply_that_replaces_an_arriving_one_gets_its_own_filters(self) -> None:
         site = self.varnish("""sub vcl_deliver {

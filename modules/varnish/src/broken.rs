@@ -82,16 +82,25 @@ pub fn remove_filter(ctx: Ctx) {
 
 /// For `vcl_deliver`. It fixes the list of filters, so it leaves out a range, whose filter depends on the final status.
 pub fn watch(ctx: Ctx, object: StoredObject) {
-    let (mut req, is_whole) = (ctx.req(), object.core.boc.is_null() && !object.is_any(OC_F_FAILED));
-    if is_whole
-        || req.esi_level > 0
-        || object.is_template()
-        || Ptr(ctx.http_resp).has(c"\x0fContent-Length:")
-        || Ptr(req.http).has(RANGE)
-    {
+    let (mut req, is_whole) = (ctx.req(), !object.is_unfinished() && !object.is_any(OC_F_FAILED));
+    if is_whole || req.esi_level > 0 || object.is_template() {
         return;
     }
-    *filter_list(&mut req) = ctx.string(&[text(unsafe { VRT_r_resp_filters(ctx.0) }), b" larkspur"].concat());
+    let (request, reply) = (Ptr(req.http), Ptr(ctx.http_resp));
+    // SAFETY: the context is that of `vcl_deliver`, and the text lies in its workspace.
+    let filters = || text(unsafe { VRT_r_resp_filters(ctx.0) });
+    // The stated length is that of the compressed body, so Varnish drops it for a reader who gets the plain one.
+    let is_unzipped = || filters().split(u8::is_ascii_whitespace).any(|name| name == b"gunzip");
+    if reply.has(c"\x0fContent-Length:") && !is_unzipped() {
+        return;
+    }
+    // A part has a stated length. But without the body's length, Varnish answers other ranges with all of it.
+    let is_closed = |range: &[u8]| !range.ends_with(b"-") && !range.starts_with(b"bytes=-");
+    if request.get(RANGE).is_some_and(is_closed) && !request.has(c"\x09If-Range:") && reply.status() == 200 {
+        return;
+    }
+    request.unset(RANGE);
+    *filter_list(&mut req) = ctx.string(&[filters(), b" larkspur"].concat());
 }
 
 /// A VCL that chooses filters itself is left to that. With `resp.do_esi`, Varnish would even fail the request.
