@@ -1,9 +1,11 @@
 //! `Cache-Control`, and the two headers that replace it for a CDN.
 //!
-//! Text that cannot be read may be a `private` gone wrong, so any of it keeps a reply from being stored.
+//! Text that cannot be read may be a `private` gone wrong, so any of it keeps a reply from being stored. The exception
+//! is a `CDN-Cache-Control` that is no structured field, which RFC 9213 has caches ignore.
 
 use larkspur_shm::HeaderLine;
 use larkspur_tier::marks;
+use sfv::{BareItem, Dictionary, ListEntry, Parser};
 
 use crate::syntax;
 
@@ -41,15 +43,15 @@ pub struct Directives {
 }
 
 impl Directives {
-    /// `None` if any of the three headers is malformed, or contradicts itself.
+    /// `None` if a header is malformed, or contradicts itself.
     pub fn of<'a, Lines: Iterator<Item = HeaderLine<'a>>>(reply: impl Fn() -> Lines) -> Option<Self> {
-        let list = |name: &'static str| {
-            let lines = reply().filter(move |line| line.name.eq_ignore_ascii_case(name.as_bytes()));
-            lines.flat_map(|line| syntax::members(line.value))
+        let values = |name: &'static str| {
+            reply().filter(move |line| line.name.eq_ignore_ascii_case(name.as_bytes())).map(|line| line.value)
         };
+        let list = |name| values(name).flat_map(syntax::members);
         let general = Self::parse(list("cache-control"))?;
         let surrogate = Self::parse(list("surrogate-control").filter_map(addressed_to_us))?;
-        let cdn = Self::parse(list("cdn-cache-control"))?;
+        let cdn = Self::parse_targeted(&Vec::from_iter(values("cdn-cache-control")).join(&b','))?;
         let mut said = cdn.over(surrogate.over(general));
         said.no_store |= reply().any(|line| marks::forbids_storing(line.name, line.value));
         Some(said)
@@ -84,6 +86,25 @@ impl Directives {
             must_understand: self.must_understand || below.must_understand,
             ..self
         }
+    }
+
+    /// Brings each member of a dictionary to the form that it has in `Cache-Control`. Parameters mean nothing.
+    fn parse_targeted(field: &[u8]) -> Option<Self> {
+        let dictionary: Dictionary = Parser::new(field.trim_ascii()).parse().unwrap_or_default();
+        let members = dictionary.iter().filter_map(|(name, entry)| {
+            let value = if let ListEntry::Item(item) = entry { Some(&item.bare_item) } else { None };
+            Some(match (name.as_str(), value) {
+                (_, Some(BareItem::Boolean(false))) => return None,
+                (name, Some(BareItem::Boolean(true))) => name.into(),
+                (name, Some(BareItem::Integer(number))) => format!("{name}={number}"),
+                (name @ ("private" | "no-cache"), Some(BareItem::String(fields))) => {
+                    format!("{name}={:?}", fields.as_str())
+                }
+                // No directive that the edge knows takes a value of another type.
+                (name, _) => format!("{name}=other"),
+            })
+        });
+        Self::parse(Vec::from_iter(members).iter().map(String::as_bytes))
     }
 
     fn parse<'a>(members: impl Iterator<Item = &'a [u8]>) -> Option<Self> {

@@ -1,5 +1,7 @@
 //! The header lines that keep a reply out of every Larkspur cache, whatever its config says.
 
+use sfv::{BareItem, Dictionary, ListEntry, Parser};
+
 /// On a reply from which a Larkspur cache has removed tags, or which it may have had in store.
 pub const HIDDEN_TAGS_HEADER: &str = "larkspur-tags";
 
@@ -22,13 +24,39 @@ pub fn forbids_storing(name: &[u8], value: &[u8]) -> bool {
                 .is_some_and(|cache| !cache.eq_ignore_ascii_case(b"larkspur") && !cache.contains(&b'='));
         !is_for_another && PROHIBITIONS.iter().any(|known| known.eq_ignore_ascii_case(directive))
     };
-    (name.ends_with(b"cdn-cache-control") || FOR_CDNS.contains(&name)) && members(value).any(forbids)
+    name.ends_with(b"cdn-cache-control") && dictionary_forbids(value)
+        || FOR_CDNS.contains(&name) && members(value).any(forbids)
+}
+
+/// For a targeted field (RFC 9213). A prohibition holds even in a malformed line, or as a parameter in
+/// `max-age=60; private`, since the page may be personal.
+fn dictionary_forbids(line: &[u8]) -> bool {
+    fn letters(text: &[u8]) -> Vec<u8> {
+        text.iter().filter(|byte| byte.is_ascii_alphabetic()).map(u8::to_ascii_lowercase).collect()
+    }
+    let has_prohibition = |text: &[u8]| {
+        let text = letters(text);
+        PROHIBITIONS.iter().any(|known| memchr::memmem::find(&text, &letters(known)).is_some())
+    };
+    let Ok(directives) = Parser::new(line.trim_ascii()).parse::<Dictionary>() else {
+        return has_prohibition(line);
+    };
+    let is_prohibition = |name: &sfv::Key| PROHIBITIONS.contains(&name.as_str().as_bytes());
+    directives.iter().any(|(name, entry)| match entry {
+        ListEntry::Item(item) => {
+            // A string lists the only headers that are private.
+            let is_on = !matches!(item.bare_item, BareItem::Boolean(false) | BareItem::String(_));
+            is_on && is_prohibition(name) || item.params.keys().any(is_prohibition)
+        }
+        ListEntry::InnerList(_) => is_prohibition(name),
+    })
 }
 
 /// Whether this line of a reply shows that another Larkspur cache had a part in it. That cache may lack a purge, and
 /// hides the tags. `name` is in lower case.
 pub fn is_from_another_cache(name: &[u8], value: &[u8]) -> bool {
-    let has_cached = |member| is_larkspur(member) && parts(member).all(|part| part != b"fwd=bypass");
+    let is_passed = |part: &[u8]| matches!(part, b"fwd=bypass" | b"fwd=method");
+    let has_cached = |member| is_larkspur(member) && !parts(member).any(is_passed);
     name == HIDDEN_TAGS_HEADER.as_bytes() || name == b"cache-status" && members(value).any(has_cached)
 }
 
@@ -64,6 +92,9 @@ mod tests {
             "cloudflare-cdn-cache-control: no-store",
             "netlify-cdn-cache-control: max-age=60, Private",
             "cdn-cache-control: no-cache",
+            "cdn-cache-control: no-store=?1",
+            "cdn-cache-control: max-age=60; private",
+            "cdn-cache-control: max-age=60 No_Store",
             "edge-control: no-store",
             "edge-control: bypass-cache",
             "akamai-cache-control: private; max-age=5",
@@ -75,6 +106,8 @@ mod tests {
             "cache-control: no-store",
             "edge-control: !no-store, max-age=60s",
             "cdn-cache-control: max-age=60, private=\"Set-Cookie\"",
+            "cdn-cache-control: max-age=60, note=\"a, private, b\", no-store=?0",
+            "cdn-cache-control: max-age=60, &&",
             "surrogate-control: no-store;other",
         ] {
             assert!(!holds(forbids_storing, line), "{line}");
@@ -88,6 +121,7 @@ mod tests {
             ("cache-status: larkspur; hit, larkspur; fwd=bypass", true),
             ("larkspur-tags: hidden", true),
             ("cache-status: larkspur; fwd=bypass; fwd-status=200", false),
+            ("cache-status: larkspur; fwd=method; fwd-status=200", false),
             ("cache-status: other; hit", false),
         ] {
             assert_eq!(holds(is_from_another_cache, line), is_marked, "{line}");

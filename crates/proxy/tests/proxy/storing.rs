@@ -37,12 +37,53 @@ async fn a_malformed_caching_header_means_do_not_store() {
         "max-age=600, max-age=60",
     ];
     let mut cases = Vec::new();
+    // Under RFC 9213 an invalid field is ignored, and the last of two lifetimes holds.
+    let has_meaning = |value| matches!(value, "max-age:0" | "max-age=600, max-age=60");
     for name in ["Cache-Control", "CDN-Cache-Control", "Surrogate-Control"] {
         for beside in ["", "\nCache-Control: max-age=600", "\nCDN-Cache-Control: max-age=600"] {
+            let is_overridden = |value: &str| {
+                beside.contains("CDN") && value.starts_with("max-age") && !value.contains("600")
+            };
+            let values = values
+                .iter()
+                .filter(|value| !name.starts_with("CDN") || !has_meaning(**value) && !is_overridden(value));
             cases.extend(values.map(|value| format!("{name}: {value}{beside}")));
         }
     }
     assert_eq!(reused(&cases.iter().map(String::as_str).collect::<Vec<_>>()).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_cdn_cache_control_counts_only_if_it_is_a_structured_field() {
+    let invalid =
+        ["Max-Age=600", "max-age=600, &&", "max-age=600,", "max-age=600,,a", "max-age=600+30", "max-age:0"];
+    let valid = [
+        "max-age=600;why=sale",
+        "max-age=600, a=(b c), d=:YQ==:, e=f/g",
+        "max-age=600, public=?1, no-store=?0",
+        "max-age=600, a=\"b, private, c\"",
+        "max-age=soon, max-age=600",
+        "max-age=600, private=\"X-A, X-B\"",
+        "public\nCDN-Cache-Control: max-age=600",
+    ];
+    let beside = |general: &str, values: &[&str]| {
+        Vec::from_iter(
+            values.iter().map(|value| format!("Cache-Control: {general}\nCDN-Cache-Control: {value}")),
+        )
+    };
+    for (cases, are_reused) in [
+        (beside("no-store", &invalid), false),
+        (
+            beside("no-store", &["max-age=\"600\"", "max-age=600.0", "max-age=600\nCDN-Cache-Control: A"]),
+            false,
+        ),
+        (beside("max-age=600", &["max-age=600, max-age=soon", "no-store=?1"]), false),
+        (beside("max-age=600", &invalid), true),
+        (beside("no-store", &valid), true),
+    ] {
+        let cases = Vec::from_iter(cases.iter().map(String::as_str));
+        assert_eq!(reused(&cases).await, if are_reused { &cases[..] } else { &[] });
+    }
 }
 
 #[tokio::test]
