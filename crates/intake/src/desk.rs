@@ -75,7 +75,7 @@ impl OperatorDesk {
             listing: ().into(),
             local_token,
             own_address: config.role.listen.ip(),
-            plain_operators: config.role.plain_operators.unwrap_or(config.role.tls.is_none()),
+            plain_operators: config.role.plain_operators,
             waiting: Semaphore::new(MAX_WAITING).into(),
             own: Mutex::default(),
         })

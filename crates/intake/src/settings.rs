@@ -26,9 +26,8 @@ pub struct IntakeSettings {
     pub listen: SocketAddr,
     /// A second port without TLS, for a private network. Varnish can pass a `PURGE` on only in plain HTTP.
     pub plain_listen: Option<SocketAddr>,
-    /// Takes operators' tokens from other machines without TLS, as behind a balancer that ends it. If it is left out, as
-    /// in the configs of 0.5.0, only an intake with no `tls` does.
-    pub plain_operators: Option<bool>,
+    /// Takes operators' tokens from other machines without TLS, as behind a balancer that ends it.
+    pub plain_operators: bool,
     /// The DNS names by which publishers reach it. A `PURGE` with one as `Host` means all the publisher's hosts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub names: Vec<String>,
@@ -96,7 +95,7 @@ impl IntakeSettings {
         Self {
             listen,
             plain_listen: None,
-            plain_operators: None,
+            plain_operators: false,
             names: Vec::new(),
             data: data.into(),
             retention_s: LogOptions::DEFAULT_RETENTION.as_secs() as u32,

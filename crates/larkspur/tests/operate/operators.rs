@@ -93,9 +93,8 @@ fn an_operators_token_needs_tls_from_another_machine_unless_the_config_allows_it
         let site = crate::site::Site::empty();
         site.ok("init --dir . --one-disk-trial --intake london=127.0.0.1");
         site.edit("intake-london.toml", "127.0.0.1:7402", "0.0.0.0:7402");
-        if is_allowed {
-            site.edit("intake-london.toml", "plain_operators = false", "plain_operators = true");
-        }
+        let setting = if is_allowed { "plain_operators = true" } else { "" };
+        site.edit("intake-london.toml", "plain_operators = false", setting);
         site.remotely(0, &site.ok("operator add --role read-only"));
         let mut command = std::process::Command::new("timeout");
         command.args([

@@ -136,7 +136,6 @@ impl InitArgs {
         for place in &self.intakes {
             let name = format!("intake-{}", place.city);
             let mut role = larkspur_intake::IntakeSettings { tls: tls.clone(), ..Default::default() };
-            role.plain_operators = Some(false);
             role.one_disk_trial = self.one_disk_trial;
             role.names.extend(place.name.clone());
             role.listen =
