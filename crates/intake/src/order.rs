@@ -93,9 +93,7 @@ impl<'a> PurgeOrder<'a> {
                 self.steps += steps;
                 match readings {
                     Ok(readings) => self.push(readings),
-                    Err(cause) => {
-                        self.refusal = Some(ApiError::BadKey { kind: kind.name(), key: quote(&key), cause })
-                    }
+                    Err(cause) => self.refuse(kind, &key, cause),
                 }
             }
         }
@@ -104,10 +102,16 @@ impl<'a> PurgeOrder<'a> {
 
     pub fn with_literal(mut self, keys: impl IntoIterator<Item = (LiteralKind, Vec<u8>)>) -> Self {
         for (kind, key) in keys.into_iter().take((MAX_REQUEST_PURGES + 1).saturating_sub(self.written)) {
-            let parsed = meaning::as_parsed(kind, &key);
-            self.push([Some(key), parsed].into_iter().flatten().map(|text| (kind, text.into())));
+            match meaning::of_literal(kind, &key) {
+                Ok(readings) => self.push(readings.into_iter().map(|text| (kind, text.into()))),
+                Err(cause) => self.refuse(kind, &key, cause),
+            }
         }
         self
+    }
+
+    fn refuse(&mut self, kind: LiteralKind, key: &[u8], cause: Unclear) {
+        self.refusal.get_or_insert_with(|| ApiError::BadKey { kind: kind.name(), key: quote(key), cause });
     }
 
     /// Adds the readings of one key.
@@ -192,6 +196,15 @@ impl<'a> PurgeOrder<'a> {
                 Err(_) if *is_guess => continue,
                 parsed => parsed?,
             };
+            let outside = purview.as_ref().and_then(|purview| {
+                let mut alone = KeyList::default();
+                parsed.write(&mut alone);
+                purview.first_outside(&alone)
+            });
+            // A token for `/blog` may purge `/blog#top`, and cannot mean a file of that name.
+            if outside.is_some() && *kind == LiteralKind::File {
+                continue;
+            }
             let before = purges.len();
             let mut push = |key: &Parsed| {
                 if let Some(host) = key.host()
@@ -215,13 +228,9 @@ impl<'a> PurgeOrder<'a> {
                 let message = format!("cannot purge the {kind} {key}: its host is not one of {id}'s");
                 return Err(ApiError::Forbidden(message));
             }
-            if let Some(purview) = purview.as_ref().filter(|_| purges.len() > before) {
-                let mut alone = KeyList::default();
-                parsed.write(&mut alone);
-                if let Some(name) = purview.first_outside(&alone) {
-                    let source = if *is_guess { ", which is one way to read a key," } else { "" };
-                    return Err(ApiError::OutOfScope(format!("a purge of {name}{source}")));
-                }
+            if let Some(name) = outside.filter(|_| purges.len() > before) {
+                let source = if *is_guess { ", which is one way to read a key," } else { "" };
+                return Err(ApiError::OutOfScope(format!("a purge of {name}{source}")));
             }
         }
         let manner = self.manner.clone();
@@ -245,7 +254,7 @@ enum Parsed {
 impl Parsed {
     fn new(kind: LiteralKind, key: &[u8]) -> Result<Self, ApiError> {
         let parsed = match kind {
-            LiteralKind::Url => Url::parse(key).map(Self::Url),
+            LiteralKind::Url | LiteralKind::File => Url::parse(key).map(Self::Url),
             LiteralKind::Queries => Url::parse(key).map(Self::Queries),
             LiteralKind::Tag => Tag::parse(key).map(Self::Tag),
             LiteralKind::Prefix => Prefix::parse(key).map(Self::Prefix),

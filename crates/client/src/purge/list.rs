@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use flate2::read::MultiGzDecoder;
-use larkspur_intake::{MAX_BODY_BYTES, without_comment};
+use larkspur_intake::{MAX_BODY_BYTES, ends_in_extension, without_comment};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_service::files;
 use serde_json::Value;
@@ -58,7 +58,11 @@ pub fn add_line(line: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result
     if is_skipped(line, kind) {
         return Ok(());
     }
-    let line = &line[..without_comment(line.as_bytes()).len()];
+    let (whole, line) = (line, &line[..without_comment(line.as_bytes()).len()]);
+    // The intake also reads `/Track # 1.mp3` as a file's name.
+    if kind == GivenKind::Url && whole != line && ends_in_extension(whole.as_bytes()) {
+        keys.extend(GivenKey::checked(kind, whole));
+    }
     ensure!(
         !line.contains('\t') && !line.ends_with([',', ';']) && !line.starts_with('"'),
         "put one key on each line, with no quotes or other columns, or else name the file .csv; {ESCAPES}"
@@ -152,6 +156,11 @@ mod tests {
             ["a.example/x", "a.example/y,200 ok", "a.example/y", "a.example/y,200", "w x", "#y"]
         );
         assert!(parse("a.example/news,200", GivenKind::Prefix, &mut keys).is_err());
+    }
+
+    #[test]
+    fn what_looks_like_a_comment_may_end_a_files_name() {
+        assert_eq!(parsed("a.example/Track # 1.mp3\n").unwrap()[0].text, "a.example/Track # 1.mp3");
     }
 
     fn sheet_keys(text: &str, kind: GivenKind) -> Result<Vec<String>> {

@@ -96,27 +96,34 @@ pub fn run(args: PurgeArgs) -> Result<ExitCode> {
     glue::add_parts(&mut keys, typed, &mut Default::default())?;
 
     let total = keys.len() + usize::from(args.all);
-    let (mut output, mut saved) = (Output { ids: args.wait.as_ref().map(|_| Vec::new()) }, 0);
+    let mut output = Output { ids: args.wait.as_ref().map(|_| Vec::new()), keys: 0 };
     // `all` goes with the first batch, and counts as a key.
     let next_batch = |saved: usize, bytes| {
         list::batches(&keys[saved.saturating_sub(args.all.into())..], args.all && saved == 0, &manner, bytes)
             .next()
     };
-    while let Some((body, size)) = next_batch(saved, sender.batch_bytes) {
-        let outcome = sender.save(&body).map_err(|error| match saved {
+    while let Some((body, size)) = next_batch(output.keys, sender.batch_bytes) {
+        let outcome = sender.save(&body).map_err(|error| match output.keys {
             0 => error,
-            _ => error.context(format!(
+            saved => error.context(format!(
                 "only the first {saved} of {total} keys were saved; it is safe to send all again"
             )),
         })?;
         if let Some(SavedBody { id, understood }) = outcome {
             output.saved(&id, size, understood.iter());
-            saved += size;
         }
     }
     let has_stream = args.file.iter().any(|path| path == "-");
     let kind = args.kind.unwrap_or(GivenKind::Url);
     let refused = if has_stream { stream::send(kind, manner, &mut sender, &mut output)? } else { 0 };
+    // It is no error, since a deploy may have changed no file.
+    if output.keys == 0 {
+        _ = writeln!(
+            stderr(),
+            "nothing was purged: the list has no keys{}",
+            if refused > 0 { " that are valid" } else { "" }
+        );
+    }
     let is_done = output.ids.zip(args.wait).is_none_or(|(ids, until)| wait(&mut sender, &ids, &until));
     ensure!(refused == 0, "{refused} of the lines were not purged, and any others were");
     Ok(if is_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })

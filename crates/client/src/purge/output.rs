@@ -10,6 +10,8 @@ const KEYS_SHOWN: usize = 20;
 pub struct Output {
     /// `None` if no receipt is wanted, since a stream may never end.
     pub ids: Option<Vec<String>>,
+    /// How many have been saved.
+    pub keys: usize,
 }
 
 impl Output {
@@ -26,6 +28,7 @@ impl Output {
         for line in whole.iter().flat_map(|understood| key_lines(understood, KEYS_SHOWN)) {
             _ = writeln!(stderr(), "    {line}");
         }
+        self.keys += size;
         self.ids.iter_mut().for_each(|ids| ids.push(id.into()));
     }
 }

@@ -5,13 +5,14 @@ use std::collections::HashSet;
 
 use larkspur_keys::KeyError;
 use larkspur_protocol::MAX_REQUEST_PURGES;
-use percent_encoding::percent_encode_byte;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode_byte, utf8_percent_encode};
 
 use crate::settings::MAX_BODY_BYTES;
 
 /// A request's limits count keys as they were written. These limits allow a full request four readings of each key.
 pub const MAX_READINGS: usize = 4 * MAX_REQUEST_PURGES;
 pub const MAX_READINGS_BYTES: usize = 4 * MAX_BODY_BYTES;
+const SIGNS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.').remove(b'/');
 const BYTES_PER_STEP: usize = 256;
 /// An edge takes no reply with more bytes of headers.
 pub const MAX_TAG_BYTES: usize = 400 << 10;
@@ -19,6 +20,8 @@ pub const MAX_TAG_BYTES: usize = 400 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum LiteralKind {
     Url,
+    /// A URL in which `#` or `?` is taken as part of a file's name. It is only ever a guess.
+    File,
     /// A URL's path with any query.
     Queries,
     Tag,
@@ -30,7 +33,7 @@ pub enum LiteralKind {
 impl LiteralKind {
     pub fn name(self) -> &'static str {
         match self {
-            Self::Url | Self::Queries => "URL",
+            Self::Url | Self::File | Self::Queries => "URL",
             Self::Tag => "tag",
             Self::Prefix => "prefix",
             Self::Host => "host",
@@ -62,7 +65,7 @@ impl Distinct {
 }
 
 /// Why a key is refused, and what to send instead.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unclear {
     #[error(transparent)]
     Malformed(#[from] KeyError),
@@ -110,6 +113,21 @@ pub enum Unclear {
         escaped = String::from_iter(.0.to_string().bytes().map(percent_encode_byte))
     )]
     OneOrSeveral(char),
+    #[error(
+        "{0:?} looks like a variable that a shell or a template did not fill in; if it is really part of it, write {escaped}",
+        escaped = utf8_percent_encode(.0, SIGNS)
+    )]
+    Variable(String),
+    #[error(
+        "it looks like a file's name that git, ls or another tool has quoted; list the names as they are, as git does with \
+         -z, or if the signs are really part of it, write \" as %22, ' as %27 and \\ as %5C"
+    )]
+    QuotedName,
+    #[error(
+        "it looks like a path of Zope's virtual hosting that names no reader's URL; send that URL, or if it is one, write \
+         VirtualHost as %56irtualHost and ++vh++ as %2B+vh++"
+    )]
+    VirtualHost,
 }
 
 /// What comes before a ` # comment`.

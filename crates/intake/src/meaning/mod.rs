@@ -1,19 +1,24 @@
 //! What a sender means by a key. A key that is taken too literally gets a 200 and purges nothing.
 //!
 //! Each thing that a key may mean is a *reading*. Every reading is purged, since a needless purge costs only a fetch.
-//! The exception is a pattern that nothing less than a whole site would cover, which is refused.
+//! The exception is a pattern that nothing less than a whole site would cover, which is refused, as is a key that a
+//! script has left unfinished.
 
+mod file_names;
 mod key;
 pub mod pattern;
 mod query;
+mod scripts;
 mod several;
 mod urls;
 mod wildcards;
+mod zope;
 
+pub use file_names::ends_in_extension;
 use key::{Distinct, MAX_TAG_BYTES};
 pub use key::{LiteralKey, LiteralKind, MAX_READINGS, MAX_READINGS_BYTES, Unclear, without_comment};
 use larkspur_keys::{KeyError, Tag, refuse_controls};
-pub use urls::{as_parsed, before_escaping_again, from_target};
+pub use urls::{before_escaping_again, from_target};
 pub use wildcards::{ends_in_wildcard, sign_in_tag};
 
 const SCANNED_BYTES_PER_STEP: usize = 32;
@@ -21,10 +26,17 @@ const SCANNED_BYTES_PER_STEP: usize = 32;
 /// Whether a key has only its literal reading. Nearly every key does, so this is quick.
 pub fn is_plain(kind: LiteralKind, text: &[u8]) -> bool {
     match kind {
-        LiteralKind::Tag => text.len() <= MAX_TAG_BYTES && Tag::is_plain(text),
-        LiteralKind::Url | LiteralKind::Prefix => urls::is_plain(text),
-        LiteralKind::Queries | LiteralKind::Host | LiteralKind::Everything => true,
+        LiteralKind::Tag | LiteralKind::Host => text.len() <= MAX_TAG_BYTES && Tag::is_plain(text),
+        LiteralKind::Url | LiteralKind::Prefix => urls::is_plain(text) && scripts::refuse(kind, text).is_ok(),
+        LiteralKind::File | LiteralKind::Queries | LiteralKind::Everything => true,
     }
+}
+
+/// The readings of a key that was spelled out from a pattern, and so has no wildcard or escape left.
+pub fn of_literal(kind: LiteralKind, text: &[u8]) -> Result<Vec<Vec<u8>>, Unclear> {
+    scripts::refuse(kind, text)?;
+    let urls = zope::readers_url(kind, text)?.into_iter().chain([text.to_vec()]);
+    Ok(urls.flat_map(|url| [urls::as_parsed(kind, &url), Some(url)].into_iter().rev().flatten()).collect())
 }
 
 /// All that a key may mean, with the likeliest reading first. There is at least one.
@@ -46,11 +58,22 @@ fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), Uncl
     match kind {
         LiteralKind::Tag if text.len() > MAX_TAG_BYTES => return Err(Unclear::LongTag),
         LiteralKind::Tag => {
+            scripts::refuse(kind, text)?;
             Tag::words(text).try_for_each(refuse_controls)?;
             Tag::readings(text, |tag| found.add(kind, tag.as_bytes()));
         }
-        LiteralKind::Url | LiteralKind::Prefix => urls::read(kind, text, found)?,
-        LiteralKind::Queries | LiteralKind::Host | LiteralKind::Everything => found.add(kind, text),
+        LiteralKind::Url | LiteralKind::Prefix => {
+            scripts::refuse(kind, without_comment(text))?;
+            // The reader's URL comes first, so that the request fails if that is on another's host.
+            if let Some(url) = zope::readers_url(kind, text)? {
+                urls::read(kind, &url, found)?;
+            }
+            urls::read(kind, text, found)?;
+        }
+        LiteralKind::File | LiteralKind::Queries | LiteralKind::Host | LiteralKind::Everything => {
+            scripts::refuse(kind, text)?;
+            found.add(kind, text);
+        }
     }
     if found.keys.is_empty() { Err(KeyError::EmptyTag.into()) } else { Ok(()) }
 }

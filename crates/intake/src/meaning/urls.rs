@@ -4,7 +4,7 @@ use larkspur_keys::{Escape, KeyError, Prefix, Url, is_invisible};
 
 use super::key::{Distinct, LiteralKind, Unclear, without_comment};
 use super::several::{self, ListedAddress};
-use super::{query, wildcards};
+use super::{file_names, query, wildcards, zope};
 
 pub fn is_plain(text: &[u8]) -> bool {
     let is_plain = |byte: u8| {
@@ -13,6 +13,8 @@ pub fn is_plain(text: &[u8]) -> bool {
     text.iter().fold(true, |all, &byte| all & is_plain(byte))
         && !several::has_inner_scheme(text)
         && query::is_plain(text)
+        && file_names::spellings(text).is_empty()
+        && !zope::may_be_in(text)
         && as_parsed(LiteralKind::Url, text).is_none()
 }
 
@@ -34,8 +36,12 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
         let as_one = ListedAddress { address: whole.to_string(), doubt: None };
         for ListedAddress { address, doubt } in [as_one].into_iter().chain(several::parts(&whole, is_prefix))
         {
-            let address = without_fragment(kind, &address);
+            let (whole_name, address) = (trimmed(&address), without_fragment(kind, &address));
             let reach = add(kind, trimmed(address).as_bytes(), found)?;
+            // The `#` of an escape such as `&#038;` is no part of a name.
+            if !whole_name.contains("&#") || Some(layer) == layers.last() {
+                add_file_names(kind, whole_name.as_bytes(), found);
+            }
             // A wrong guess may cost a page, but not a folder or a host.
             if let (LiteralKind::Prefix, Some(sign)) = (reach, doubt) {
                 let fault = Prefix::parse(whole.as_bytes()).err().filter(|_| kind == LiteralKind::Prefix);
@@ -47,9 +53,22 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
             }
         }
     }
+    // What looks like a comment may be the rest of a name, as in `/Track # 1.mp3`.
+    if file_names::ends_in_extension(text.trim_ascii()) && without_comment(text) != text {
+        add_file_names(kind, text.trim_ascii(), found);
+    }
     let parsed = found.keys.iter().filter_map(|(kind, text)| Some((*kind, as_parsed(*kind, text)?)));
     Vec::from_iter(parsed).iter().for_each(|(kind, text)| found.add(*kind, text));
     Ok(())
+}
+
+fn add_file_names(kind: LiteralKind, address: &[u8], found: &mut Distinct) {
+    for name in file_names::spellings(address).iter().filter(|_| kind == LiteralKind::Url) {
+        match wildcards::under(name) {
+            Some(folder) => found.add(LiteralKind::Prefix, folder),
+            None => found.add(LiteralKind::File, name),
+        }
+    }
 }
 
 /// The URL as Traffic Server knows it, if that differs. Its parser drops a path's further leading slashes, and a first

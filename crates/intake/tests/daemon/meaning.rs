@@ -39,8 +39,12 @@ fn every_reading_of_a_key_is_purged() {
         ("urls", "<https://p0.example/a>", &["url:p0.example/a"]),
         ("urls", "“https://p0.example/a”", &["url:p0.example/a"]),
         ("urls", "p0.example/a’", &["url:p0.example/a", "url:p0.example/a’"]),
-        ("urls", "p0.example/a # see *.jpg", &["url:p0.example/a"]),
-        ("urls", "p0.example/a #why", &["url:p0.example/a", "url:p0.example/a%20"]),
+        ("urls", "p0.example/a # see *.jpg", &["url:p0.example/a", "url:p0.example/a %23 see *.jpg"]),
+        (
+            "urls",
+            "p0.example/a #why",
+            &["url:p0.example/a", "url:p0.example/a%20", "url:p0.example/a %23why"],
+        ),
         ("urls", "p0.example/a\",", &["url:p0.example/a", "url:p0.example/a\","]),
         ("urls", "p0.example/a\u{200b}", &["url:p0.example/a", "url:p0.example/a\u{200b}"]),
         ("urls", "\u{feff}https://p0.example/a", &["url:p0.example/a"]),
@@ -84,7 +88,7 @@ fn a_url_that_may_be_a_pattern_purges_the_least_that_covers_both_readings() {
         "x-.+-amp",
         "x(.+b)",
         "{a,b}.jpg",
-        "${slug}",
+        "{slug}",
         r"\d+",
         "v[12]/a*",
         "a+/b*",
@@ -111,7 +115,7 @@ fn a_url_that_may_be_several_is_purged_whole_and_in_parts() {
         ("/a\u{a0}https://p0.example/b", &["/a", "/b"]),
         ("/ahttps://p0.example/b", &["/a", "/b"]),
         ("/caf%C3%A9https://p0.example/b", &["/café", "/b"]),
-        ("/?p=1http://p0.example/?p=2", &["/?p=1", "/?p=2"]),
+        ("/?p=1http://p0.example/?p=2", &["/?p=1", "/?p=2", "/%3Fp=1http://p0.example/?p=2"]),
         ("/a/https://p0.example/b", &["/a/", "/b"]),
         ("/iiif/a.jpg/full/198,/0/default.jpg", &["/iiif/a.jpg/full/198", "/0/default.jpg"]),
         // A part on a host that is not the publisher's was not meant as a key.
@@ -188,8 +192,9 @@ fn a_query_is_purged_in_each_spelling_that_a_client_may_have_given_it() {
         &["token=abc="],
     ];
     for family in families {
-        let wanted: Vec<_> = family.iter().map(|query| format!("url:p0.example/a?{query}")).collect();
         for sent in *family {
+            let mut wanted: Vec<_> = family.iter().map(|query| format!("url:p0.example/a?{query}")).collect();
+            wanted.extend((*sent == "amp").then(|| "url:p0.example/a%3Famp".into()));
             let [native, _] = requests(&intake, "urls", &format!("p0.example/a?{sent}"));
             intake.assert_purges(&native, &wanted.iter().map(String::as_str).collect::<Vec<_>>());
         }
@@ -226,17 +231,164 @@ fn real_urls_with_odd_characters_are_taken_literally() {
         "/chunks/[slug].js",
         "/w_100,ar_1.5/a.jpg",
         "/@51.5,-0.1,15z/data",
-        "/css?family=A|B&a[]=1&q={x}&copy=1",
+        "/css?family=A|B&a[]=1&q={\"x\":1}&copy=1",
         "/iiif/a.jpg/full/^max/0/default.jpg",
-        "/combo?files=/a.js,/b.js",
+        "/combo?files=/a.js,/b.js&v=1",
         "/login?next=https://p0.example/a",
         "/prix\u{a0}net.pdf",
         "/a;v=1",
         "/annual report.pdf",
-        "/a#*",
+        "/wiki/Ke$ha",
+        "/wiki/A$AP_Rocky",
+        "/javadoc/Map$Entry.html",
+        "/odata/Products('a')/$value?$filter=b&$top=1",
+        "/gifts-under-$10",
+        "/is/image/hat?$thumb$=1",
+        "/wiki/'s-Hertogenbosch",
+        "/wiki/'Allo_'Allo!",
+        "/12\"-single",
+        "/caf%C3%A9s%20%E2%82%AC/%AB%CD%EF/50%off%20now/%d0%b4%d0%b0",
+        "/@a/@b/c@2x.png",
+        "/Yahoo!/Wham!/!ut/p",
     ] {
         let url = format!("https://p0.example{path}");
         intake.assert_purges(&requests(&intake, "urls", &url)[0], &[&format!("url:{url}")]);
+    }
+}
+
+#[test]
+fn a_number_sign_or_a_question_mark_may_be_part_of_a_files_name() {
+    let intake = Fixture::start();
+    let cases: &[(&str, &[&str])] = &[
+        ("/part#2.pdf", &["/part", "/part%232.pdf"]),
+        ("/a#*", &["/a", "/a%23*"]),
+        ("/C#/F#/a", &["/C", "/C%23/F", "/C%23/F%23/a"]),
+        ("/why?", &["/why", "/why%3F"]),
+        ("/why?.png", &["/why?.png", "/why?.png=", "/why%3F.png"]),
+        ("/x?y=z.html", &["/x?y=z.html", "/x%3Fy=z.html"]),
+        ("/part#2.pdf?v=3", &["/part", "/part%232.pdf?v=3", "/part%232.pdf%3Fv=3"]),
+        ("/why?.png?v=3", &["/why?.png?v=3", "/why%3F.png?v=3"]),
+        ("/hat?colour=#fff", &["/hat?colour=", "/hat?colour", "/hat?colour=%23fff"]),
+        ("/Track # 1.mp3", &["/Track", "/Track %23 1.mp3"]),
+        ("/hat?v=1.2", &["/hat?v=1.2"]),
+    ];
+    let key = format!("Fastly-Key: {}", intake.tokens[0]);
+    for (sent, pages) in cases {
+        let wanted = Vec::from_iter(pages.iter().map(|page| format!("url:p0.example{page}")));
+        let in_target = [format!("POST /purge/p0.example{sent}"), format!("PURGE {sent}")];
+        let in_target = in_target.iter().map(|start| request(start, &[&key, "Host: p0.example"], ""));
+        let in_body = requests(&intake, "urls", &format!("https://p0.example{sent}"));
+        for request in in_target.filter(|_| !sent.contains(' ')).chain(in_body) {
+            intake.assert_purges(&request, &Vec::from_iter(wanted.iter().map(String::as_str)));
+        }
+    }
+    let [folder, _] = requests(&intake, "urls", "p0.example/C#/*");
+    intake.assert_purges(&folder, &["url:p0.example/C", "prefix:p0.example/C%23"]);
+}
+
+#[test]
+fn a_path_of_zopes_virtual_hosting_purges_the_readers_url() {
+    let intake = Fixture::start();
+    let (key, base) = (format!("Fastly-Key: {}", intake.tokens[0]), "/VirtualHostBase/https/p0.example:443");
+    for (inner, outer) in [
+        (format!("{base}/Plone/VirtualHostRoot/events/fair"), "/events/fair"),
+        (format!("{base}/a/Plone/VirtualHostRoot/_vh_en/_vh_site/@@view/?b=1"), "/en/site/@@view/?b=1"),
+        (format!("{base}/VirtualHostRoot"), "/"),
+        (format!("{base}/Plone/fair"), "/Plone/fair"),
+        ("/Plone/VirtualHostRoot/_vh_en".into(), "/en"),
+        ("/++skin++a/site/++vh++https:p0.example:443/en/++/fair".into(), "/en/fair"),
+    ] {
+        let wanted = [&inner, outer].map(|path| format!("url:p0.example{path}"));
+        let purge = request(&format!("PURGE {inner}"), &[&key, "Host: p0.example"], "");
+        for request in requests(&intake, "urls", &format!("p0.example{inner}")).into_iter().chain([purge]) {
+            intake.assert_purges(&request, &wanted.each_ref().map(String::as_str));
+        }
+    }
+    // Plone addresses the request to its caching proxy.
+    let root = format!("{base}/Plone/VirtualHostRoot");
+    for (start, wanted) in [
+        (format!("PURGE {root}/fair"), "url:p0.example/fair"),
+        (format!("PURGE {root}/events/*"), "prefix:p0.example/events"),
+        (format!("BAN {root}/events/.*"), "prefix:p0.example/events"),
+    ] {
+        intake.assert_purges(&request(&start, &[&key, "Host: varnish:6081"], ""), &[wanted]);
+    }
+    for (path, status, words) in [
+        (format!("{base}/Plone/*"), 400, "%56"),
+        ("/VirtualHostBase/https".into(), 400, "%56"),
+        (root.replace("p0", "p1"), 403, "not one of p0's"),
+    ] {
+        intake.call(&format!("PURGE {path}"), &[&key, "Host: p0.example"], "").expect(status, words);
+    }
+}
+
+#[test]
+fn a_name_that_a_tool_has_quoted_is_refused() {
+    let intake = Fixture::start();
+    for path in [
+        r#"/"recipes/cr\303\252pe.html""#,
+        r#"/recipes/cr\303\252pe.html""#,
+        r#"/w/"a b.html""#,
+        r#"/"a b.html"?v=1"#,
+        r#"/"a\tb.html""#,
+        r"/'a b.html'",
+        r"/'why?.png'",
+        r"/w/'cr'$'\303\252''pe.html'",
+        r"/w/cr$'\303'$'\252'pe.html",
+        r"/w/cr\#303\#252pe.html",
+        r"/w/cr?\195?\170pe.html",
+        r"/b'cr\xc3\xaape.html'",
+        "/‘a b.html’",
+    ] {
+        for field in ["urls", "prefixes"] {
+            for request in requests(&intake, field, &format!("https://p0.example{path}")) {
+                intake.wire().send(request).reply().expect(400, "has quoted");
+            }
+        }
+    }
+    intake.assert_nothing_was_purged();
+    let [literal, _] = requests(&intake, "urls", "p0.example/%22Heroes%22");
+    intake.assert_purges(&literal, &["url:p0.example/\"Heroes\""]);
+}
+
+#[test]
+fn a_variable_that_was_not_filled_in_is_refused_with_a_spelling_that_is_taken() {
+    let intake = Fixture::start();
+    #[rustfmt::skip]
+    let variables = [
+        "${BUILD_NUMBER}", "${tag:-a}", "${{github.sha}}", "${{ github.sha }}", "$(Build.BuildId)", "$[[ inputs.a ]]",
+        "$BUILD", "$slug", "$1", "`date`", "{{a}}", "{{ .Values.a }}", "{% a %}", "#{a}", "%{a}", "@{a}", "[% a %]",
+        "<%= a %>", "<?= $a ?>", "<< pipeline.id >>", "<+pipeline.id>", "((id))", "<id>", "%BUILD_NUMBER%", "%DATE%",
+        "%build.number%", "%id%", "%env(A)%", "!BUILD!", "@project.version@", "%s", "%(id)s", "[object Object]", "{id}",
+        "{0}",
+    ];
+    for variable in variables {
+        let mut keys =
+            vec![("tags", format!("post-{variable}")), ("urls", format!("p0.example/a?b={variable}"))];
+        if !matches!(variable, "{id}" | "{0}") {
+            keys.extend(["urls", "prefixes"].map(|field| (field, format!("p0.example/w/{variable}/a"))));
+            keys.push(("hosts", format!("{variable}.p0.example")));
+        }
+        for (field, key) in keys {
+            let refusal = intake.purge(0, json!({field: [key]}));
+            let said = format!("{refusal:?}");
+            refusal.expect(400, if field == "hosts" { "" } else { "did not fill in" });
+            if let Some((_, advice)) = said.split_once("part of it, write ").filter(|_| field != "hosts") {
+                let literal = key.replace(variable, advice.split(['"', '\\']).next().unwrap());
+                intake.purge(0, json!({field: [literal]})).expect(200, "id");
+            }
+        }
+    }
+    let key = format!("Fastly-Key: {}", intake.tokens[0]);
+    for (start, header) in [
+        ("POST /service/p0/purge/v$VERSION", "Accept: */*"),
+        ("POST /service/p0/purge", "Surrogate-Key: a ${B}"),
+        ("POST /purge/p0.example/w/$%7Bslug%7D", "Accept: */*"),
+        ("PURGE /w/$env:SLUG", "Accept: */*"),
+        ("PURGE /", "xkey: post-{{id}}"),
+        ("BAN /", "X-Url: ^/w/%SLUG%$"),
+    ] {
+        intake.call(start, &[&key, header, "Host: p0.example"], "").expect(400, "did not fill in");
     }
 }
 
@@ -252,7 +404,7 @@ fn a_key_that_cannot_be_honoured_is_refused_with_the_way_to_write_it() {
         ("urls", "p0.example/(a|b)", "%7C"),
         ("urls", "p0.example/[0-9]+", "%5B"),
         ("urls", "p0.example/x.+", "%2B"),
-        ("urls", "p0.example/${slug}", "%7B"),
+        ("urls", "p0.example/{slug}", "%7B"),
         ("urls", r"p0.example/a\.jpg", "%5C"),
         ("urls", "p0.example/w/a p0.example/*.jpg", "%2A"),
         ("prefixes", "p0.example/img*", "%2A"),

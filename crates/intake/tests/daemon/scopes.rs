@@ -122,6 +122,7 @@ fn no_spelling_or_reading_leads_out_of_a_prefix() {
     let urls = [
         "P0.example:443/%62log",
         "p0.example/shop/../blog/a?b",
+        "p0.example/blog?amp#top",
         "p0.example/blog/*",
         "p0.example/blog/a,b.example/c",
     ];

@@ -24,7 +24,7 @@ fn a_fastly_url_is_taken_from_the_raw_target() {
         (b"p0.example/caf\xe9", "p0.example/café"),
         (b"p0.example/caf\xc3\xa9", "p0.example/café"),
         (b"b\xfccher.example/", "bücher.example/"),
-        (b"p0.example/<a>?q=\"{b}\"&c=1#top", "p0.example/%3Ca%3E?q=%22%7Bb%7D%22&c=1"),
+        (b"p0.example/a<b>?q={\"b\"}&c=1", "p0.example/a%3Cb%3E?q=%7B%22b%22%7D&c=1"),
         (b"p0.example/a%2Fb", "p0.example/a%2Fb"),
         (b"https%3A%2F%2Fp0.example%2Fa%252Fb", "p0.example/a%2Fb"),
     ];

@@ -49,8 +49,10 @@ fn the_command_takes_arguments_and_lists_and_fails_over() {
         std::fs::write(&file, format!("{list}/oops\n")).unwrap();
         expect(purge(&intakes, token, &["--file", &file], ""), 2, "line 10002");
         expect(purge(&intakes, token, &["p0.example/0", "p1.example/0"], ""), 2, "not one of p0's");
-        expect(purge(&intakes, token, &["--file", "-"], "\r\n"), 0, "");
-        expect(purge(&intakes, token, &["--file", "/dev/null"], ""), 0, "");
+        expect(purge(&intakes, token, &["--file", "-"], "\r\n"), 0, "nothing was purged");
+        expect(purge(&intakes, token, &["--file", "/dev/null"], ""), 0, "nothing was purged");
+        std::fs::write(format!("{file}.csv"), "url,status\n").unwrap();
+        expect(purge(&intakes, token, &["--file", &format!("{file}.csv")], ""), 0, "nothing was purged");
         expect(purge(&intakes, token, &[], ""), 2, "nothing to purge");
         expect(purge(&intakes, token, &["--file", "/dev/zero"], ""), 2, "larger than the limit");
         expect(purge(&intakes, "wrong", &["--all"], ""), 2, "token is wrong");
