@@ -240,6 +240,20 @@ class Contract(unittest.TestCase):
                 for page.version in 2, 3:
                     self.assertEqual(int(self.get(path).body), page.version)
 
+    def test_a_malformed_cdn_cache_control_still_forbids(self) -> None:
+        for number, value in enumerate(["no-store=?1", "max-age=600; private", "max-age=600 No-Store"]):
+            with self.subTest(value):
+                page = PAGES[path := f"/targeted/{number}"] = Page(headers={"CDN-Cache-Control": value})
+                for page.version in 2, 3:
+                    self.assertEqual(int(self.get(path).body), page.version)
+
+    def test_a_purge_of_a_page_reaches_its_data_for_next_js(self) -> None:
+        paths = ["/next/hat", "/next/hat?_rsc=1a", "/next/hat?_rsc", "/next/hat?size=m&_rsc=1a"]
+        for path in paths:
+            self.warm(path)
+        self.cluster.purge(urls=["p0.example/next/hat"])
+        self.assertEqual([self.get(path).is_hit for path in paths], [False, False, False, True])
+
     def test_typo3_bans_a_page_by_its_number(self) -> None:
         for number in "7", "70":
             PAGES[f"/typo3/{number}"].headers["TYPO3-Pid"] = number

@@ -40,7 +40,7 @@ pub struct Match {
 impl Relation {
     pub fn reason(self) -> &'static str {
         match self {
-            Self::Covers => "it covers the page",
+            Self::Covers => "it matches",
             Self::OtherQuery => "it has another query; end a URL in ?* to purge every query",
             Self::OtherHost => "its host differs by www., and the publisher did not have www_alias on",
             Self::OtherSpelling => "its path differs in letter case or a trailing slash",

@@ -40,6 +40,7 @@ enum HashDomain {
     Everything = 4,
     Queries = 5,
     Digest = 7,
+    Group = 8,
 }
 
 impl PublisherKeys {
@@ -63,6 +64,11 @@ impl PublisherKeys {
 
     pub fn tag(&self, tag: &Tag) -> Fingerprint {
         finish(&self.start(HashDomain::Tag, &tag.0))
+    }
+
+    /// A cache group of RFC 9875, which unlike a tag belongs to one host and is compared byte for byte.
+    pub fn group(&self, host: &Host, name: &[u8]) -> Fingerprint {
+        self.of_page(HashDomain::Group, host, &[b"/", name].concat())
     }
 
     pub fn prefix(&self, prefix: &Prefix) -> Fingerprint {

@@ -6,13 +6,15 @@ use crate::Host;
 use crate::limits::{KeyError, MAX_PREFIX_DEPTH, MAX_SPELLING_BYTES};
 use crate::spelling::{self, Buffer};
 
-/// A URL as purges see it. Scheme, port, user, fragment, escapes, dot segments and the order of
-/// the query make no difference. Path case and a trailing slash do. Never look a copy up by it.
+/// A URL as purges see it. Scheme, port, user, fragment, escapes, dot segments, the order of
+/// the query and its `_rsc` make no difference. Path case and a trailing slash do. Never look a copy up by it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Url {
     host: Host,
     target: Buffer,
     path_bytes: usize,
+    /// `_rsc` counts here, so that a purge of every query still reaches it.
+    has_query: bool,
 }
 
 impl Url {
@@ -35,10 +37,9 @@ impl Url {
         let (path, query) = split_before(target, b'?');
         let mut target = spelling::path(path);
         let path_bytes = target.len();
-        if let Some(query) = query.strip_prefix(b"?") {
-            spelling::push_query(&mut target, query);
-        }
-        Self { host, target, path_bytes }
+        let has_query =
+            query.strip_prefix(b"?").is_some_and(|query| spelling::push_query(&mut target, query));
+        Self { host, target, path_bytes, has_query }
     }
 
     pub fn host(&self) -> &Host {
@@ -55,7 +56,7 @@ impl Url {
     }
 
     pub fn has_query(&self) -> bool {
-        self.path_bytes < self.target.len()
+        self.has_query
     }
 
     /// The path and the query, in their one spelling.

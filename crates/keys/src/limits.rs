@@ -24,7 +24,7 @@ pub enum KeyError {
     TooLong,
     #[error("wildcards are not supported; a prefix such as example.com/images matches everything under it")]
     Wildcard,
-    #[error("a prefix cannot have a query or a fragment")]
+    #[error("a prefix cannot have a query or a fragment; if a ? or # is part of a name, write %3F or %23")]
     PrefixWithQuery,
     #[error("a prefix has at most {MAX_PREFIX_DEPTH} path segments")]
     PrefixTooDeep,

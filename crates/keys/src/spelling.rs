@@ -7,6 +7,9 @@ use smallvec::SmallVec;
 /// Holds most keys without allocating.
 pub(crate) type Buffer = SmallVec<[u8; 128]>;
 
+/// Next.js asks for a page's data at the page's own URL with this parameter, whose value the publisher cannot know.
+const NEXT_JS_PARAMETER: &[u8] = b"_rsc";
+
 /// Reads bytes as UTF-8, and any that are not as Latin-1, which is what JavaScript clients send.
 pub fn text(bytes: &[u8]) -> Cow<'_, str> {
     if let Ok(valid) = std::str::from_utf8(bytes) {
@@ -84,22 +87,28 @@ pub(crate) fn path(raw: &[u8]) -> Buffer {
     out
 }
 
-/// Appends the query's parameters, decoded and sorted. An empty query appends nothing.
-pub(crate) fn push_query(out: &mut Buffer, raw: &[u8]) {
+/// Appends the query's parameters, decoded and sorted, but for [`NEXT_JS_PARAMETER`]. Returns whether it has any at all.
+pub(crate) fn push_query(out: &mut Buffer, raw: &[u8]) -> bool {
     // One plain parameter is in its spelling already.
     if !raw.is_empty()
+        && !raw.starts_with(NEXT_JS_PARAMETER)
         && raw.iter().fold(true, |all, &byte| all & (byte != b'%') & (byte != b'&') & byte.is_ascii())
     {
         out.push(b'?');
-        return out.extend_from_slice(raw);
+        out.extend_from_slice(raw);
+        return true;
     }
     let mut decoded = Buffer::new();
     push_unescaped(&mut decoded, raw, b"&");
     let mut parameters: SmallVec<[&[u8]; 8]> =
         decoded.split(|&byte| byte == b'&').filter(|parameter| !parameter.is_empty()).collect();
+    let has_any = !parameters.is_empty();
+    parameters
+        .retain(|parameter| !matches!(parameter.strip_prefix(NEXT_JS_PARAMETER), Some([] | [b'=', ..])));
     parameters.sort_unstable();
     for (index, parameter) in parameters.into_iter().enumerate() {
         out.push(if index == 0 { b'?' } else { b'&' });
         out.extend_from_slice(parameter);
     }
+    has_any
 }

@@ -43,8 +43,22 @@ impl Tag {
         [b"pageId_", number.trim_ascii()].concat()
     }
 
+    /// Fastly's SDKs put a tag into a URL unescaped, which cuts it at `#`. Node also turns each `\` into `/`. No intake
+    /// can see what was lost, so a copy carries the results too.
+    fn as_sdks_send_it(&self) -> impl Iterator<Item = Self> {
+        let (whole, end) = (self.as_bytes(), memchr::memchr(b'#', self.as_bytes()));
+        let cut = &whole[..end.unwrap_or(whole.len())];
+        let slash = |&byte: &u8| if byte == b'\\' { b'/' } else { byte };
+        let slashed = cut.contains(&b'\\').then(|| Self::parse(Vec::from_iter(cut.iter().map(slash))));
+        end.map(|_| Self::parse(cut)).into_iter().chain(slashed).flatten()
+    }
+
     /// Gives each tag in one line of a header, if its lower-case name is one of those that list tags.
     pub fn for_each_in_header(name: &str, line: &[u8], mut found: impl FnMut(Self)) {
+        let mut found = |tag: Self| {
+            tag.as_sdks_send_it().for_each(&mut found);
+            found(tag);
+        };
         let separators: &[u8] = match name.strip_prefix("x-").unwrap_or(name) {
             _ if !Self::is_header(name) => return,
             "typo3-pid" => {

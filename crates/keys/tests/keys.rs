@@ -34,6 +34,8 @@ fn spellings_of_one_url_match() {
         ],
         &[b"a.example/a/c", b"a.example/a/./b/../c", b"a.example/../%61/b/%2E%2e/c#top"],
         &[b"a.example/a b?x=1&y=%7C", b"a.example/a%20b?y=|&&%78=1"],
+        &[b"a.example/hat", b"a.example/hat?_rsc", b"a.example/hat?_rsc=1x", b"a.example/hat?%5Frsc=&_rsc=2"],
+        &[b"a.example/hat?a=1&z=2", b"a.example/hat?z=2&a=1&_rsc=1x"],
         &[b"a.example/100%", b"a.example/100%25"],
         &[b"a.example/a%2fb?u=http://b/", b"a.example/a%2Fb?u=http%3A%2F%2Fb%2F"],
         &[b"http://[::1]:8080/a", b"[0:0::1]/a"],
@@ -48,12 +50,32 @@ fn spellings_of_one_url_match() {
 #[test]
 fn different_urls_stay_apart() {
     let targets = [
-        "/a", "/A", "/a/", "//a", "/a/b", "/a%2Fb", "/a%252Fb", "/a?b", "/a%3Fb", "/a+b", "/a b", "/?a&b",
+        "/a",
+        "/A",
+        "/a/",
+        "//a",
+        "/a/b",
+        "/a%2Fb",
+        "/a%252Fb",
+        "/a?b",
+        "/a%3Fb",
+        "/a+b",
+        "/a b",
+        "/?a&b",
         "/?a%26b",
+        "/a?_rscs=1",
+        "/a?b=_rsc",
+        "/a?b_rsc",
     ];
     let distinct: std::collections::HashSet<_> =
         targets.iter().map(|target| url(format!("a.example{target}"))).collect();
     assert_eq!(distinct.len(), targets.len());
+}
+
+#[test]
+fn a_purge_of_every_query_reaches_the_data_of_next_js() {
+    let page = Url::parse("a.example/hat?_rsc=1x").unwrap();
+    assert!(keys().implicit(&page).any(|key| key == keys().queries(&page)));
 }
 
 #[test]

@@ -159,6 +159,16 @@ fn an_escaped_separator_or_an_inner_quote_is_part_of_the_tag() {
 }
 
 #[test]
+fn a_tag_is_reached_as_fastlys_sdks_alter_it() {
+    for (sent, carried) in
+        [("c", "c#1"), ("app/post/7", r"App\Post/7"), ("a/b", r"a\b#1"), ("a%5Cb", r"a\b#1")]
+    {
+        assert!(!of_purge(sent).is_disjoint(&of_page("xkey", &format!("all {carried}"))), "{carried}");
+    }
+    assert!(of_purge("c#1").is_disjoint(&of_page("xkey", "c c#2")));
+}
+
+#[test]
 fn an_item_of_several_words_is_still_reached_by_a_purge_of_0_1_0() {
     for (header, line, whole) in [
         ("cache-tag", "a,big hat", "big hat"),

@@ -17,12 +17,14 @@ pub enum Reason {
     SoftPurged,
     Unconfirmed,
     Bypass,
+    /// It is neither `GET` nor `HEAD`. Metrics count it as a bypass.
+    Method,
     /// One of the first three. A cache does not tell its module which.
     Miss,
 }
 
 impl Reason {
-    /// The reasons that the built-in edge gives.
+    /// The reasons that the built-in edge counts.
     pub const ALL: [Self; 7] = {
         use Reason::*;
         [UriMiss, VaryMiss, Expired, Purged, SoftPurged, Unconfirmed, Bypass]
@@ -38,6 +40,7 @@ impl Reason {
             Self::SoftPurged => ("soft_purged", "fwd=stale; detail=soft-purged"),
             Self::Unconfirmed => ("unconfirmed", "fwd=stale; detail=unconfirmed"),
             Self::Bypass => ("bypass", "fwd=bypass"),
+            Self::Method => ("bypass", "fwd=method"),
             Self::Miss => ("miss", "fwd=miss"),
         }
     }

@@ -173,6 +173,7 @@ impl FetchJob {
     /// for. `None` if there are too many.
     fn keys(&self, WholeReply { reply, renewed, .. }: &WholeReply) -> Option<Vec<Fingerprint>> {
         let mut keys = tags::fingerprints(&reply.headers, &self.read.publisher)?;
+        keys.extend(tags::groups(&reply.headers, "cache-groups", &self.read.publisher, self.read.url.host()));
         match renewed {
             Some((held, _)) => keys.extend(held.stamp.keys()),
             None => keys.extend(self.read.child.iter().flat_map(|child| &child.demand.terms().keys)),

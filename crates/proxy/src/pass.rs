@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt};
 use http::header::{CONTENT_LENGTH, CONTENT_LOCATION, LOCATION, TRANSFER_ENCODING};
-use http::{HeaderMap, HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use larkspur_keys::{Tag, Url};
@@ -21,7 +21,7 @@ use crate::body::ProxyBody;
 use crate::origin::OriginFailure;
 use crate::read::ReaderRequest;
 use crate::reply::{self, ErrorReply, Response};
-use crate::rules::fields;
+use crate::rules::{fields, tags};
 
 pub async fn answer(
     proxy: Arc<Proxy>,
@@ -32,9 +32,10 @@ pub async fn answer(
     if read.method.is_safe() {
         return forward(proxy, read, body, peer).await;
     }
+    let reason = Reason::Method;
     if !proxy.slow_readers.may_outlive(peer, &read) {
         proxy.metrics.forwarded(Reason::Bypass).inc();
-        return fail(OriginFailure::Overloaded);
+        return fail(reason, OriginFailure::Overloaded);
     }
     let departure = CancellationToken::new();
     let _present = departure.clone().drop_guard();
@@ -47,13 +48,15 @@ pub async fn answer(
         let _counted = proxy.slow_readers.depart(peer, &read);
         response.await
     });
-    outcome.await.unwrap_or_else(|_| fail(OriginFailure::BadReply))
+    outcome.await.unwrap_or_else(|_| fail(reason, OriginFailure::BadReply))
 }
 
 async fn forward(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming, peer: SocketAddr) -> Response {
     proxy.metrics.forwarded(Reason::Bypass).inc();
+    let reason =
+        if matches!(read.method, Method::GET | Method::HEAD) { Reason::Bypass } else { Reason::Method };
     let Some(place) = proxy.waiting.admit(&read).map(Arc::new) else {
-        return fail(OriginFailure::Overloaded);
+        return fail(reason, OriginFailure::Overloaded);
     };
     let mut headers = read.headers.clone();
     // The framing is stated anew, so the origin cannot read the body differently from the edge.
@@ -86,18 +89,18 @@ async fn forward(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming, pe
             }
             let body = proxy.slow_readers.watch_reply(peer, &read, ProxyBody::Stream(reply.body));
             let response = reply::assemble(reply.status, reply.headers, body);
-            reply::label(response, Forward::new(Reason::Bypass, Some(reply.status.into())))
+            reply::label(response, Forward::new(reason, Some(reply.status.into())))
         }
-        Err(_) if eviction.is_cancelled() => fail(OriginFailure::Overloaded),
+        Err(_) if eviction.is_cancelled() => fail(reason, OriginFailure::Overloaded),
         Err(failure) => {
             proxy.metrics.fetch_failures.inc();
-            fail(failure)
+            fail(reason, failure)
         }
     }
 }
 
-fn fail(failure: OriginFailure) -> Response {
-    reply::label(ErrorReply::of(failure, Reason::Bypass).response(), Forward::new(Reason::Bypass, None))
+fn fail(reason: Reason, failure: OriginFailure) -> Response {
+    reply::label(ErrorReply::of(failure, reason).response(), Forward::new(reason, None))
 }
 
 /// Purges what an unsafe request has changed (RFC 9111, section 4.4, and RFC 9875). Only this edge is purged, since a
@@ -112,11 +115,9 @@ async fn invalidate(proxy: &Proxy, read: &ReaderRequest, status: StatusCode, rep
     let pages = named.chain([read.url.clone()]).filter(|_| status.as_u16() < 400);
     let (mut keys, now) = (Vec::from_iter(pages.map(|url| read.publisher.url(&url))), proxy.clock.now());
     keys.iter().for_each(|&key| proxy.shields.detours.note(key, now));
-    let pages = keys.len();
-    for groups in reply.get_all("cache-group-invalidation") {
-        read.publisher.tags_in_header("cache-groups", groups.as_bytes(), &mut keys);
-    }
-    keys[pages..].iter().for_each(|&group| proxy.shields.groups.note(group, now));
+    let groups = tags::groups(reply, "cache-group-invalidation", &read.publisher, read.url.host());
+    groups.iter().for_each(|&group| proxy.shields.groups.note(group, now));
+    keys.extend(groups);
     proxy.gate.apply(keys.iter().map(|&key| Purge::new(key, false)), now);
     if let Some(disk) = &proxy.store.disk {
         keys.iter().for_each(|&key| disk.journal.note(key));

@@ -13,6 +13,10 @@ use crate::stamp::Digests;
 /// A reader can send any number, and each costs the copy keys. This leaves three beside those of a fragment's page.
 const MAX_FRONT_HOSTS: usize = 5;
 
+/// No query begins like this. Change it whenever a query's keys change, so that an older stamp's digest differs and the
+/// copy is judged by the reader's keys too. Up to 0.5.1 it was `/`, and `_rsc` was part of a URL's key.
+const QUERIES_END: &[u8] = b"/2";
+
 /// A URL, as a reader or a cache's config wrote it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Spelling<'a> {
@@ -128,8 +132,7 @@ impl CacheRequest<'_> {
         let mut digest = region.nobody().digest();
         for urls in self.urls_by_stem() {
             urls.iter().for_each(|url| digest.add(url.query()));
-            // No query begins like this.
-            digest.add(b"/");
+            digest.add(QUERIES_END);
         }
         Some(digest.finish())
     }

@@ -110,6 +110,7 @@ fn any_intake_tells_a_publisher_its_own_purges_and_an_operator_all() {
     let (own, everyones) =
         (site.command(Some(0), &["history"]), site.command(None, &["history", "--tag", "sale"]));
     assert!(own.1.contains("The history goes back to 20"), "{own:?}");
+    assert!(everyones.1.contains("tag sale: it matches"), "{everyones:?}");
     assert!(
         own.0 == 0 && own.1.contains("prefix p0.example/news (soft)") && !own.1.contains(&foreign),
         "{own:?}"

@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use larkspur_keys::{PublisherKeys, Url};
 use larkspur_publishers::Publisher;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
@@ -11,9 +12,19 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::record::DiskRecord;
 use super::{DiskAnswer, DiskTransfer, Recalled};
 use crate::Proxy;
-use crate::cache::{CacheKey, Objects, Resource};
+use crate::cache::{CacheKey, Object, Objects, Resource};
 use crate::read::{ReaderRequest, origin_uri};
 use crate::rules::partition::Partition;
+use crate::rules::tags;
+
+/// An earlier release may have read other keys from a copy's URL and headers, so that today's purges would miss it.
+fn has_todays_keys(object: &Object, keys: &PublisherKeys, url: &Url) -> bool {
+    let groups = tags::groups(&object.hidden, "cache-groups", keys, url.host());
+    let tags = tags::fingerprints(&object.hidden, keys);
+    tags.is_some_and(|tags| {
+        tags.into_iter().chain(groups).chain([keys.url(url)]).all(|key| object.stamp.carries(key))
+    })
+}
 
 impl Proxy {
     /// Brings what the disk has for a read into memory, and returns it, since it may be evicted again at once. Readers
@@ -55,6 +66,7 @@ impl Proxy {
         turn: OwnedSemaphorePermit,
     ) -> Arc<Recalled> {
         let (proxy, key, publisher) = (Arc::clone(self), Arc::clone(&read.key), read.publisher.everything());
+        let (keys, url) = (read.publisher, read.url.clone());
         let shared = Arc::<Recalled>::default();
         let recalled = Arc::clone(&shared);
         tokio::spawn(async move {
@@ -68,7 +80,8 @@ impl Proxy {
             };
             let resource = proxy.store.install(&key, || {
                 let DiskAnswer { record, is_near_its_end, .. } = found.as_ref().filter(|_| end())?;
-                let objects = record.as_ref().map(DiskRecord::live_objects).unwrap_or_default();
+                let mut objects = record.as_ref().map(DiskRecord::live_objects).unwrap_or_default();
+                objects.retain(|object| has_todays_keys(object, &keys, &url));
                 disk.counts.reads.inc_by((!objects.is_empty()).into());
                 let is_saved =
                     objects.is_empty() || !is_near_its_end || disk.save(Arc::clone(&name), &objects);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_proxy::EdgeSettings;
+use larkspur_publishers::{Publisher, Publishers};
 use larkspur_service::{TlsFiles, tls};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -81,6 +82,39 @@ async fn only_a_reply_to_an_unsafe_request_invalidates_groups() {
         rig.miss(target, FRESH, "new").await;
     }
     rig.hit("/z").await;
+}
+
+#[tokio::test]
+async fn a_group_is_its_exact_string_on_one_host() {
+    const OTHER_HOST: &str = "Host: p1.example";
+    let rig = Rig::new().await;
+    let old = rig.publishers.current();
+    let mut owner = Publisher::clone(old.by_host("p0.example").unwrap().publisher);
+    owner.hosts.push("p1.example".into());
+    let wanted = Publishers::new([owner]).unwrap();
+    rig.publishers.replace(old.after(2, &old.plan_replacement(0, &wanted).unwrap()).unwrap());
+    let pages = [("/same", "\"big hat\""), ("/case", "\"Big Hat\""), ("/word", "\"big dog\", \"hat\"")];
+    for (target, groups) in pages {
+        rig.miss(target, &format!("{FRESH}\nCache-Groups: {groups}"), "old").await;
+    }
+    rig.miss_as(OTHER_HOST, "/same", &format!("{FRESH}\nCache-Groups: \"big hat\""), "old").await;
+    let writer = rig.send("POST", "/form", "");
+    rig.asked().await.reply(204, "Cache-Group-Invalidation: \"big hat\"", "").await;
+    writer.await.unwrap();
+    rig.miss("/same", FRESH, "new").await;
+    for (request, target) in [("", "/case"), ("", "/word"), (OTHER_HOST, "/same")] {
+        rig.hit_as(request, target).await;
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_is_no_read_is_forwarded_for_its_method() {
+    let rig = Rig::new().await;
+    for method in ["POST", "OPTIONS"] {
+        let writer = rig.send(method, "/form", "");
+        rig.asked().await.reply(200, "", "").await;
+        assert_eq!(writer.await.unwrap().header("cache-status"), "larkspur; fwd=method; fwd-status=200");
+    }
 }
 
 #[tokio::test]
