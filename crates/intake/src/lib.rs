@@ -50,7 +50,7 @@ pub use api::native::{Covers, ReceiptBody, SavedBody};
 pub use api::request::{MAX_AGAIN_AFTER_S, MAX_REASON_BYTES};
 pub use daemon::{Daemon, IntakeExit, run};
 pub use id::parse_id;
-pub use meaning::{LiteralKind, ends_in_extension, without_comment};
+pub use meaning::{LiteralKind, without_comment};
 pub use order::count_readings;
 pub use roster::check_company;
 pub use settings::{HistorySettings, IntakeLimits, IntakeSettings, MAX_BODY_BYTES};

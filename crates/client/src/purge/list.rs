@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use flate2::read::MultiGzDecoder;
-use larkspur_intake::{MAX_BODY_BYTES, ends_in_extension, without_comment};
+use larkspur_intake::{MAX_BODY_BYTES, without_comment};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_service::files;
 use serde_json::Value;
@@ -59,8 +59,7 @@ pub fn add_line(line: &str, kind: GivenKind, keys: &mut Vec<GivenKey>) -> Result
         return Ok(());
     }
     let (whole, line) = (line, &line[..without_comment(line.as_bytes()).len()]);
-    // The intake also reads `/Track # 1.mp3` as a file's name.
-    if kind == GivenKind::Url && whole != line && ends_in_extension(whole.as_bytes()) {
+    if kind.at_intake().reads_past_comment(whole.as_bytes()) {
         keys.extend(GivenKey::checked(kind, whole));
     }
     ensure!(

@@ -14,7 +14,6 @@ mod urls;
 mod wildcards;
 mod zope;
 
-pub use file_names::ends_in_extension;
 use key::{Distinct, MAX_TAG_BYTES};
 pub use key::{LiteralKey, LiteralKind, MAX_READINGS, MAX_READINGS_BYTES, Unclear, without_comment};
 use larkspur_keys::{KeyError, Tag, refuse_controls};
@@ -79,6 +78,11 @@ fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), Uncl
 }
 
 impl LiteralKind {
+    /// Whether what looks like a comment in this key may be the rest of a file's name, as in `/Track # 1.mp3`.
+    pub fn reads_past_comment(self, text: &[u8]) -> bool {
+        self == Self::Url && without_comment(text) != text && file_names::ends_in_extension(text.trim_ascii())
+    }
+
     /// Whether a key that is sent as this kind purges everything under a path.
     pub fn reads_as_prefix(self, text: &[u8]) -> bool {
         readings(self, text).is_ok_and(|keys| keys.iter().any(|(kind, _)| *kind == Self::Prefix))

@@ -53,8 +53,7 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
             }
         }
     }
-    // What looks like a comment may be the rest of a name, as in `/Track # 1.mp3`.
-    if file_names::ends_in_extension(text.trim_ascii()) && without_comment(text) != text {
+    if kind.reads_past_comment(text) {
         add_file_names(kind, text.trim_ascii(), found);
     }
     let parsed = found.keys.iter().filter_map(|(kind, text)| Some((*kind, as_parsed(*kind, text)?)));
