@@ -80,7 +80,9 @@ fn any_intake_tells_a_publisher_its_own_purges_and_an_operator_all() {
         assert_eq!(ids(&listing), [&*all, &host, &prefix, &url]);
         assert_eq!((&listing["complete"], &listing["next"]), (&json!(true), &Value::Null), "{listing}");
         let oldest = &listing["purges"][3];
-        assert_eq!(oldest["understood"]["urls"], json!(["https://p0.example/news/caf%C3%A9?a=1&b=2"]));
+        let readings =
+            ["a=1&b=2", "a=1%23top&b=2"].map(|it| format!("https://p0.example/news/caf%C3%A9?{it}"));
+        assert_eq!(oldest["understood"]["urls"], json!(readings));
         assert_eq!(
             (&oldest["intake"], &oldest["from"]),
             (&json!(site.manifest.nodes[0].city), &json!("127.0.0.1"))
