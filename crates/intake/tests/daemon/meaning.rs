@@ -299,7 +299,7 @@ fn a_path_of_zopes_virtual_hosting_purges_the_readers_url() {
         ("/++skin++a/site/++vh++https:p0.example:443/en/++/fair".into(), "/en/fair"),
     ] {
         let wanted = [&inner, outer].map(|path| format!("url:p0.example{path}"));
-        let purge = request(&format!("PURGE {inner}"), &[&key, "Host: p0.example"], "");
+        let purge = request(format!("PURGE {inner}"), &[&key, "Host: p0.example"], "");
         for request in requests(&intake, "urls", &format!("p0.example{inner}")).into_iter().chain([purge]) {
             intake.assert_purges(&request, &wanted.each_ref().map(String::as_str));
         }
@@ -318,7 +318,7 @@ fn a_path_of_zopes_virtual_hosting_purges_the_readers_url() {
         ("/VirtualHostBase/https".into(), 400, "%56"),
         (root.replace("p0", "p1"), 403, "not one of p0's"),
     ] {
-        intake.call(&format!("PURGE {path}"), &[&key, "Host: p0.example"], "").expect(status, words);
+        intake.call(format!("PURGE {path}"), &[&key, "Host: p0.example"], "").expect(status, words);
     }
 }
 
