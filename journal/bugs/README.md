@@ -637,3 +637,5 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A slow disk passes for a stuck one](a-slow-disk-passed-for-a-stuck-one.md)
 - [The checks of time excuse a slow join](what-the-checks-of-time-excuse.md)
 - [Mixed branches hid a new purge](mixed-branches-hid-a-new-purge.md)
+- [An invalid `CDN-Cache-Control` overrode `no-store`](an-invalid-cdn-header-overrode-no-store.md)
+- [A cache group reached other hosts and spellings](a-cache-group-reached-too-far.md)
