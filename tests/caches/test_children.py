@@ -124,7 +124,7 @@ class Children(unittest.TestCase):
     def tell_shield_of(self, front: str) -> None:
         edge = next(edge for edge in self.cluster.edges if port_of(edge) == self.shield)
         config = self.cluster.folder / "nodes" / edge["name"] / "config.toml"
-        line = f'called_at."{front}" = ["{edge["name"]}"]'
+        line = f'called_at = ["{front}"]'
         config.write_text(config.read_text().replace("[edge]", f"[edge]\n{line}"))
         admin = port_of({"http": edge["admin"]})
         with socket.create_connection(("127.0.0.1", admin)) as former, contextlib.suppress(ConnectionError):

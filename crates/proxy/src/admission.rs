@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode};
 use hyper::body::{Body as _, Incoming};
-use larkspur_credentials::EdgeId;
 use larkspur_tier::{DemandStatus, POLL_INTERVAL};
 use tokio::time::sleep;
 
@@ -39,8 +38,7 @@ pub async fn admit(
         }
     }
     // The demand is met, so the table has every revocation that the child's has.
-    let (id, table) = (EdgeId(proxy.keys.read().sender.edge), proxy.publishers.current());
-    let trusted = proxy.forwarders.iter().filter(|it| it.is_trusted(id, table.revoked_edges()));
-    let called_at = own_addresses.map(Into::into).chain(trusted.map(|it| it.address)).collect();
+    let trusted = proxy.forwarders.trusted(proxy.publishers.current().revoked_edges());
+    let called_at = own_addresses.map(Into::into).chain(trusted.iter().copied()).collect();
     AdmittedChild::new(demand, called_at, proxy.holdings.written_off(), request, &proxy.fingerprinter)
 }

@@ -1,4 +1,3 @@
-use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -10,7 +9,7 @@ use larkspur_service::{RoleSettings, TlsFiles};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use url::Url;
 
-use crate::forwarders::Forwarder;
+use crate::forwarders::Forwarders;
 
 /// The `[edge]` section of a config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,10 +28,12 @@ pub struct EdgeSettings {
     /// Edges to fetch through. Each page has one of them, and the origin is asked if that is dead or behind.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub shields: Vec<Url>,
-    /// The addresses that children connect to, if a load balancer, tunnel or NAT passes them on to this shield. Each has
-    /// the names of all the servers that it leads to.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub called_at: BTreeMap<String, Vec<String>>,
+    /// The addresses that children connect to, if a load balancer, tunnel or NAT passes them on to this shield.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub called_at: Vec<String>,
+    /// A checksum of the revoked servers, as the operator's word that none of them is behind those addresses.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub called_at_checked: Option<String>,
     /// For the whole process. Copies take three quarters at most, and one object a sixteenth.
     pub memory_mib: usize,
     /// The least lifetime of a reply that states none.
@@ -96,7 +97,8 @@ impl Default for EdgeSettings {
             trusted_proxies: Vec::new(),
             purge_intakes: Vec::new(),
             shields: Vec::new(),
-            called_at: BTreeMap::new(),
+            called_at: Vec::new(),
+            called_at_checked: None,
             memory_mib: 1024,
             default_ttl_s: 0,
             origin_timeout_ms: 30_000,
@@ -141,7 +143,7 @@ impl RoleSettings for EdgeSettings {
             self.shields.iter().all(Publisher::is_origin),
             "each of `shields` must be like https://shield.example:8443, with no path, query or user"
         );
-        Forwarder::list(&self.called_at)?;
+        Forwarders::new(&self.called_at, None)?;
         self.origin_ca = self.origin_ca.take().map(|path| folder.join(path));
         self.intake_ca = self.intake_ca.take().map(|path| folder.join(path));
         if let Some(tls) = &mut self.tls {

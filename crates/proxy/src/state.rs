@@ -18,7 +18,7 @@ use crate::EdgeSettings;
 use crate::cache::{MemoryBudget, MemoryCache, Object};
 use crate::disk::DiskCache;
 use crate::flight::Flights;
-use crate::forwarders::Forwarder;
+use crate::forwarders::Forwarders;
 use crate::metrics::ProxyMetrics;
 use crate::origin::OriginClient;
 use crate::read::ReaderRequest;
@@ -43,7 +43,7 @@ pub struct Proxy {
     pub(crate) origins: Arc<OriginClient>,
     pub(crate) throttles: Throttles,
     pub(crate) shields: Shields,
-    pub(crate) forwarders: Vec<Forwarder>,
+    pub(crate) forwarders: Forwarders,
     pub(crate) keys: Arc<parking_lot::RwLock<larkspur_service::CacheKeys>>,
     pub(crate) holdings: Arc<Holdings>,
     pub(crate) metrics: ProxyMetrics,
@@ -82,7 +82,7 @@ impl Proxy {
             freezes: FreezeWatch::new(clock.clone()),
             flights: Flights::default(),
             shields: Shields::new(&settings.shields, &origins),
-            forwarders: Forwarder::list(&settings.called_at)?,
+            forwarders: Forwarders::new(&settings.called_at, settings.called_at_checked.clone())?,
             throttles: Throttles::new(settings, shares.throttles, clock.clone()),
             keys,
             origins,

@@ -4,7 +4,6 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::common::eventually;
 use crate::rig::Rig;
 use crate::{REBOOTED, SUPERSEDED, rig_with_preloaded, supersede};
 
@@ -21,34 +20,22 @@ fn lose_writes(rig: &mut Rig, signal: Signal) {
 }
 
 #[test]
-fn after_a_power_cut_each_copy_is_revalidated_once_and_after_a_clean_reboot_none_is() {
+fn after_a_power_cut_or_any_other_reboot_each_copy_is_revalidated_once() {
     let mut rig = Rig::new(4);
     lose_writes(&mut rig, Signal::KILL);
-    rig.launcher = REBOOTED.into();
-    rig.start();
-    // The doubt must outlast a run in which nobody read the pages.
-    rig.stop(Signal::TERM);
-    rig.start();
-    let before = rig.origin.lock().conditional_requests;
-    assert_eq!((rig.fetches(|| rig.fill(0..10)), rig.scan(0..10)), (10, 0));
-    assert_eq!(rig.origin.lock().conditional_requests - before, 10);
-    assert_eq!(SUPERSEDED.map(|path| rig.read(path)), [2; 3]);
-    // A stop is repeated only if the edge reports that it was not clean, a late read of the disk, or an unconfirmed read.
-    let unclean_stops = |rig: &Rig| {
-        fs::read_to_string(rig.file("output.log")).unwrap().matches("cannot close the disk").count()
-    };
-    eventually("a stop is clean", || {
-        let before = unclean_stops(&rig);
-        rig.stop(Signal::TERM);
-        let is_clean = unclean_stops(&rig) == before;
+    for boot in ["after-power-cut", "after-clean-stop"] {
+        fs::create_dir(rig.file(boot)).unwrap();
+        rig.launcher = REBOOTED.replace("-t tmpfs none", &format!("--bind {boot}"));
         rig.start();
-        let fetches = rig.scan(0..10);
-        let details = rig.details();
-        let is_calm =
-            is_clean && details["disk_errors"] == 0 && details["cache_forwarded"]["unconfirmed"] == 0;
-        assert!(fetches == 0 || !is_calm, "a clean reboot cost {fetches} fetches");
-        is_clean && fetches == 0
-    });
+        // The doubt must outlast a run in which nobody read the pages.
+        rig.stop(Signal::TERM);
+        rig.start();
+        let before = rig.origin.lock().conditional_requests;
+        assert_eq!((rig.fetches(|| rig.fill(0..10)), rig.scan(0..10)), (10, 0), "{boot}");
+        assert_eq!(rig.origin.lock().conditional_requests - before, 10, "{boot}");
+        assert_eq!(SUPERSEDED.map(|path| rig.read(path)), [2; 3]);
+        rig.stop(Signal::TERM);
+    }
 }
 
 #[test]

@@ -88,9 +88,9 @@ fn an_edge_starts_on_read_only_disks_and_no_older_version_comes_back_once_they_a
 
 /// Nothing on the machine is left of such a run, as if its disks had been put back.
 #[test]
-fn purges_hold_after_a_whole_run_on_read_only_disks_and_a_reboot() {
+fn no_older_version_comes_back_after_a_whole_run_on_read_only_disks_and_a_reboot() {
     let mut rig = change_pages_in_a_run_on_read_only_disks();
     rig.launcher = REBOOTED.into();
     rig.start();
-    assert_eq!(rig.read("/9/purged"), 2);
+    assert_eq!(["/9/posted", "/9/purged"].map(|path| rig.read(path)), [2, 2]);
 }

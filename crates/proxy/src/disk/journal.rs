@@ -2,8 +2,8 @@
 //! seconds old, so they are written to a file of their own.
 //!
 //! The file is a [`JournalHeader`], and then a circle of rows: a purge's number, its key, and its time in the gate.
-//! No reader waits for a sync. So the next process believes that the file is complete only on evidence: its
-//! [`JournalWitness`], or else that it was closed. Without that, each earlier record is revalidated.
+//! No reader waits for a sync. So the next process believes that the file is complete only if its [`JournalWitness`] says
+//! so. Without that, as after any reboot, each earlier record is revalidated.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -40,23 +40,19 @@ pub struct PurgeJournal {
 #[derive(Clone, Copy, Default)]
 struct JournalHeader {
     ring_head: u64,
-    /// An even number that each process draws.
+    /// A number that each process draws.
     writer: u64,
-    /// The lowest bit of the writer's word. It is cleared only once every row is synced.
-    is_open: bool,
     /// In the gate's time. A record that is no later may have been revoked by a purge that is lost.
     doubted_until: Time,
 }
 
 impl JournalHeader {
     fn from_words([ring_head, writer, doubted_until]: [u64; 3]) -> Self {
-        let doubted_until = Time::from_nanos(doubted_until);
-        Self { ring_head, writer: writer & !1, is_open: writer & 1 == 1, doubted_until }
+        Self { ring_head, writer, doubted_until: Time::from_nanos(doubted_until) }
     }
 
     fn write(self, file: &File, ring: &DiskRing) -> io::Result<()> {
-        let words =
-            [ring.head.load(Relaxed), self.writer | u64::from(self.is_open), self.doubted_until.as_nanos()];
+        let words = [ring.head.load(Relaxed), self.writer, self.doubted_until.as_nanos()];
         file.write_all_at(&seal(words, ring.id), 0)
     }
 }
@@ -136,7 +132,7 @@ impl PurgeJournal {
     /// Applies what the gate lacks. It empties the ring if the journal does not go with it.
     pub fn open(path: &Path, mut ring: DiskRing, gate: Gate, now: Time) -> io::Result<(Self, Arc<DiskRing>)> {
         let (mut file, mut bytes, mut next) = (open_locked(path)?, Vec::new(), 1);
-        let mut header = JournalHeader { writer: random() & !1, is_open: true, ..JournalHeader::default() };
+        let mut header = JournalHeader { writer: random(), ..JournalHeader::default() };
         file.read_to_end(&mut bytes)?;
         if let Some(saved) = SavedJournal::read(&bytes, ring.id, &gate) {
             gate.apply(saved.lacking.into_iter().map(|key| Purge::new(key, false)), now);
@@ -145,15 +141,13 @@ impl PurgeJournal {
                 ring.head.store(saved.header.ring_head + ring.stride(), Relaxed);
             }
             (next, header.doubted_until) = (saved.next, saved.header.doubted_until);
-            if !JournalWitness::verdict(path, saved.header.writer).unwrap_or(!saved.header.is_open) {
+            if !JournalWitness::vouches_for(path, saved.header.writer) {
                 tracing::info!(
-                    "the disk may have lost writes, so each of its copies will be revalidated once"
+                    "the machine has rebooted or the disk has lost writes, so each copy will be revalidated once"
                 );
                 header.doubted_until = header.doubted_until.max(saved.checkpoint);
             }
             header.write(&file, &ring)?;
-            // After a power cut the file must not pass for closed.
-            file.sync_data()?;
         } else {
             tracing::info!("the disk starts empty, since it has no journal and checkpoint that go with it");
             ring = ring.emptied()?;
@@ -161,7 +155,7 @@ impl PurgeJournal {
             header.write(&file, &ring)?;
             file.write_all_at(&seal([0; 3], ring.id).repeat(ROWS), SEALED_BYTES as u64)?;
         }
-        let warn = |error: &_| tracing::warn!(%error, "cannot write to /dev/shm, so a crash will count as a power cut");
+        let warn = |error: &_| tracing::warn!(%error, "cannot write to /dev/shm, so a restart will count as a reboot");
         let witness =
             JournalWitness::create(path).inspect(|it| it.vouch(header.writer)).inspect_err(warn).ok();
         let (backlog, next, ring) = (watch::Sender::default(), Some(next).into(), Arc::new(ring));
@@ -188,13 +182,10 @@ impl PurgeJournal {
     }
 
     /// Call it once no reader can get another reply. It blocks.
-    pub fn close(&self, ring: &DiskRing) -> io::Result<()> {
-        let Some(mut next) = self.file.next.lock().take() else { return Ok(()) };
+    pub fn close(&self, ring: &DiskRing) {
+        let Some(mut next) = self.file.next.lock().take() else { return };
         self.file.write_backlog(ring, &mut next);
         self.sync();
-        let is_open = self.file.backlog.borrow().is_incomplete;
-        JournalHeader { is_open, ..self.file.header }.write(&self.file.file, ring)?;
-        self.file.file.sync_data()
     }
 
     /// Call it once the gate has a hard purge of the key.

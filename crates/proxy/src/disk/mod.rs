@@ -193,9 +193,9 @@ impl DiskCache {
     /// Finishes the writes that are queued.
     pub fn close(self: Arc<Self>) {
         let closed = unless_hung(move || {
-            let closed = self.journal.close(&self.ring);
+            self.journal.close(&self.ring);
             drop(self.read_threads.block_on(self.write_room.acquire_many(self.room)));
-            self.ring.sync().and(closed)
+            self.ring.sync()
         });
         if let Err(error) = closed {
             tracing::warn!(%error, "cannot close the disk, which may cost fetches after the next start");

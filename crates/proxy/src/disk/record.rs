@@ -58,7 +58,7 @@ fn header_map(lines: &[(&str, &Bytes)]) -> Option<HeaderMap> {
     Some(map)
 }
 
-/// How long ago an earlier process wrote a record. The machine's clock gives too little after a reboot, and never too much.
+/// How long ago an earlier process of this boot wrote a record. The wall clock counts a freeze that the machine's may miss.
 fn time_since((then, wall_then): (Time, SystemTime), (now, wall_now): (Time, SystemTime)) -> Duration {
     wall_now.duration_since(wall_then).unwrap_or(UNKNOWN_AGE).max(now - then)
 }

@@ -1,10 +1,10 @@
-//! A note in shared memory that the journal lacks no purge, although it has not been closed.
+//! A note in shared memory that the journal lacks no purge, and that the machine has not rebooted since it was written.
 //!
 //! The note outlives the process and not the boot, like the journal's unsynced writes. It can be withdrawn when no disk
 //! takes a write.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf, absolute};
@@ -20,13 +20,10 @@ fn path_for(journal: &Path) -> io::Result<PathBuf> {
 }
 
 impl JournalWitness {
-    /// Whether the note vouches for this writer's journal. `None` if this boot has no note.
-    pub fn verdict(journal: &Path, writer: u64) -> Option<bool> {
+    pub fn vouches_for(journal: &Path, writer: u64) -> bool {
         let mut bytes = [0; 8];
-        match path_for(journal).and_then(File::open).and_then(|mut file| file.read_exact(&mut bytes)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            outcome => Some(outcome.is_ok() && bytes == writer.to_le_bytes()),
-        }
+        let outcome = path_for(journal).and_then(File::open).and_then(|mut file| file.read_exact(&mut bytes));
+        outcome.is_ok() && bytes == writer.to_le_bytes()
     }
 
     /// The new note vouches for nothing.

@@ -25,9 +25,8 @@ pub async fn child_of(shield: std::net::SocketAddr, settings: EdgeSettings) -> R
     Rig::with(EdgeSettings { shields: vec![format!("http://{shield}").parse().unwrap()], ..settings }).await
 }
 
-fn behind(forwarder: std::net::SocketAddr, servers: &[&str]) -> EdgeSettings {
-    let servers = servers.iter().map(|&name| name.into()).collect();
-    EdgeSettings { called_at: [(forwarder.to_string(), servers)].into(), ..EdgeSettings::default() }
+fn behind(forwarder: std::net::SocketAddr) -> EdgeSettings {
+    EdgeSettings { called_at: vec![forwarder.to_string()], ..EdgeSettings::default() }
 }
 
 async fn asked_of(shield: &TcpListener) -> Asked<TcpStream> {
@@ -78,7 +77,7 @@ async fn twenty_children_cost_one_origin_request_and_a_soft_purge_one_more() {
 async fn a_shield_that_is_in_its_own_list_shares_one_fetch_with_its_children() {
     let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = front.local_addr().unwrap();
-    let shield = child_of(address, behind(address, &["lima-1"])).await;
+    let shield = child_of(address, behind(address)).await;
     let (child, edge) = (child_of(shield.edge, EdgeSettings::default()).await, shield.edge);
     tokio::spawn(async move {
         while let Ok((mut near, _)) = front.accept().await {
@@ -308,17 +307,23 @@ async fn a_machine_at_a_shields_address_cannot_borrow_another_edges_label() {
 }
 
 #[tokio::test]
-async fn a_balancers_address_is_trusted_only_while_none_of_its_shields_is_revoked() {
-    for (servers, revoked, is_trusted) in [
-        (["Lima-1", "lima-2"], "oslo-1", true),
-        (["lima-1", "Lima-2"], "lima-2", false),
-        (["lima1", "lima-2"], "oslo-1", false),
+async fn a_balancers_address_is_trusted_only_while_an_operator_has_checked_every_revocation() {
+    let after_oslo = Some(format!("{:016x}", larkspur_credentials::EdgeId::named("oslo-1").0));
+    for (revoked, checked, is_trusted) in [
+        (&[][..], &None, true),
+        (&["oslo-1"], &None, false),
+        (&["Oslo-1"], &after_oslo, true),
+        (&["oslo-1", "lima-2"], &after_oslo, false),
+        (&["lima-2"], &after_oslo, false),
     ] {
         let (child, balancer) = shielded().await;
-        let honest = Rig::with(behind(balancer.local_addr().unwrap(), &servers)).await;
-        let table = honest.publishers.current();
-        let revocation = larkspur_publishers::Operation::RevokeEdges { names: vec![revoked.into()] };
-        honest.publishers.replace(table.after(2, &table.plan(0, &[revocation]).unwrap()).unwrap());
-        assert_eq!(believes_borrowed_label(&child, &balancer, &honest).await, is_trusted, "{servers:?}");
+        let settings = behind(balancer.local_addr().unwrap());
+        let honest = Rig::with(EdgeSettings { called_at_checked: checked.clone(), ..settings }).await;
+        for (version, &name) in (2..).zip(revoked) {
+            let table = honest.publishers.current();
+            let revocation = larkspur_publishers::Operation::RevokeEdges { names: vec![name.into()] };
+            honest.publishers.replace(table.after(version, &table.plan(0, &[revocation]).unwrap()).unwrap());
+        }
+        assert_eq!(believes_borrowed_label(&child, &balancer, &honest).await, is_trusted, "{revoked:?}");
     }
 }

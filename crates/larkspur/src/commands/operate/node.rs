@@ -95,6 +95,7 @@ impl Revoke {
         let code = self.network.conclude(&made, serde_json::json!({}));
         if made.is_in_force() {
             eprintln!("Barred {}: no lease is left, and the packet key is replaced.", self.names.join(", "));
+            eprintln!("If any shield has `called_at`, check those addresses now, as its log will say.");
         }
         code
     }
