@@ -61,6 +61,8 @@ pub enum AuditAction {
     Drain,
     Undrain,
     JoinEdge,
+    /// What a server's copy of a lost table had.
+    TakeCopy,
 }
 
 /// Pages of entries in Postcard, oldest first. A copy shares them.

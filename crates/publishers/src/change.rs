@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::{Map, Value};
 use url::Url;
 
+use crate::adoption::Inheritance;
 use crate::former::{FormerGrace, FormerHost, FormerPublisher};
 use crate::{
     AuditAction, AuditEntry, OperatorRole, OperatorToken, Publisher, RevokedEdges, Token, TokenHash,
@@ -181,6 +182,7 @@ pub struct Change {
     /// The fingerprint of the file that it takes.
     pub(crate) file: Option<u64>,
     pub(crate) descent: Option<Descent>,
+    pub(crate) inheritance: Option<Inheritance>,
     pub(crate) is_approval: bool,
     /// A release up to 0.4.0 made it.
     pub(crate) is_legacy: bool,
@@ -193,7 +195,7 @@ impl Change {
 
     /// Whether the table already is as it was asked to be.
     pub fn is_empty(&self) -> bool {
-        self.alters_nothing() && self.audit.is_empty()
+        self.alters_nothing() && self.audit.is_empty() && !self.is_adoption()
     }
 
     pub(crate) fn alters_nothing(&self) -> bool {

@@ -77,6 +77,7 @@ impl Change {
             .chain(self.descent.map(SecretItem::Descent))
             .chain(self.requests.iter().copied().map(SecretItem::Request))
             .chain(self.file.map(SecretItem::File))
+            .chain(self.inheritance.iter().map(Cow::Borrowed).map(SecretItem::Inheritance))
             .chain(self.is_approval.then_some(SecretItem::Approval))
             .chain(self.rerouted.iter().map(|id| SecretItem::Rerouted(id)))
             .chain(self.former_graces.iter().map(|(id, graces)| SecretItem::FormerGraces(id, graces.into())))
@@ -167,6 +168,7 @@ impl Publishers {
             .chain(self.operators().map(operator_of))
             .chain(self.audit().next().map(|_| SecretItem::Audit(Arc::clone(&self.audit))))
             .chain(self.former_origin_lease_s.map(SecretItem::FormerOriginLeaseS))
+            .chain(provenance.ancestry.last_edit.map(|_| SecretItem::Ancestry(provenance.ancestry.clone())))
             .chain(provenance.lost_after.map(SecretItem::LostAfter))
             .chain(self.rerouted.iter().map(|(id, &version)| SecretItem::ReroutedAt(id, version)))
             .chain(self.former_graces.iter().map(|(id, graces)| SecretItem::FormerGraces(id, graces.into())));
@@ -213,6 +215,8 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
             SecretItem::Descent(descent) => content.descent = Some(descent),
             SecretItem::Request(request) => content.requests.push(request),
             SecretItem::File(fingerprint) => content.file = Some(fingerprint),
+            SecretItem::Inheritance(it) => content.inheritance = Some(it.into_owned()),
+            SecretItem::Ancestry(ancestry) => provenance.ancestry = ancestry,
             SecretItem::Approval => content.is_approval = true,
             SecretItem::Rerouted(id) => content.rerouted.push(id.into()),
             SecretItem::Table { id, changed_at, is_edited } => {

@@ -19,8 +19,16 @@ use crate::{FileRevision, MAX_SERVE_STALE_S, Operation, OperatorToken, Publisher
 /// Follows the revision on the first line. A file that lacks the last line, which repeats it, is cut short.
 const CONTINUES: &str = "...";
 /// A line with none of these is a publisher's.
-const OTHER_KEYS: [&str; 6] =
-    ["\"operator_", "\"revision\"", "\"revoked_", "\"removed_", "\"former_", "\"rerouted_"];
+const OTHER_KEYS: [&str; 8] = [
+    "\"request_keys\"",
+    "\"last_edit\"",
+    "\"operator_",
+    "\"revision\"",
+    "\"revoked_",
+    "\"removed_",
+    "\"former_",
+    "\"rerouted_",
+];
 
 #[derive(Clone, Default)]
 pub struct PublishersFile {
@@ -31,6 +39,10 @@ pub struct PublishersFile {
     pub rerouted: Vec<String>,
     /// The checksum of the publishers as a command left them that edited only the file, and added to `rerouted`.
     pub rerouted_as_of: Option<u64>,
+    /// The table's latest requests, oldest first, so that a repeat of one undoes nothing after a restore.
+    pub requests: Vec<u64>,
+    /// The revision ID of the table's last edit, which shows whether a server's copy descends from this backup.
+    pub last_edit: Option<u64>,
 }
 
 /// See [`Publishers::tenure_began_ms`].
@@ -71,7 +83,13 @@ impl PublishersFile {
     /// The file as the commands write it from this version.
     pub fn of(table: &Publishers) -> Self {
         let rerouted = table.rerouted_after(0).cloned().collect();
-        Self { revision: Some(FileRevision::of(table)), rerouted, ..Self::new(table.clone()) }
+        Self {
+            revision: Some(FileRevision::of(table)),
+            rerouted,
+            requests: table.provenance.requests.iter().map(|made| made.0).collect(),
+            last_edit: table.provenance.ancestry.last_edit,
+            ..Self::new(table.clone())
+        }
     }
 
     /// The file as a command leaves it when it has no intake at hand. That is an edit like any other.
@@ -86,6 +104,8 @@ impl PublishersFile {
             rerouted: publishers.rerouted_after(0).filter(|_| is_backup).cloned().collect(),
             rerouted_as_of: self.lists_every_reroute().then(|| publishers.checksum()),
             publishers,
+            requests: self.requests.clone(),
+            last_edit: None,
         })
     }
 
@@ -177,6 +197,9 @@ impl PublishersFile {
             &mut text,
             self.rerouted_as_of.map(|checksum| json!({"rerouted_as_of": format!("{checksum:016x}")})),
         );
+        let keys = hex::encode(Vec::from_iter(self.requests.iter().flat_map(|key| key.to_be_bytes())));
+        write(&mut text, (!keys.is_empty()).then(|| json!({"request_keys": keys})));
+        write(&mut text, self.last_edit.map(|id| json!({"last_edit": format!("{id:016x}")})));
         write(&mut text, revision(""));
         // A blank line tells a file that is empty on purpose from one that a failed copy left.
         if text.is_empty() { "\n".into() } else { String::from_utf8(text).expect("JSON is UTF-8") }
@@ -247,6 +270,16 @@ impl Parser {
             }
             Some(("rerouted_as_of", checksum)) => {
                 self.file.rerouted_as_of = Some(u64::from_str_radix(&read::<String>(checksum)?, 16)?)
+            }
+            Some(("last_edit", id)) => {
+                self.file.last_edit = Some(u64::from_str_radix(&read::<String>(id)?, 16)?)
+            }
+            Some(("request_keys", keys)) => {
+                let bytes = hex::decode(read::<String>(keys)?).unwrap_or_default();
+                let (keys @ [_, ..], []) = bytes.as_chunks() else {
+                    bail!("`request_keys` is not as the commands wrote it: restore it")
+                };
+                self.file.requests.extend(keys.iter().copied().map(u64::from_be_bytes));
             }
             Some(("rerouted_publisher", id)) => self.file.rerouted.push(read(id)?),
             Some(("former_origin_lease_s", seconds)) => {

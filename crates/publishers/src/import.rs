@@ -20,7 +20,11 @@ impl Publishers {
     /// word that the file is meant to replace this version, whatever it was made from.
     pub fn plan_file(&self, request: u64, file: &PublishersFile, is_forced: bool) -> Result<Change> {
         let wanted = &file.publishers;
-        let mut change = Change { file: Some(file.fingerprint()), ..self.plan_replacement(request, wanted)? };
+        let mut change = Change {
+            file: Some(file.fingerprint()),
+            inheritance: self.is_unused().then(|| file.inheritance()),
+            ..self.plan_replacement(request, wanted)?
+        };
         let revived = wanted
             .tokens()
             .chain(wanted.operators.keys())

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+use crate::adoption::{Ancestry, Inheritance};
 use crate::audit::AuditLog;
 use crate::change::Descent;
 use crate::checksum::{append, checksum_of};
@@ -94,6 +95,10 @@ pub enum SecretItem<'a> {
     // In both.
     Operator([u8; 32], OperatorRole, Vec<TokenField>),
     FormerOriginLeaseS(u32),
+    // In changes.
+    Inheritance(Cow<'a, Inheritance>),
+    // In snapshots.
+    Ancestry(Ancestry),
 }
 
 #[derive(Serialize, Deserialize)]

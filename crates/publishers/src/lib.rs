@@ -18,6 +18,7 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod adoption;
 mod approval;
 mod audit;
 mod change;

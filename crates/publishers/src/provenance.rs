@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use larkspur_types::{reports_loss, reports_own_loss};
 
+use crate::adoption::Ancestry;
 use crate::change::{Change, Descent};
 
 /// A retry comes within a minute, so this allows for a thousand requests a second.
@@ -26,6 +27,7 @@ pub(crate) struct TableProvenance {
     pub resumed_at: u64,
     /// The latest requests, oldest first, each with the version that made it.
     pub requests: Arc<VecDeque<(u64, u64)>>,
+    pub ancestry: Ancestry,
 }
 
 impl TableProvenance {
@@ -35,6 +37,13 @@ impl TableProvenance {
             self.id = change.requests.first().copied().unwrap_or(0);
         }
         let requests = Arc::make_mut(&mut self.requests);
+        if let Some(inheritance) = &change.inheritance {
+            // The requests of a copy that this one replaces are no longer made.
+            if change.is_adoption() {
+                requests.clear();
+            }
+            requests.extend(inheritance.requests.iter().map(|&request| (request, version)));
+        }
         requests.extend(change.requests.iter().map(|&request| (request, version)));
         requests.drain(..requests.len().saturating_sub(REQUESTS_KEPT));
         // A mere note outdates no file, and nor does the number of a needless request.
@@ -64,6 +73,7 @@ impl TableProvenance {
     pub fn note_step(&mut self, from: u64, to: u64) {
         if reports_loss(from, to) {
             self.lost_after.get_or_insert(from);
+            self.ancestry.note_loss();
             self.descent = match self.descent {
                 Descent::New if !self.is_edited => Descent::Backup,
                 Descent::Restored if reports_own_loss(from, to) => Descent::Backup,

@@ -90,11 +90,12 @@ impl Draft<'_> {
 }
 
 impl Publishers {
-    /// Puts on record a change that takes a file, unless its author's token has been revoked meanwhile.
+    /// Puts on record a change that takes a file or a server's copy, unless its author's token has been revoked meanwhile.
     pub fn audited(&self, mut change: Change, author: &Author) -> Result<Change> {
         Draft::new(self).rights(Some(author))?;
         if !change.is_empty() {
-            let first = (AuditAction::TakeFile, None, format!("{} publishers differ", change.updates.len()));
+            let action = if change.file.is_some() { AuditAction::TakeFile } else { AuditAction::TakeCopy };
+            let first = (action, None, format!("{} publishers differ", change.updates.len()));
             change.audit = self.entries_by(
                 author,
                 MAX_FILE_ENTRIES,

@@ -274,6 +274,7 @@ impl Publishers {
             next.note_reroutes(self, change);
             next.note_departures(self, change);
             change.audit.iter().for_each(|entry| Arc::make_mut(&mut next.audit).note(version, entry));
+            next.note_ancestry(self, change);
             next.provenance.note(version, change, self.is_unused());
         }
         Ok(next)

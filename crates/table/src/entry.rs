@@ -62,6 +62,10 @@ impl TableEntry {
         self.revision.version
     }
 
+    pub fn revision(&self) -> RevisionId {
+        self.revision
+    }
+
     pub fn is_snapshot(&self) -> bool {
         matches!(self.base, Base::Nothing { .. })
     }

@@ -1,3 +1,4 @@
+mod adoption;
 mod changes;
 mod families;
 mod files;

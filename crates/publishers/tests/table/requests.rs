@@ -252,8 +252,7 @@ fn a_table_says_when_it_may_have_forgotten_a_request() {
 }
 
 #[test]
-#[should_panic(expected = "a repeat would be made again")]
-fn known_issue_a_backup_lacks_the_keys_of_requests() {
+fn a_backup_has_the_keys_of_requests() {
     let mut network = Network::with(&["a"]);
     let request = network.request();
     [3, 4].into_iter().for_each(|seconds| network.run(&[crate::set_bound("a", seconds)]).unwrap());

@@ -95,6 +95,7 @@ pub(crate) fn apply(mut table: Publishers, entries: &[TableEntry]) -> Result<Pub
         } else {
             table.apply(entry.version(), public, secret)?;
         }
+        table.note_revision(entry.revision().id);
     }
     Ok(table)
 }
