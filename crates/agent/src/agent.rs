@@ -34,6 +34,7 @@ use crate::quota::default_quota;
 use crate::shared::digest;
 use crate::sink::Sink;
 use crate::spool::Spool;
+use crate::table_copies::{self, TableCopies};
 use crate::vitals::{OwnBounds, Vitals};
 
 const HAND_OVER_POLL: Duration = Duration::from_millis(20);
@@ -77,6 +78,7 @@ pub struct Agent {
     origin_lease: OriginLease,
     kept_lease: Option<Arc<Mutex<KeptLease>>>,
     spool_folder: PathBuf,
+    table_copies: Arc<Mutex<TableCopies>>,
     look: Option<Look>,
     ended: Option<u64>,
     /// Present once the lock is held.
@@ -105,6 +107,10 @@ impl Agent {
             kept_lease: None,
             holdings: Arc::default(),
             spool_folder: config.spool.clone(),
+            table_copies: TableCopies::new(
+                config.role.data_folder().map(|folder| folder.join(format!("{}-table", S::SECTION))),
+                config.spool.clone(),
+            ),
             look: None,
             ended: None,
             lineage: None,
@@ -254,7 +260,7 @@ impl Agent {
     ) -> Result<Running> {
         let (protocol, city) = (Protocol::new(), self.node.protocol.city.name.clone());
         let vitals = Vitals::new(self.node.publishers.clone(), city, Arc::clone(&self.draining));
-        let bounds = Arc::clone(&vitals.bounds);
+        let (bounds, has_copies) = (Arc::clone(&vitals.bounds), Arc::clone(&vitals.has_copies));
         let installer =
             self.start_installer(Arc::clone(&gate), Arc::clone(&holder), bounds, protocol.clone())?;
         let (bulk, observer) = (self.node.bulk.clone(), self.node.observer.clone());
@@ -307,7 +313,14 @@ impl Agent {
             },
             admin,
         )?;
-        inquiries::answer(&self.node, self.look.take());
+        inquiries::answer(&self.node, self.look.take(), Arc::clone(&self.table_copies));
+        let keep = table_copies::keep(
+            Arc::clone(&self.table_copies),
+            has_copies,
+            protocol.clone(),
+            self.node.publishers.clone(),
+        );
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(keep));
         Ok(Running {
             protocol,
             keeper: None,

@@ -44,6 +44,7 @@ mod quota;
 mod shared;
 mod sink;
 mod spool;
+mod table_copies;
 mod tenure;
 mod vitals;
 

@@ -44,6 +44,8 @@ impl OwnBounds {
 #[derive(Default)]
 pub struct Vitals {
     pub bounds: Arc<Mutex<OwnBounds>>,
+    /// Whether any copy of the table is set aside.
+    pub has_copies: Arc<AtomicBool>,
     publishers: LivePublishers,
     city: String,
     draining: Arc<AtomicBool>,
@@ -92,6 +94,7 @@ impl Vitals {
         }
         let short = (now < self.shows_shortfall_until).then_some(Symptom::GateShort);
         edge.set_symptoms(gate.cache_symptom().into_iter().chain(missed).chain(short));
+        edge.offer_copies(self.has_copies.load(Ordering::Relaxed));
         edge.set_purges_late(self.are_purges_late(now, stopwatch));
     }
 

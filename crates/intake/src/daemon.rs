@@ -34,7 +34,7 @@ use crate::metrics::IntakeMetrics;
 use crate::origin_file::OriginFile;
 use crate::outcomes::SaveOutcomes;
 use crate::peers::OtherIntakes;
-use crate::publishers::{TableEditor, TableFreshness};
+use crate::publishers::{Adopter, TableEditor, TableFreshness};
 use crate::receipt_times::ReceiptTimes;
 use crate::service::Service;
 use crate::succession::SuccessionFile;
@@ -242,6 +242,9 @@ impl Daemon {
                 .clone()
                 .run_until_cancelled_owned(roster::stop_when_removed(protocol.clone(), shutdown.clone())),
         );
+        let adopter =
+            Adopter::new(Arc::clone(&desk.editor), peers, service.keys.clone(), config.city.clone());
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(adopter.run()));
         let stop = index::stop_when_shown(protocol.clone(), shutdown.clone());
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(stop));
         let admin = Admin { details, file_error: Box::new(move || desk.watcher.error()) };

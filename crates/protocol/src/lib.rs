@@ -87,8 +87,8 @@ pub use larkspur_replication::{
 };
 pub use larkspur_streams::{Bookmark, Dates, Holding, LinkedRun, MAX_LINKED_RUNS, PayloadPool};
 pub use larkspur_table::{
-    MAX_OFFER_BYTES, MAX_TABLE_BYTES, StoredTable, TableBatch, TableContent, TableEntry, TableRefusal,
-    TableUpdate,
+    CopyEnd, CopyLabel, CopyWrite, MAX_COPY_BYTES, MAX_OFFER_BYTES, MAX_TABLE_BYTES, StoredTable, TableBatch,
+    TableContent, TableEntry, TableRefusal, TableUpdate, open_copy,
 };
 pub use larkspur_transport as bulk;
 pub use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions, Progress};

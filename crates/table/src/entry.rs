@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use larkspur_base::Roster;
+use larkspur_base::{NetworkId, Roster};
 use larkspur_credentials::{IntakeKeys, PublicKey, digest};
 use serde::{Deserialize, Serialize};
 
@@ -15,12 +15,13 @@ pub const MAX_TABLE_BYTES: usize = 280 << 20;
 const HEADER_BYTES: usize = 41;
 /// In the header's first byte. A roster in postcard then follows the header.
 const HAS_ROSTER: u8 = 2;
+const SEALED: &str = "table secrets for edges";
 
 /// The host's bytes. The protocol never looks inside.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TableContent {
     pub public: Bytes,
-    /// Never sent to an edge.
+    /// An edge is sent it only sealed, and its host never sees it.
     pub secret: Bytes,
 }
 
@@ -51,11 +52,13 @@ pub struct TableEntry {
     pub(crate) roster: Option<Arc<Roster>>,
     /// Every entry that an edge holds or is sent has one.
     pub(crate) proof: Option<EntryProof>,
+    /// The secret part, encrypted for intakes. It comes with the proof.
+    pub(crate) sealed: Bytes,
 }
 
 impl TableEntry {
     pub(crate) fn new(base: Base, revision: RevisionId, content: TableContent) -> Self {
-        Self { base, revision, content, roster: None, proof: None }
+        Self { base, revision, content, roster: None, proof: None, sealed: Bytes::new() }
     }
 
     pub fn version(&self) -> u64 {
@@ -77,8 +80,13 @@ impl TableEntry {
     pub(crate) fn encoded_bytes(&self, with_secret: bool) -> usize {
         match with_secret {
             true => HEADER_BYTES + self.encoded_roster().len() + self.content.bytes(),
-            false => HEADER_BYTES + self.content.public.len() + EntryProof::BYTES,
+            false => HEADER_BYTES + self.content.public.len() + EntryProof::BYTES + self.sealed.len(),
         }
+    }
+
+    /// The same on intakes and on edges that hold all of it.
+    pub(crate) fn content_bytes(&self) -> usize {
+        self.content.public.len() + self.content.secret.len().max(self.sealed.len())
     }
 
     fn encoded_roster(&self) -> Vec<u8> {
@@ -86,18 +94,18 @@ impl TableEntry {
         self.roster.as_deref().map(encode).unwrap_or_default()
     }
 
-    /// The encoding, in parts that share the entry's memory. For an edge the proof takes the secret's place.
-    pub(crate) fn encode(&self, with_secret: bool) -> [Bytes; 3] {
-        let last = match with_secret {
-            true => self.content.secret.clone(),
-            false => self.proof.expect("an entry is signed before it is served").to_bytes().into(),
+    /// The encoding, in parts that share the entry's memory. For an edge the proof and the sealed part take the secret's place.
+    pub(crate) fn encode(&self, with_secret: bool) -> [Bytes; 4] {
+        let (proof, secret) = match with_secret {
+            true => (Vec::new(), &self.content.secret),
+            false => (self.proof.expect("an entry is signed before it is served").to_bytes(), &self.sealed),
         };
-        let mut header = self.header(last.len());
+        let mut header = self.header(proof.len() + secret.len());
         if with_secret && self.roster.is_some() {
             header[0] |= HAS_ROSTER;
             header.extend(self.encoded_roster());
         }
-        [header.into(), self.content.public.clone(), last]
+        [header.into(), self.content.public.clone(), proof.into(), secret.clone()]
     }
 
     fn header(&self, last_bytes: usize) -> Vec<u8> {
@@ -119,47 +127,69 @@ impl TableEntry {
         digest(&[&self.header(EntryProof::BYTES), &self.content.public])
     }
 
-    pub(super) fn sign(&mut self, line: u64, keys: &IntakeKeys) {
-        self.proof = Some(EntryProof::new(self.version(), line, self.public_digest(), keys));
+    pub(super) fn sign(&mut self, network: NetworkId, keys: &IntakeKeys) {
+        self.sealed = keys.seal(SEALED, &self.content.secret).into();
+        let digests = [self.public_digest(), digest(&[&self.sealed])];
+        self.proof = Some(EntryProof::new(self.version(), network, digests, keys));
+    }
+
+    /// Only a snapshot may lack its sealed part.
+    fn is_signed_by(&self, intakes: PublicKey) -> bool {
+        self.proof.is_some_and(|proof| {
+            proof.covers(self.public_digest(), intakes)
+                && (self.is_snapshot() && self.sealed.is_empty()
+                    || digest(&[&self.sealed]) == proof.sealed_digest)
+        })
+    }
+
+    /// What an edge was sent, as an intake holds it.
+    pub(super) fn unsealed(mut self, keys: &IntakeKeys) -> Option<Self> {
+        self.is_signed_by(keys.public_key()).then_some(())?;
+        self.content.secret = keys.open(SEALED, &self.sealed)?.into();
+        Some(self)
     }
 
     /// Reads what was encoded for an edge, provided that an intake has signed every entry.
     pub(super) fn decode_signed(bytes: Bytes, intakes: PublicKey) -> Option<Vec<Self>> {
-        let check = |mut entry: Self| {
-            let proof = EntryProof::from_bytes(&std::mem::take(&mut entry.content.secret))?;
-            proof.covers(entry.public_digest(), intakes).then_some(Self {
-                proof: Some(proof),
-                roster: None,
-                ..entry
-            })
-        };
+        let check = |entry: Self| entry.with_proof().filter(|entry| entry.is_signed_by(intakes));
         Self::decode_all(bytes)?.into_iter().map(check).collect()
+    }
+
+    /// Reads what was encoded for an edge, as far as it is whole. It checks no signature.
+    pub(super) fn decode_proven(mut bytes: Bytes) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || Self::decode(&mut bytes)?.with_proof())
+    }
+
+    fn with_proof(mut self) -> Option<Self> {
+        let mut sealed = std::mem::take(&mut self.content.secret);
+        let proof = EntryProof::from_bytes(&take(&mut sealed, EntryProof::BYTES)?)?;
+        Some(Self { proof: Some(proof), sealed, roster: None, ..self })
     }
 
     /// Reads entries laid end to end, without copying their content.
     pub(crate) fn decode_all(mut bytes: Bytes) -> Option<Vec<Self>> {
-        let mut entries = Vec::new();
-        while !bytes.is_empty() {
-            let mut header = take(&mut bytes, HEADER_BYTES)?;
-            let kind = header.get_u8();
-            let [base, revision] =
-                [(); 2].map(|()| RevisionId { version: header.get_u64_le(), id: header.get_u64_le() });
-            let base = match kind & !HAS_ROSTER {
-                0 => Base::Revision(base),
-                1 => Base::Nothing { edition: base.id },
-                _ => return None,
-            };
-            let mut roster = None;
-            if kind & HAS_ROSTER != 0 {
-                let (decoded, rest) = postcard::take_from_bytes::<Roster>(&bytes).ok()?;
-                roster = Some(Arc::new(decoded));
-                bytes.advance(bytes.len() - rest.len());
-            }
-            let public = take(&mut bytes, header.get_u32_le() as usize)?;
-            let secret = take(&mut bytes, header.get_u32_le() as usize)?;
-            entries.push(Self { roster, ..Self::new(base, revision, TableContent { public, secret }) });
+        std::iter::from_fn(|| (!bytes.is_empty()).then(|| Self::decode(&mut bytes))).collect()
+    }
+
+    fn decode(bytes: &mut Bytes) -> Option<Self> {
+        let mut header = take(bytes, HEADER_BYTES)?;
+        let kind = header.get_u8();
+        let [base, revision] =
+            [(); 2].map(|()| RevisionId { version: header.get_u64_le(), id: header.get_u64_le() });
+        let base = match kind & !HAS_ROSTER {
+            0 => Base::Revision(base),
+            1 if base.version == 0 => Base::Nothing { edition: base.id },
+            _ => return None,
+        };
+        let mut roster = None;
+        if kind & HAS_ROSTER != 0 {
+            let (decoded, rest) = postcard::take_from_bytes::<Roster>(bytes).ok()?;
+            roster = Some(Arc::new(decoded));
+            bytes.advance(bytes.len() - rest.len());
         }
-        Some(entries)
+        let public = take(bytes, header.get_u32_le() as usize)?;
+        let secret = take(bytes, header.get_u32_le() as usize)?;
+        Some(Self { roster, ..Self::new(base, revision, TableContent { public, secret }) })
     }
 }
 

@@ -44,6 +44,7 @@ impl FetchSession {
 pub(super) struct Fetcher {
     wants_secrets: bool,
     wants_snapshot: bool,
+    pub wants_sealed: bool,
     session: Option<FetchSession>,
     /// Whom to turn to if the source is silent.
     spare: Option<Supplier>,
@@ -57,6 +58,7 @@ impl Fetcher {
         Self {
             wants_secrets,
             wants_snapshot: false,
+            wants_sealed: false,
             session: None,
             spare: None,
             downloads,
@@ -172,8 +174,8 @@ impl Fetcher {
         let Some(session) = &mut self.session else { return downloads_due };
         if matches!(session.stage, FetchStage::Due) {
             session.stage = FetchStage::Asked(now);
-            let request =
-                TableRequest { held, wants_secrets: self.wants_secrets, wants_snapshot: self.wants_snapshot };
+            let Self { wants_secrets, wants_snapshot, wants_sealed, .. } = *self;
+            let request = TableRequest { held, wants_secrets, wants_snapshot, wants_sealed };
             send(session.lead.source.address, TableMessage::Request(request));
         }
         downloads_due.min(session.gives_up_at())

@@ -1,8 +1,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use larkspur_base::Roster;
 use larkspur_base::timing::TABLE_CHANGES_KEPT_FOR;
+use larkspur_base::{NetworkId, Roster};
 use larkspur_credentials::IntakeKeys;
 use larkspur_types::{Time, reports_loss, reports_own_loss};
 
@@ -38,7 +38,11 @@ impl TableLog {
     }
 
     pub fn bytes(&self) -> usize {
-        self.snapshot.iter().chain(&self.changes).map(|entry| entry.encoded_bytes(true)).sum()
+        self.snapshot
+            .iter()
+            .chain(&self.changes)
+            .map(|entry| entry.encoded_bytes(true) + entry.sealed.len())
+            .sum()
     }
 
     /// Takes a run of entries, of which only the first can be a snapshot, as far as it leads to newer ones.
@@ -58,10 +62,10 @@ impl TableLog {
     }
 
     /// Signs the entries that are new since the last call.
-    pub fn sign(&mut self, line: u64, keys: &IntakeKeys) {
+    pub fn sign(&mut self, network: NetworkId, keys: &IntakeKeys) {
         let is_new = |entry: &&mut TableEntry| entry.proof.is_none();
         let changes = self.changes.iter_mut().rev().take_while(is_new);
-        changes.chain(self.snapshot.iter_mut().filter(is_new)).for_each(|entry| entry.sign(line, keys));
+        changes.chain(self.snapshot.iter_mut().filter(is_new)).for_each(|entry| entry.sign(network, keys));
     }
 
     /// The newest entry up to this version.
@@ -88,7 +92,7 @@ impl TableLog {
     }
 
     /// The snapshot and the changes since.
-    pub fn whole(&self) -> impl Iterator<Item = &TableEntry> + Clone {
+    pub fn whole(&self) -> impl DoubleEndedIterator<Item = &TableEntry> + Clone {
         self.snapshot.iter().chain(self.changes_above(self.snapshot.as_ref().map_or(0, TableEntry::version)))
     }
 
@@ -121,8 +125,8 @@ impl TableLog {
         self.snapshot.as_ref().is_none_or(|snapshot| {
             let since = self.changes_above(snapshot.version());
             since.len() >= MAX_CHANGES
-                || since.map(|change| change.content.bytes()).sum::<usize>()
-                    > snapshot.content.bytes().max(SMALL_BYTES)
+                || since.map(TableEntry::content_bytes).sum::<usize>()
+                    > snapshot.content_bytes().max(SMALL_BYTES)
         })
     }
 
@@ -145,7 +149,7 @@ impl TableLog {
         let below = self.changes.len() - self.changes_above(snapshot.version()).len();
         let mut bytes = 0;
         let kept = self.changes.range(..below).rev().take_while(|change| {
-            bytes += change.encoded_bytes(true);
+            bytes += change.encoded_bytes(true) + change.sealed.len();
             bytes <= SMALL_BYTES
         });
         self.changes.drain(..below - kept.count());

@@ -13,8 +13,9 @@
 //! 2. A change is chosen only when a majority has synced it under one ballot.
 //! 3. No host or edge sees a version until a majority has committed it. The version is then *released*.
 //! 4. A host's version only rises.
-//! 5. An edge takes only what an intake has signed, and is never sent the secret part, which has the tokens' hashes.
+//! 5. An edge takes only what an intake has signed, and is sent the secret part, which has the tokens' hashes, only sealed.
 
+mod copy;
 mod disk;
 mod entry;
 mod fetcher;
@@ -29,10 +30,11 @@ mod server;
 mod slices;
 mod voter;
 
+pub use copy::{CopyEnd, CopyLabel, CopyWrite, open_copy};
 pub use disk::{StoredTable, TableBatch};
 pub use entry::{Base, MAX_TABLE_BYTES, TableContent, TableEntry};
 pub use offers::{MAX_OFFER_BYTES, Offers};
-pub use parcel::{Parcel, TableMessage, TableParcel, TablePiece, TableRequest};
+pub use parcel::{MAX_COPY_BYTES, Parcel, TableMessage, TableParcel, TablePiece, TableRequest};
 pub use proof::is_vouched_for;
 pub use proposer::TableRefusal;
 pub use replica::{Replica, TableUpdate};

@@ -10,11 +10,13 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Base, MAX_TABLE_BYTES, TableEntry};
 use crate::rules::{Ballot, RevisionId};
 
+/// A snapshot, changes that weigh as much, and the change that tipped the balance.
+pub const MAX_COPY_BYTES: usize = 5 * MAX_TABLE_BYTES + (1 << 20);
+
 pub(super) const LIMITS: TransferLimits = TransferLimits {
     // Room for a header, for a second one when the message is forwarded, and for its secrecy and proof.
     piece_bytes: MAX_WHOLE_BYTES - 160 - Cipher::OVERHEAD_BYTES - size_of::<Mac>(),
-    // A snapshot, changes that weigh as much, and the change that tipped the balance.
-    blob_bytes: 5 * MAX_TABLE_BYTES + (1 << 20),
+    blob_bytes: MAX_COPY_BYTES,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,8 @@ pub struct TableRequest {
     pub wants_secrets: bool,
     /// The reader wants only a snapshot, and `held` is that of its own.
     pub wants_snapshot: bool,
+    /// The reader wants that snapshot only with its sealed part, however large.
+    pub wants_sealed: bool,
 }
 
 /// The parcel's bytes follow if it is small. Otherwise they can now be fetched.

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_base::timing::LONGEST_ROUND_TRIP_ALLOWANCE;
-use larkspur_base::{Config, PullSource, Roster};
+use larkspur_base::{Config, NetworkId, PullSource, Roster};
 use larkspur_credentials::{IntakeKeys, Mac, PublicKey};
 use larkspur_transport::{Piece, PieceRequest, Received};
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 
+use crate::copy::{CopyEnd, CopyWrite};
 use crate::entry::{Base, TableContent, TableEntry};
 use crate::fetcher::Fetcher;
 use crate::history::TableLog;
@@ -17,6 +18,9 @@ use crate::proof::is_foreign;
 use crate::rules::{Ballot, RevisionId};
 use crate::server::ParcelServer;
 use crate::slices::pushed;
+
+/// A snapshot's sealed part goes to every edge up to this size. A larger one goes only to feeders, and after the rest.
+const SMALL_SEALED_BYTES: usize = 2 << 20;
 
 /// What a host must apply to the table that it has in force.
 #[derive(Clone, Debug)]
@@ -35,8 +39,8 @@ pub struct TableUpdate {
 pub struct Replica {
     intake_keys: Option<IntakeKeys>,
     intakes_public_key: PublicKey,
-    /// The [line](larkspur_base::NetworkId::line) of the node's network, which names this table in signatures.
-    pub line: u64,
+    /// The node's. Its [line](NetworkId::line) names this table in vouchers.
+    pub network: NetworkId,
     pub(super) history: TableLog,
     /// Neither the host nor an edge is shown a later version. An edge only ever hears of released ones.
     released: u64,
@@ -63,7 +67,7 @@ impl Replica {
         Self {
             intake_keys: credentials.intake().cloned(),
             intakes_public_key: credentials.intakes_public_key(),
-            line: 0,
+            network: NetworkId::default(),
             history: TableLog::default(),
             released: if is_intake { 0 } else { u64::MAX },
             announced: RevisionId::default(),
@@ -188,7 +192,30 @@ impl Replica {
     }
 
     fn snapshot_revision(&self) -> RevisionId {
-        self.history.snapshot().map(|snapshot| snapshot.revision).unwrap_or_default()
+        let revision = self.history.snapshot().map(|snapshot| snapshot.revision).unwrap_or_default();
+        // One that lacks its sealed part counts as a little older than the same with it.
+        match self.lacks_sealed() {
+            true => RevisionId { version: revision.version.saturating_sub(1), id: u64::MAX },
+            false => revision,
+        }
+    }
+
+    fn lacks_sealed(&self) -> bool {
+        self.snapshot_fetcher.wants_sealed && self.history.snapshot().is_some_and(|it| it.sealed.is_empty())
+    }
+
+    /// For an edge. One that names a `parent` keeps a copy however large the table is, and fetches the rest from there.
+    pub fn keep_whole(&mut self, parent: Option<SocketAddr>) {
+        self.snapshot_fetcher.wants_sealed = parent.is_some();
+        if let Some(address) = parent.filter(|_| self.lacks_sealed()) {
+            let source = PullSource { address, round_trip: LONGEST_ROUND_TRIP_ALLOWANCE };
+            self.snapshot_fetcher.follow(source, self.offered());
+        }
+    }
+
+    /// For an edge whose copy ends there.
+    pub fn next_copy_write(&self, end: Option<CopyEnd>) -> Option<CopyWrite> {
+        self.history.next_write(end)
     }
 
     /// An intake takes in a whole parcel of chosen entries. A proposal is returned instead.
@@ -208,7 +235,7 @@ impl Replica {
 
     /// Whether the voucher is for a table that a restore replaced. None is, until the network is known.
     pub fn has_replaced(&self, voucher: &Mac) -> bool {
-        is_foreign(voucher, self.line)
+        is_foreign(voucher, self.network.line())
     }
 
     /// Whether that version is of a table that a restore replaced, and no skip is known to have reported it.
@@ -228,16 +255,26 @@ impl Replica {
         match proposal.filter(|(_, entry)| request.wants_secrets && entry.follows(request.held)) {
             Some((ballot, entry)) => self.server.answer(now, from, true, &[entry], Some(ballot)),
             None => {
-                let entries = if request.wants_secrets {
+                let mut entries = if request.wants_secrets {
                     self.history.between(request.held, u64::MAX)
                 } else if request.wants_snapshot {
                     let is_wanted = |snapshot: &&TableEntry| {
-                        snapshot.revision > request.held && snapshot.version() <= self.released
+                        snapshot.revision > request.held
+                            && snapshot.version() <= self.released
+                            && !(request.wants_sealed && snapshot.sealed.is_empty())
                     };
                     self.history.snapshot().into_iter().filter(is_wanted).collect()
                 } else {
                     self.history.for_edge(request.held, self.offered())
                 };
+                let is_spared = |it: &&&TableEntry| {
+                    it.is_snapshot() && it.sealed.len() > SMALL_SEALED_BYTES && !request.wants_sealed
+                };
+                let bare = entries
+                    .first()
+                    .filter(is_spared)
+                    .map(|&it| TableEntry { sealed: Bytes::new(), ..it.clone() });
+                bare.iter().for_each(|bare| entries[0] = bare);
                 self.server.answer(now, from, request.wants_secrets, &entries, None)
             }
         }
@@ -249,7 +286,7 @@ impl Replica {
 
     fn sign(&mut self) {
         if let Some(keys) = &self.intake_keys {
-            self.history.sign(self.line, keys);
+            self.history.sign(self.network, keys);
         }
     }
 

@@ -390,7 +390,8 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let offer = Offer { asked: Time::ZERO, ready: spans(), coming: spans(), declined: spans(), gone };
     let fetch = PieceRequest { name, ticket, copies: 2, indexes: [2, 200].into_iter().collect() };
     let parcel = |base| Parcel { base, through: NEXT_REVISION, has_secrets: true, bytes: 3000 };
-    let table_request = TableRequest { held: REVISION, wants_secrets: false, wants_snapshot: true };
+    let table_request =
+        TableRequest { held: REVISION, wants_secrets: false, wants_snapshot: true, wants_sealed: true };
     let table_parcel = TableParcel { parcel: parcel(Base::Revision(REVISION)), ballot: Some(BALLOT) };
     let table_fetch = PieceRequest {
         name: parcel(Base::Nothing { edition: 6 }),

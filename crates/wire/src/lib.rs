@@ -60,7 +60,7 @@ pub use lease::{
     LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
 };
 pub use message::{Body, DiskStanding, Message, Pull, RepeatInquiry, Report, message_kind};
-pub use network::{Blank, FormerTable, Introduction};
+pub use network::{Blank, FormerTable, HAS_COPIES, Introduction};
 pub use origins::{
     ANY_TABLE, GraceReport, HOLDERS_IN_A_MESSAGE, HolderId, Knowledge, OriginGrant, OriginHolder,
     OriginMessage, OriginTopic, RUNGS_S, Recall, Rungs,

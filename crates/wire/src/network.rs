@@ -3,6 +3,9 @@
 use larkspur_base::{NetworkId, RosterProof, Voters};
 use serde::{Deserialize, Serialize};
 
+/// A bit beside those of an edge's symptoms: it has set aside copies of the table, which no intake has released.
+pub const HAS_COPIES: u16 = 1 << 15;
+
 /// Answers any message from another network.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Introduction {

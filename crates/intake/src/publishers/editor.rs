@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use larkspur_history::wall_ms;
 use larkspur_protocol::{MAX_OFFER_BYTES, TableRefusal};
-use larkspur_publishers::{Author, Change, ChangeRequest, Encoded, Publishers};
+use larkspur_publishers::{Author, Change, ChangeRequest, Encoded, Operation, Publishers};
 use larkspur_runtime::{Clock, Protocol};
 use larkspur_service::{LivePublishers, table_content};
 use larkspur_types::Time;
 use rustc_hash::FxHashSet;
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{Mutex, Notify, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +22,8 @@ use crate::machine::{IntakeCommand, IntakeMachine};
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(2);
 /// A change that has waited this long, as for a disk, is dropped. It could undo what its sender has done since it gave up.
 const CHANGE_PATIENCE: Duration = Duration::from_secs(50);
+/// How long an edit waits for servers' copies to be taken.
+const ADOPTION_PATIENCE: Duration = Duration::from_secs(20);
 /// Requests that come within this time of an offer share the next one's datagrams.
 const OFFER_GAP: Duration = Duration::from_millis(20);
 
@@ -33,6 +35,11 @@ pub enum EditError {
     /// The change was not made, and no change can be for now.
     #[error("{}", TableRefusal::Frozen)]
     Frozen,
+    /// The change was not made.
+    #[error(
+        "the intakes are still taking lost changes from the servers' copies of the publishers; try again"
+    )]
+    Adopting,
     /// The change may yet take effect. Trying again with the same request number is safe.
     #[error("this intake cannot reach a majority of intakes")]
     Unavailable,
@@ -53,6 +60,9 @@ pub struct TableEditor {
     publishers: LivePublishers,
     pub confirmation: Arc<TableFreshness>,
     pub clock: Clock,
+    /// The table has what it can take of the copies that servers had shown by then.
+    pub(super) copies_taken_as_of: watch::Sender<Time>,
+    pub(super) awaits_copies: Notify,
     protocol: Protocol<IntakeMachine>,
     /// The protocol takes one proposal at a time.
     turn: Mutex<()>,
@@ -67,7 +77,16 @@ impl TableEditor {
         protocol: Protocol<IntakeMachine>,
     ) -> Arc<Self> {
         let ((queue, mut arrivals), stopped) = (mpsc::unbounded_channel(), protocol.stopped());
-        let editor = Arc::new(Self { publishers, confirmation, clock, protocol, turn: ().into(), queue });
+        let editor = Arc::new(Self {
+            publishers,
+            confirmation,
+            clock,
+            copies_taken_as_of: Default::default(),
+            awaits_copies: Notify::new(),
+            protocol,
+            turn: ().into(),
+            queue,
+        });
         let (worker, mut waiting) = (Arc::clone(&editor), Vec::new());
         tokio::spawn(stopped.run_until_cancelled_owned(async move {
             while !waiting.is_empty() || arrivals.recv_many(&mut waiting, usize::MAX).await > 0 {
@@ -90,6 +109,13 @@ impl TableEditor {
     }
 
     pub async fn make(&self, request: Arc<ChangeRequest>, came: Time) -> Edited {
+        // An edit or an approval ends adoption, and so must not overtake it.
+        if self.table().may_adopt() && request.operations.iter().any(Operation::is_reversible) {
+            self.awaits_copies.notify_one();
+            let mut taken = self.copies_taken_as_of.subscribe();
+            let has_passed = taken.wait_for(|&as_of| as_of >= came);
+            timeout(ADOPTION_PATIENCE, has_passed).await.map(drop).map_err(|_| EditError::Adopting)?;
+        }
         let (outcome, settled) = oneshot::channel();
         _ = self.queue.send(QueuedChange { request, came, came_at: self.table().version(), outcome });
         settled.await.unwrap_or(Err(EditError::Unavailable))

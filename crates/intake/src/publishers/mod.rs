@@ -1,8 +1,9 @@
 //! The table of publishers, as an intake holds and changes it.
 //!
-//! A change comes from the operators' API or from an edit of the file (`watcher`).
-//! Either way `editor` has the protocol save it.
+//! A change comes from the operators' API, from an edit of the file (`watcher`) or from a server's copy (`adopter`).
+//! In each case `editor` has the protocol save it.
 
+mod adopter;
 mod editor;
 pub mod messages;
 mod note;
@@ -16,6 +17,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use adopter::Adopter;
 pub(crate) use editor::{EditError, TableEditor, on};
 pub(crate) use watcher::Watcher;
 

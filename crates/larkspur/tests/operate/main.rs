@@ -4,6 +4,7 @@ mod approval;
 #[path = "../common/mod.rs"]
 mod common;
 mod configs;
+mod copies;
 mod departures;
 mod history;
 mod intake_key;

@@ -57,7 +57,7 @@ fn show_logs(folder: &Path) {
 }
 
 /// Removes what any intake with its data in this folder has left in shared memory.
-fn forget_votes(folder: &Path) {
+pub fn forget_votes(folder: &Path) {
     _ = VoteFile::path_for(folder).and_then(fs::remove_file);
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         if entry.file_type().is_ok_and(|kind| kind.is_dir()) {

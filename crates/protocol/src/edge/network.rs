@@ -7,10 +7,10 @@ use std::net::SocketAddr;
 use larkspur_base::timing::HOUSEKEEPING_INTERVAL;
 use larkspur_base::{Config, Network, NetworkId, Skip};
 use larkspur_streams::Start;
-use larkspur_table::TableEntry;
+use larkspur_table::{CopyEnd, CopyWrite, TableEntry};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
-use larkspur_wire::{Body, FormerTable, Introduction, Message};
+use larkspur_wire::{Body, FormerTable, HAS_COPIES, Introduction, Message};
 
 use super::Edge;
 use crate::host::{EdgeHost, TableHost};
@@ -122,6 +122,21 @@ impl Edge {
     /// Takes the claim from an earlier process's status.
     pub fn recall_table(&mut self, claim: FormerTable) {
         self.past.table = Some(claim);
+    }
+
+    /// What brings the host's copy of the table up to date, if it ends there, and the version in force.
+    pub fn next_copy_write(&mut self, end: Option<CopyEnd>) -> (Option<CopyWrite>, u64) {
+        let parents = if self.city.is_feeder() { self.city.parents() } else { Vec::new() };
+        let parent = self.node.cx.rng.choice(parents);
+        self.node.table.keep_whole(parent);
+        (self.node.table.next_copy_write(end), self.node.table.installed())
+    }
+
+    /// Tells the intakes whether the host has set copies aside. It waits until they have reported any loss that this
+    /// edge can show, since they would take less of a copy before that. Call it after [`Self::set_symptoms`].
+    pub fn offer_copies(&mut self, has_any: bool) {
+        let is_due = has_any && self.past.table.is_none() && self.node.table.installed() > 0;
+        self.remarks.health = self.remarks.health & !HAS_COPIES | if is_due { HAS_COPIES } else { 0 };
     }
 
     /// A first version is made again from the intakes' file, so its loss is none.

@@ -1,9 +1,20 @@
 //! Whether what an intake hears of servers, or fails to hear, says anything about them.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_base::timing::{BACKLOG_READ_WITHIN, STALLED_AFTER};
 use larkspur_types::Time;
+use larkspur_wire::HAS_COPIES;
+
+use super::{Fleet, KnownServer};
+
+impl Fleet {
+    pub fn with_copies(&self, now: Time) -> impl Iterator<Item = SocketAddr> {
+        let has_copies = move |it: &&KnownServer| it.is_live(now) && it.about.health & HAS_COPIES != 0;
+        self.listed().map(|(_, server)| server).filter(has_copies).map(|server| server.about.address)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Hearing {

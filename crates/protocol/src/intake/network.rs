@@ -19,6 +19,11 @@ impl Intake {
         self.replication.shown_index()
     }
 
+    /// The servers in touch that have set aside copies of the table, of this network or an earlier one.
+    pub fn servers_with_copies(&self, now: Time) -> Vec<SocketAddr> {
+        self.fleet.with_copies(now).collect()
+    }
+
     fn is_blank(&self) -> bool {
         self.replication.is_blank(&self.node.streams, self.table.has_content())
     }

@@ -22,7 +22,7 @@ impl Node {
     pub fn set_network(&mut self, network: NetworkId) {
         (self.cx.outbox.network, self.roster_proof, self.remembered) =
             (network, RosterProof::default(), None);
-        self.table.line = network.line();
+        self.table.network = network;
         self.catch_up.restart_worker();
     }
 

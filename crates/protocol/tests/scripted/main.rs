@@ -8,6 +8,7 @@ mod catch_up;
 mod catch_up_sources;
 mod city;
 mod clocks;
+mod copies;
 mod counts;
 mod couriers;
 mod damaged_logs;

@@ -73,8 +73,8 @@ fn a_relay_can_change_no_byte_of_a_table() {
     });
     let piece =
         sent.iter().find(|packet| packet.to == member && packet.kind() == kind::TABLE_PARCEL).unwrap();
-    // The entry ends the message: its header, its content and its proof.
-    for place in piece.bytes.len() - (41 + 6 + 80)..piece.bytes.len() {
+    // The entry ends the message: its header, its content, its proof and its sealed part.
+    for place in piece.bytes.len() - (41 + 6 + 120 + 34)..piece.bytes.len() {
         let mut changed = piece.bytes.clone();
         changed[place] ^= 1;
         net.inject(member, &changed);

@@ -46,7 +46,7 @@ impl Installer {
                     is_foreign = true;
                     continue;
                 };
-                let new = match apply(table.clone(), &update.entries) {
+                let new = match apply_entries(table.clone(), &update.entries) {
                     Ok(new) => new,
                     Err(error) => {
                         let error = format!("{error:#}");
@@ -87,7 +87,7 @@ impl Installer {
     }
 }
 
-pub(crate) fn apply(mut table: Publishers, entries: &[TableEntry]) -> Result<Publishers> {
+pub fn apply_entries(mut table: Publishers, entries: &[TableEntry]) -> Result<Publishers> {
     for entry in entries {
         let TableContent { public, secret } = &entry.content;
         if entry.is_snapshot() {

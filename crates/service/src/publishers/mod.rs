@@ -9,8 +9,7 @@ use arc_swap::{ArcSwap, Guard};
 use larkspur_publishers::Publishers;
 use tokio::sync::watch;
 
-pub(crate) use install::apply;
-pub use install::{Installer, table_content};
+pub use install::{Installer, apply_entries, table_content};
 
 /// The table in force. Take it anew for each request.
 #[derive(Clone, Default)]
@@ -36,7 +35,7 @@ impl LivePublishers {
     }
 
     /// Wakes after each version from the network, and once at first.
-    pub(crate) fn changes(&self) -> watch::Receiver<()> {
+    pub fn changes(&self) -> watch::Receiver<()> {
         let mut changes = self.replaced.subscribe();
         changes.mark_changed();
         changes

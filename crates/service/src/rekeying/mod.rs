@@ -141,7 +141,7 @@ impl<M: Machine> Rekeyer<M> {
     async fn read_stored(&mut self, entries: Vec<TableEntry>) {
         let Credentials::Intake(keys) = self.credentials() else { return };
         let read = move || {
-            let table = crate::publishers::apply(Publishers::default(), &entries).ok()?;
+            let table = crate::apply_entries(Publishers::default(), &entries).ok()?;
             Some((table.version(), table.revoked_edges().clone()))
         };
         let Ok(Some((version, revoked))) = tokio::task::spawn_blocking(read).await else { return };

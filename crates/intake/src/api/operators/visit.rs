@@ -272,6 +272,7 @@ impl From<EditError> for ApiError {
         match &error {
             EditError::Refused(cause) => denied(cause),
             EditError::Frozen => Self::Other(StatusCode::CONFLICT, "frozen", error.to_string()),
+            EditError::Adopting => Self::Other(StatusCode::SERVICE_UNAVAILABLE, "busy", error.to_string()),
             EditError::Unavailable => Refusal::NoMajority.into(),
         }
     }

@@ -69,23 +69,3 @@ fn known_issue_a_former_publishers_purge_with_no_record_has_a_receipt() {
     assert!(status != 200, "it gets a receipt");
     assert_eq!(status, 404);
 }
-
-/// The edge has the later origin, so the intakes could know of it.
-#[test]
-#[should_panic(expected = "the change is lost")]
-fn known_issue_a_restore_loses_a_later_change_that_an_edge_holds() {
-    let mut machines = Machines::start();
-    machines.run(0, "publisher pull");
-    let backup = machines.file(0);
-    let change = machines.on(0, "publisher set a --origin http://127.0.0.2:9");
-    eventually("it is in force", || machines.site.run(&change).status.success());
-    machines.daemons[..EDGE].fill_with(|| None);
-    for (intake, name) in NODES[..EDGE].iter().enumerate() {
-        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
-        machines.put_file(intake, &backup);
-    }
-    machines.start_intakes();
-    machines.approve_publishers();
-    machines.run(0, "publisher pull");
-    assert!(machines.file(0).contains("//127.0.0.2:9"), "the change is lost");
-}

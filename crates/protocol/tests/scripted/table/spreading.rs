@@ -55,7 +55,7 @@ fn one_change_to_a_large_table_costs_each_node_a_few_small_datagrams() {
     });
     let pieces: Vec<_> = packets.iter().filter(|packet| carries_table(packet)).collect();
     println!("{} pieces for {} nodes", pieces.len(), net.ids().len());
-    assert!(pieces.len() < 4 * net.ids().len() && pieces.iter().all(|piece| piece.bytes.len() < 400));
+    assert!(pieces.len() < 4 * net.ids().len() && pieces.iter().all(|piece| piece.bytes.len() < 568));
 }
 
 #[test]
@@ -146,7 +146,7 @@ fn endless_changes_do_not_grow_the_store_or_the_history() {
         net.acknowledged_change(0, b"");
     }
     assert!(net[1].host.disk.table.len() < 2100, "{} records", net[1].host.disk.table.len());
-    assert!(net.status(1).state_bytes < 160_000, "{} bytes", net.status(1).state_bytes);
+    assert!(net.status(1).state_bytes < 250_000, "{} bytes", net.status(1).state_bytes);
 }
 
 #[test]

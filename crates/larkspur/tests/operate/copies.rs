@@ -1,0 +1,158 @@
+//! Servers keep sealed copies of the table, from which intakes take back what a restore or old disks lack.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::common::eventually;
+use crate::machines::{EDGE, Machines};
+use crate::site::NODES;
+
+const NEW_ORIGIN: &str = "http://127.0.0.2:9";
+
+fn folder(machines: &Machines) -> PathBuf {
+    machines.site.path().join(NODES[EDGE]).join("data/edge-lima-1/edge-table")
+}
+
+fn copies(machines: &Machines) -> Vec<Vec<u8>> {
+    let paths = fs::read_dir(folder(machines)).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "table")).flat_map(fs::read).collect()
+}
+
+fn holds(bytes: &[u8], part: &[u8]) -> bool {
+    bytes.windows(part.len()).any(|window| window == part)
+}
+
+fn pull(machines: &Machines) -> String {
+    machines.run(0, "publisher pull");
+    machines.file(0)
+}
+
+/// Moves `a` to this origin, and waits until the edge's disk has that.
+fn move_to(machines: &Machines, origin: &str) {
+    let change = machines.on(0, &format!("publisher set a --origin {origin}"));
+    eventually("it is in force", || machines.site.run(&change).status.success());
+    eventually("the edge has kept it", || copies(machines).iter().any(|it| holds(it, origin.as_bytes())));
+}
+
+/// Revokes the first token, makes another, and changes an origin. Returns the new token.
+fn make_changes(machines: &Machines) -> String {
+    machines.run(0, &format!("token revoke {}", machines.tokens[0]));
+    let token = machines.run(0, "token add b");
+    move_to(machines, NEW_ORIGIN);
+    token
+}
+
+fn lose_the_intakes(machines: &mut Machines, backup: &str) {
+    machines.daemons[..EDGE].fill_with(|| None);
+    for (intake, name) in NODES[..EDGE].iter().enumerate() {
+        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
+        machines.put_file(intake, backup);
+    }
+}
+
+fn start_edge(machines: &mut Machines) {
+    machines.daemons[EDGE] = Some(machines.site.start(&format!("{0}/{0}", NODES[EDGE])));
+}
+
+fn await_origin(machines: &Machines, origin: &str) {
+    let pull = machines.on(0, "publisher pull");
+    eventually("the change is back", || {
+        machines.site.run(&pull).status.success() && machines.file(0).contains(origin)
+    });
+}
+
+fn assert_nothing_is_lost(machines: &Machines, token: &str) {
+    assert!(pull(machines).contains(NEW_ORIGIN), "the change is lost");
+    assert_eq!(machines.site.purge(0, &machines.tokens[0]), 401);
+    machines.purge(0, token, "b.example");
+    eventually("the edge drops what it had set aside", || copies(machines).len() == 1);
+}
+
+#[test]
+fn a_restore_that_is_approved_at_once_loses_no_change_that_an_edge_holds() {
+    let mut machines = Machines::start();
+    let backup = pull(&machines);
+    let token = make_changes(&machines);
+    let hash = larkspur_publishers::TokenHash::of(token.as_bytes()).id();
+    let hash = larkspur_publishers::TokenHash::parse_id(&hash).unwrap();
+    assert!(copies(&machines).iter().all(|copy| !holds(copy, &hash)), "an edge can read a hash");
+    lose_the_intakes(&mut machines, &backup);
+    machines.start_intakes();
+    machines.approve();
+    assert_nothing_is_lost(&machines, &token);
+    assert!(machines.run(0, "audit").contains("take_copy"));
+}
+
+#[test]
+fn an_edges_disk_stands_in_for_a_first_file_or_for_none_and_the_approval_stays_due() {
+    for has_file in [true, false] {
+        let mut machines = Machines::start();
+        let first_file = if has_file { machines.file(0) } else { "\n".into() };
+        let token = make_changes(&machines);
+        machines.daemons[EDGE] = None;
+        lose_the_intakes(&mut machines, &first_file);
+        start_edge(&mut machines);
+        machines.start_intakes();
+        await_origin(&machines, NEW_ORIGIN);
+        assert_eq!(machines.site.purge(0, &token), 503);
+        machines.approve();
+        assert_nothing_is_lost(&machines, &token);
+    }
+}
+
+#[test]
+fn an_edge_that_returns_after_the_approval_gives_only_its_revocations() {
+    let mut machines = Machines::start();
+    let backup = pull(&machines);
+    let token = make_changes(&machines);
+    machines.daemons[EDGE] = None;
+    lose_the_intakes(&mut machines, &backup);
+    machines.start_intakes();
+    machines.approve_publishers();
+    start_edge(&mut machines);
+    eventually("the token is revoked again", || machines.site.purge(0, &machines.tokens[0]) == 401);
+    assert!(!pull(&machines).contains(NEW_ORIGIN) && machines.site.purge(0, &token) == 401);
+}
+
+#[test]
+fn a_copy_with_one_changed_byte_gives_nothing() {
+    let mut machines = Machines::start();
+    let backup = pull(&machines);
+    make_changes(&machines);
+    machines.daemons[EDGE] = None;
+    let path = fs::read_dir(folder(&machines)).unwrap().next().unwrap().unwrap().path();
+    let mut copy = fs::read(&path).unwrap();
+    let place = copy.windows(NEW_ORIGIN.len()).rposition(|it| it == NEW_ORIGIN.as_bytes()).unwrap();
+    copy[place + NEW_ORIGIN.len() - 1] = b'8';
+    fs::write(&path, copy).unwrap();
+    lose_the_intakes(&mut machines, &backup);
+    start_edge(&mut machines);
+    machines.start_intakes();
+    eventually("the edge is told to drop it", || !path.exists());
+    assert!(!pull(&machines).contains("127.0.0.2:"));
+}
+
+#[test]
+fn a_copy_is_sealed_again_when_the_intake_key_is_replaced() {
+    let mut machines = Machines::start();
+    let backup = pull(&machines);
+    let token = make_changes(&machines);
+    let (site, before) = (machines.site.path().to_owned(), copies(&machines));
+    machines.daemons.fill_with(|| None);
+    machines.site.ok("rekey secrets.toml next.toml");
+    machines.site.ok("node enrol lima-1 --out edge.toml --secrets next.toml");
+    fs::rename(site.join("edge.toml"), site.join(NODES[EDGE]).join("lima-1.secrets.toml")).unwrap();
+    for name in &NODES[..EDGE] {
+        fs::copy(site.join("next.toml"), site.join(name).join("secrets.toml")).unwrap();
+    }
+    machines.restart(&[0, 1, 2, EDGE]);
+    eventually(
+        "it is written again",
+        || matches!(&copies(&machines)[..], [copy] if !copy.starts_with(&before[0])),
+    );
+    lose_the_intakes(&mut machines, &backup);
+    machines.start_intakes();
+    await_origin(&machines, NEW_ORIGIN);
+    machines.approve();
+    assert_nothing_is_lost(&machines, &token);
+}
