@@ -1,5 +1,7 @@
 # A 304 came before a purged trailer
 
+**Since then,** [no reader joins such a body](../bodies-that-await-trailers.md). That replaced the fixes and tests for joiners below, and closed what they left open.
+
 **Found by** a model tester of the caches.
 
 **How it showed.** A page was still arriving at a built-in edge, and its tag came in an unannounced trailer. After that tag's purge was `done`, a browser that had the old page got 304, and a `HEAD` got the old `ETag`.

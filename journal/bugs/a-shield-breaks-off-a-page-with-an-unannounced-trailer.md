@@ -1,5 +1,7 @@
 # A shield breaks off a page with a tag in an unannounced trailer
 
+**Since then,** [no reader joins such a body](../bodies-that-await-trailers.md). That replaced the fixes and tests for joiners below, and closed what they left open.
+
 **Found by** a model tester of the fix for such tags.
 
 **Seen.** At a Varnish child, 8 of 8 reads ended without the last chunk, even for a private page. With 0.5.0 they were whole, but a purge of the tag missed.

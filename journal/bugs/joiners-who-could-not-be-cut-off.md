@@ -1,5 +1,7 @@
 # Readers who could not be cut off got a page whose purged tag was yet to come
 
+**Since then,** [no reader joins such a body](../bodies-that-await-trailers.md). That replaced the fixes and tests for joiners below, and closed what they left open.
+
 **Found by** model testers of the cache modules, and by the model that fixed their first find.
 
 **Seen.** A tag comes in an unannounced trailer, and its purge is done while the body is still arriving. A reader who then joins that body must have its reply broken off. These had the old page whole.

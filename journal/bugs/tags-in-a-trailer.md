@@ -1,5 +1,7 @@
 # Tags in a trailer never purged a child's copy
 
+**Since then,** [no reader joins such a body](../bodies-that-await-trailers.md). That replaced the fixes and tests for joiners below, and closed what they left open.
+
 **Found** by a model tester of shields. A child kept a page whose `Surrogate-Key` came after the body, and served it after `done`.
 On one edge, a reader who joined such a body after the purge got it too.
 

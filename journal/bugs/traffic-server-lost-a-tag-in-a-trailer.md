@@ -1,5 +1,7 @@
 # Traffic Server lost a tag in a trailer that was not announced
 
+**Since then,** [no reader joins such a body](../bodies-that-await-trailers.md). That replaced the fixes and tests for joiners below, and closed what they left open.
+
 **Found by** the model that fixed the same bug in nginx.
 
 **Seen.** A purge of such a tag was done, and the old page stayed.

@@ -66,7 +66,7 @@ def arriving(
     with mock.patch.multiple(Origin, do_GET=answer, do_HEAD=PLAIN_ANSWER, create=True):
         try:
             # nginx holds back the end of a buffer.
-            (first := ask(test, site, path)).read(len(body) - 100_000)
+            (first := ask(test, site, path)).read(max(0, len(body) - 100_000))
             yield may_end
         finally:
             may_end.set()
@@ -80,10 +80,12 @@ def assert_joiners_get_their_own_page(
 ) -> None:
     """Readers of `second` come while a fetch of `first` awaits a trailer that forbids sharing. Each gets a whole reply."""
     ways = [*WAYS_TO_ASK] + ["fragment"] * has_esi
-    for number, (trailers, ends_soon) in enumerate(itertools.product([TAG, PRIVATE], [True, False])):
+    # At Traffic Server, readers of a short body wait for it to be stored.
+    courses = (OLD_BODY, False), (OLD_BODY, True), (OLD_BODY[:60_000], True)
+    for number, (trailers, (body, ends_soon)) in enumerate(itertools.product([TAG, PRIVATE], courses)):
         path = f"/{test.id()}/{first.port}/{second.port}/{number}"
         second.warm(f"{path}-probe")
-        with ThreadPoolExecutor(len(ways)) as pool, arriving(test, first, path, trailers) as may_end:
+        with ThreadPoolExecutor(len(ways)) as pool, arriving(test, first, path, trailers, body) as may_end:
             cluster.purge(tags=["late"])
             asked = [(f"{path}-whole", "plain") if way == "fragment" else (path, way) for way in ways]
             readers = [pool.submit(read, test, second, *request) for request in asked]
