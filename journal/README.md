@@ -146,6 +146,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [edge-memory](edge-memory.md) | Bound the whole process by its measured memory, and evict by S3-FIFO. | |
 | [revalidation](revalidation.md) | Judge hard purges by the fetch of the body, not by the last 304. | |
 | [sharing-pages](sharing-pages.md) | Parse caching headers strictly, and give guessed lifetimes only to guests. | |
+| [bodies-that-await-trailers](bodies-that-await-trailers.md) | Give a chunked body to no second reader before it ends. | |
 | [origins](origins.md) | Readers who wait on a failing origin share one more try. | **Partly**, by [origin-capacity](origin-capacity.md): gathering after a failure. |
 | [origin-capacity](origin-capacity.md) | Pace each origin by its own replies, and send the pages with the most readers first. | **Partly**, by [origin-kinds](origin-kinds.md). |
 | [origin-kinds](origin-kinds.md) | Pace each kind of request by its own failures, so that healthy pages lose nothing. | |

@@ -9,7 +9,7 @@ A trailer can say `private`, or name a tag that has been purged, after a second 
 A model tester showed Bob getting "the account of alice" from a built-in edge, with no fault. The reply then broke off, which took nothing back.
 
 Earlier fixes [cut joiners off](bugs/joiners-who-could-not-be-cut-off.md), and needed a rule for each reply that cannot be broken off: a 304, a `HEAD`, HTTP/1.0, an ESI page, and each of those behind a shield.
-Five expected failures were left. Before its end, a body with such a trailer is byte for byte the same as an ordinary one, so no cheaper rule can be right.
+Six expected failures were left. Before its end, a body with such a trailer is byte for byte the same as an ordinary one, so no cheaper rule can be right.
 
 ## What each cache does
 

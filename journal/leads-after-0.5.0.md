@@ -7,7 +7,7 @@ Bugs that were shown are in the [known issues](../docs/known-issues.md).
 
 Wrong pages:
 
-- One gzip read at Varnish had an unknown body. The harness may be to blame.
+- One gzip read at Varnish had an unknown body. Trying it [found a bug](bugs/varnish-ended-an-unzipped-body-as-if-whole.md), now fixed.
 
 Lost data and false reports:
 

@@ -234,6 +234,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A restore with a shorter `origin_lease_s` called a change of origin done too early](restore-shortens-the-origin-lease.md)
 - [A resumed download killed an nginx worker](nginx-worker-dies-on-a-renewed-412.md)
 - [A retry by VCL repeated the backend that the shield had just asked](an-operators-retry-repeated-the-failing-backend.md)
+- [A returning lease costs a child one check](a-returning-lease-costs-a-child-one-check.md)
 - [A revalidation gave one reader's cookie to another](a-cookie-crossed-a-304.md)
 - [A revocation cut off edges that reached the intakes only through others](packet-key-on-a-detour.md)
 - [A revocation in a backup missed a moved child](a-revocation-in-a-backup-missed-a-moved-child.md)
@@ -554,6 +555,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Unsigned chunks overflowed the quarantine](unsigned-chunks-overflowed-the-quarantine.md)
 - [Untidy lists still lost keys](more-rows-of-lists-were-dropped.md)
 - [Uploads to a hung origin had other publishers' hits refused](hung-uploads-refused-others-hits.md)
+- [Varnish ended a broken-off body as if whole, if it unzipped it or ignored a range](varnish-ended-an-unzipped-body-as-if-whole.md)
 - [Varnish ended a broken-off body as if it were whole](varnish-ended-a-broken-body-as-if-whole.md)
 - [Varnish panicked after a VCL was discarded](varnish-panicked-after-a-vcl-was-discarded.md)
 - [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
