@@ -5,7 +5,7 @@
 # take those of each other's stopped processes.
 own_network=(unshare --net)
 ((EUID == 0)) || own_network+=(--map-root-user)
-own_network+=(sh -c 'PATH=$PATH:/usr/sbin ip link set lo up && exec "$@"' -)
+own_network+=(env no_proxy='*' sh -c 'PATH=$PATH:/usr/sbin ip link set lo up && exec "$@"' -)
 
 # Checks run side by side, so their installations wait for each other.
 in_turn() {
@@ -50,6 +50,11 @@ need_rust() {
   fi
   rustup toolchain install "$wanted" --profile minimal --component clippy,rustfmt
   export RUSTUP_TOOLCHAIN=$wanted
+}
+
+# Provides nextest. It only starts tests here, so it is not worth optimising.
+need_nextest() {
+  command -v cargo-nextest >/dev/null || cargo install --quiet --locked --debug cargo-nextest --version 0.9.143
 }
 
 # Puts the Python tools on the PATH, in an environment under target/.

@@ -1,7 +1,7 @@
 """A machine with an agent and a cache, which a test can stop, start and reboot.
 
 A boot is a time namespace and a boot id of its own, with the gate's folder emptied.
-A stopped process must get its ports back, so `run` gives these tests a network namespace.
+A stopped process must get its ports back, so `scripts/test` gives each test a network namespace.
 """
 
 import contextlib

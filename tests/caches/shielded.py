@@ -136,7 +136,8 @@ def argument_parser(about: str, steps: int) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         description=about, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument("--first", type=int, default=random.randrange(10**9), help="seed")
+    seed = os.environ.get("TEST_SEED", random.randrange(10**9))
+    parser.add_argument("--first", type=int, default=seed, help="seed")
     parser.add_argument("--cases", type=int, default=40, help="each with the next seed")
     parser.add_argument("--steps", type=int, default=steps, help="in each case")
     return parser

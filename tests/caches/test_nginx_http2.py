@@ -1,4 +1,4 @@
-"""How nginx fills its caches over HTTP/2. Debian's is too old for that, so `tests/caches/run` has a topic for it."""
+"""How nginx fills its caches over HTTP/2. Debian's is too old for that, so only `scripts/test nginx-http2` runs this."""
 
 import sites
 import test_nginx_fetches

@@ -34,7 +34,7 @@ def first_miss(site: sites.Site, path: str, host: str, **headers: str) -> Reply:
 
 
 class Choice(unittest.TestCase):
-    cache: ClassVar[str | None]
+    cache: ClassVar[str | None] = ""
     world = SMALL_WORLD
     cluster: ClassVar[Cluster]
     unused: ClassVar[Iterator[str]]

@@ -393,7 +393,13 @@ class ExcuseTest(unittest.TestCase):
             self.assertEqual(self.lost_copies(story, at, outcome), violations)
 
     def test_it_may_be_dropped_only_if_the_purges_own_intake_restarted_meanwhile(self) -> None:
-        for node, restart, at, violations in [("a", 11, 13, 0), ("b", 11, 13, 1), ("a", 5, 13, 1), ("a", 21, 13, 1), ("a", 11, 22, 1)]:
+        for node, restart, at, violations in [
+            ("a", 11, 13, 0),
+            ("b", 11, 13, 1),
+            ("a", 5, 13, 1),
+            ("a", 21, 13, 1),
+            ("a", 11, 22, 1),
+        ]:
             story = Story().with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
             story.with_fault("kill", restart, restart + 0.5, nodes=[node])
             story.read("through", "far", LOGO, 20.2, "hit")

@@ -1,6 +1,6 @@
-"""Saves pictures of the page, if the command line names a folder for them."""
+"""Saves pictures of the page, if the variable PICTURES names a folder for them."""
 
-import sys
+import os
 from pathlib import Path
 
 from playwright.sync_api import Page, ViewportSize
@@ -9,7 +9,7 @@ DESKTOP, PHONE = ViewportSize(width=1360, height=900), ViewportSize(width=380, h
 
 
 def picture(page: Page, name: str) -> None:
-    for folder in sys.argv[2:]:
+    if folder := os.environ.get("PICTURES"):
         page.screenshot(path=Path(folder) / f"{name}.png")
         if page.viewport_size == DESKTOP:
             page.set_viewport_size(PHONE)

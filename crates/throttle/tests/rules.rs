@@ -10,6 +10,11 @@ const START: Time = Time::from_nanos(1 << 40);
 const FAILED: Feedback = Feedback::Failed { retry_after: Duration::from_secs(1) };
 const LIMITED: Feedback = Feedback::Failed { retry_after: Duration::from_secs(60) };
 
+/// `scripts/test` derives the seed from the tree.
+fn seeded() -> Rng {
+    Rng::with_seed(std::env::var("TEST_SEED").map_or(0, |seed| seed.parse().unwrap()))
+}
+
 fn any(rng: &mut Rng) -> Traits {
     Traits {
         page: rng.u64(..),
@@ -28,7 +33,7 @@ fn only_the_failing_are_held_back(
     sound: fn(Traits) -> Traits,
 ) {
     for sound_every in [1, 30, 500] {
-        let (mut throttle, mut rng, mut sent) = (Throttle::default(), Rng::new(), 0);
+        let (mut throttle, mut rng, mut sent) = (Throttle::default(), seeded(), 0);
         for tick in 1..=6000 {
             let now = START + POLL_INTERVAL * tick;
             throttle.enqueue(now, failing(any(&mut rng)), feedback);
@@ -84,7 +89,7 @@ fn a_reader_who_is_rate_limited_or_causes_errors_slows_no_other() {
 
 #[test]
 fn the_most_readers_go_first_and_all_are_answered_within_a_second() {
-    let (mut throttle, mut rng, mut now) = (Throttle::default(), Rng::new(), START);
+    let (mut throttle, mut rng, mut now) = (Throttle::default(), seeded(), START);
     while let Some(turn) = throttle.try_send(now, any(&mut rng)) {
         now = now + Duration::from_millis(100);
         throttle.settle(now, turn, Feedback::Failed { retry_after: Duration::ZERO });

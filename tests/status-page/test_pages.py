@@ -1,9 +1,10 @@
-"""Checks that the live page follows a real cluster through faults. A second argument names a folder for pictures."""
+"""Checks that the live page follows a real cluster through faults."""
 
+import os
 import re
 import shutil
-import sys
 import tempfile
+import unittest
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +12,7 @@ from cluster import ALL_SERVERS, FOR_GOOD, Cluster, running
 from locators import finding, row, total
 from monitoring import check_monitoring
 from pictures import DESKTOP, PHONE, picture
-from playwright.sync_api import Locator, Page, expect, sync_playwright
+from playwright.sync_api import Locator, Page, ViewportSize, expect, sync_playwright
 from reads import check_reads
 from report import check_report
 from troubles import check_troubles, holds_for, purge
@@ -254,17 +255,28 @@ def browse(page: Page, larkspur: str, folder: Path) -> None:
     assert all(url.startswith("http://127.0.0.1:") for url in requested), requested
 
 
-def main() -> None:
-    expect.set_options(timeout=60_000)
-    with tempfile.TemporaryDirectory() as folder, sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=QUIET_BROWSER)
-        check_report(browser.new_page(), sys.argv[1], Path(folder))
-        check_troubles(browser.new_page(viewport=DESKTOP), sys.argv[1], Path(folder))
-        check_reads(browser.new_page(viewport=DESKTOP), sys.argv[1], Path(folder))
-        browse(browser.new_page(viewport=DESKTOP), sys.argv[1], Path(folder))
-        check_monitoring(sys.argv[1], Path(folder))
-    print("status-page: 5 passed, 0 failed")
+class Pages(unittest.TestCase):
+    def setUp(self) -> None:
+        self.larkspur = os.environ["LARKSPUR"]
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
+    def new_page(self, viewport: ViewportSize | None = DESKTOP) -> Page:
+        expect.set_options(timeout=60_000)
+        chromium = self.enterContext(sync_playwright()).chromium
+        browser = chromium.launch(executable_path=shutil.which("chromium"), args=QUIET_BROWSER)
+        return browser.new_page(viewport=viewport)
 
-if __name__ == "__main__":
-    main()
+    def test_a_runs_report(self) -> None:
+        check_report(self.new_page(viewport=None), self.larkspur, self.folder)
+
+    def test_troubles(self) -> None:
+        check_troubles(self.new_page(), self.larkspur, self.folder)
+
+    def test_reads(self) -> None:
+        check_reads(self.new_page(), self.larkspur, self.folder)
+
+    def test_the_live_page_follows_faults(self) -> None:
+        browse(self.new_page(), self.larkspur, self.folder)
+
+    def test_monitoring(self) -> None:
+        check_monitoring(self.larkspur, self.folder)
