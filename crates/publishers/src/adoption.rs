@@ -6,68 +6,20 @@
 //! - The copy descends from what the table had then. Otherwise adopting it would undo changes.
 //! - The copy outranks any that was adopted before. So one that an earlier restore abandoned gives way to a later one.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
-
 use anyhow::Result;
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
 
+use crate::ancestry::{Carryover, RestorePoint, TableAncestry};
 use crate::{Change, Publishers, PublishersFile};
-
-const ANCESTORS_KEPT: usize = 1 << 16;
-
-/// What a table had when it began or lost changes. It is stored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct RestorePoint {
-    /// The revision ID of its last edit, or the fingerprint of its first file. `None` if it was empty.
-    pub(crate) ancestor: Option<u64>,
-    /// The network, [resumption](Publishers::resumed_at) and version of the copy that it has adopted since.
-    pub(crate) adopted: Option<[u64; 3]>,
-}
-
-/// What a change takes over from a backup or a copy, beside its publishers. It is stored.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Inheritance {
-    pub(crate) point: RestorePoint,
-    /// Both are oldest first.
-    pub(crate) requests: Vec<u64>,
-    pub(crate) ancestors: Vec<u64>,
-}
-
-/// The versions that a table descends from, by the random IDs of their revisions, and the files that it has taken. It is
-/// stored.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Ancestry {
-    /// The latest, oldest first.
-    ids: Arc<VecDeque<u64>>,
-    /// The first revision that had the present publishers.
-    pub(crate) last_edit: Option<u64>,
-    /// Present until the first edit after it.
-    pub(crate) point: Option<RestorePoint>,
-}
-
-impl Ancestry {
-    pub(crate) fn extend(&mut self, new: impl IntoIterator<Item = u64>) {
-        let ids = Arc::make_mut(&mut self.ids);
-        ids.extend(new);
-        ids.drain(..ids.len().saturating_sub(ANCESTORS_KEPT));
-    }
-
-    pub(crate) fn note_loss(&mut self) {
-        let point = self.last_edit.map(|id| RestorePoint { ancestor: Some(id), adopted: None });
-        self.point = self.point.or(point);
-    }
-}
 
 impl PublishersFile {
     /// For the change that makes this file a table's first content.
-    pub(crate) fn inheritance(&self) -> Inheritance {
+    pub(crate) fn carryover(&self) -> Carryover {
         let is_blank = self.publishers.checksum() == Publishers::default().checksum();
         let own = || (!is_blank).then(|| self.fingerprint());
         // Adopting a descendant of the backup would undo an edit of it.
         let ancestor = self.last_edit.filter(|_| self.is_unedited()).or_else(own);
-        Inheritance {
+        Carryover {
             point: RestorePoint { ancestor, adopted: None },
             requests: self.requests.clone(),
             ancestors: Vec::from_iter(ancestor),
@@ -77,7 +29,7 @@ impl PublishersFile {
 
 impl Change {
     pub fn is_adoption(&self) -> bool {
-        self.inheritance.as_ref().is_some_and(|it| it.point.adopted.is_some())
+        self.carryover.as_ref().is_some_and(|it| it.point.adopted.is_some())
     }
 }
 
@@ -96,7 +48,7 @@ impl Publishers {
 
     /// The IDs of the latest revisions whose changes it has had, newest first.
     pub fn ancestors(&self) -> impl Iterator<Item = u64> {
-        let Ancestry { ids, last_edit, .. } = &self.provenance.ancestry;
+        let TableAncestry { ids, last_edit, .. } = &self.provenance.ancestry;
         ids.iter().rev().chain(last_edit).copied().chain(self.provenance.last_file.map(|file| file.0))
     }
 
@@ -131,7 +83,7 @@ impl Publishers {
         };
         let (file, known) = (PublishersFile::of(copy), FxHashSet::from_iter(self.ancestors()));
         let ancestors = copy.provenance.ancestry.ids.iter().copied().filter(|id| !known.contains(id));
-        let inheritance = Inheritance {
+        let carryover = Carryover {
             point: RestorePoint { adopted, ..point },
             requests: file.requests.clone(),
             ancestors: ancestors.collect(),
@@ -140,7 +92,7 @@ impl Publishers {
         Ok(Change {
             file: None,
             drains: ended.chain(copy.drains.iter()).collect(),
-            inheritance: Some(inheritance),
+            carryover: Some(carryover),
             ..self.plan_file(request, &file, true)?
         })
     }
@@ -166,13 +118,13 @@ impl Publishers {
             was.as_ref() == self.by_id(id).map(|new| &**new)
         };
         let adds_something = change.is_approval || !change.operators.is_empty() || !change.drains.is_empty();
-        let point = match &change.inheritance {
-            Some(inheritance) => Some(inheritance.point),
+        let point = match &change.carryover {
+            Some(carryover) => Some(carryover.point),
             None if adds_something => None,
             None => self.provenance.ancestry.point.filter(|_| change.updates.iter().all(only_revokes)),
         };
         let ancestry = &mut self.provenance.ancestry;
         ancestry.point = point;
-        ancestry.extend(change.inheritance.iter().flat_map(|it| &it.ancestors).copied().chain(change.file));
+        ancestry.extend(change.carryover.iter().flat_map(|it| &it.ancestors).copied().chain(change.file));
     }
 }

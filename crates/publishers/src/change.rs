@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::{Map, Value};
 use url::Url;
 
-use crate::adoption::Inheritance;
+use crate::ancestry::Carryover;
 use crate::former::{FormerGrace, FormerHost, FormerPublisher};
 use crate::{
     AuditAction, AuditEntry, OperatorRole, OperatorToken, Publisher, RevokedEdges, Token, TokenHash,
@@ -182,7 +182,7 @@ pub struct Change {
     /// The fingerprint of the file that it takes.
     pub(crate) file: Option<u64>,
     pub(crate) descent: Option<Descent>,
-    pub(crate) inheritance: Option<Inheritance>,
+    pub(crate) carryover: Option<Carryover>,
     pub(crate) is_approval: bool,
     /// A release up to 0.4.0 made it.
     pub(crate) is_legacy: bool,

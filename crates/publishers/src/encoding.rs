@@ -77,7 +77,7 @@ impl Change {
             .chain(self.descent.map(SecretItem::Descent))
             .chain(self.requests.iter().copied().map(SecretItem::Request))
             .chain(self.file.map(SecretItem::File))
-            .chain(self.inheritance.iter().map(Cow::Borrowed).map(SecretItem::Inheritance))
+            .chain(self.carryover.iter().map(Cow::Borrowed).map(SecretItem::Carryover))
             .chain(self.is_approval.then_some(SecretItem::Approval))
             .chain(self.rerouted.iter().map(|id| SecretItem::Rerouted(id)))
             .chain(self.former_graces.iter().map(|(id, graces)| SecretItem::FormerGraces(id, graces.into())))
@@ -215,7 +215,7 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
             SecretItem::Descent(descent) => content.descent = Some(descent),
             SecretItem::Request(request) => content.requests.push(request),
             SecretItem::File(fingerprint) => content.file = Some(fingerprint),
-            SecretItem::Inheritance(it) => content.inheritance = Some(it.into_owned()),
+            SecretItem::Carryover(it) => content.carryover = Some(it.into_owned()),
             SecretItem::Ancestry(ancestry) => provenance.ancestry = ancestry,
             SecretItem::Approval => content.is_approval = true,
             SecretItem::Rerouted(id) => content.rerouted.push(id.into()),

@@ -22,7 +22,7 @@ impl Publishers {
         let wanted = &file.publishers;
         let mut change = Change {
             file: Some(file.fingerprint()),
-            inheritance: self.is_unused().then(|| file.inheritance()),
+            carryover: self.is_unused().then(|| file.carryover()),
             ..self.plan_replacement(request, wanted)?
         };
         let revived = wanted

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::adoption::{Ancestry, Inheritance};
+use crate::ancestry::{Carryover, TableAncestry};
 use crate::audit::AuditLog;
 use crate::change::Descent;
 use crate::checksum::{append, checksum_of};
@@ -96,9 +96,9 @@ pub enum SecretItem<'a> {
     Operator([u8; 32], OperatorRole, Vec<TokenField>),
     FormerOriginLeaseS(u32),
     // In changes.
-    Inheritance(Cow<'a, Inheritance>),
+    Carryover(Cow<'a, Carryover>),
     // In snapshots.
-    Ancestry(Ancestry),
+    Ancestry(TableAncestry),
 }
 
 #[derive(Serialize, Deserialize)]

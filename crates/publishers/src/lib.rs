@@ -19,6 +19,7 @@
 //! ```
 
 mod adoption;
+mod ancestry;
 mod approval;
 mod audit;
 mod change;

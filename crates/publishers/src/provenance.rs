@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use larkspur_types::{reports_loss, reports_own_loss};
 
-use crate::adoption::Ancestry;
+use crate::ancestry::TableAncestry;
 use crate::change::{Change, Descent};
 
 /// A retry comes within a minute, so this allows for a thousand requests a second.
@@ -27,7 +27,7 @@ pub(crate) struct TableProvenance {
     pub resumed_at: u64,
     /// The latest requests, oldest first, each with the version that made it.
     pub requests: Arc<VecDeque<(u64, u64)>>,
-    pub ancestry: Ancestry,
+    pub ancestry: TableAncestry,
 }
 
 impl TableProvenance {
@@ -37,12 +37,12 @@ impl TableProvenance {
             self.id = change.requests.first().copied().unwrap_or(0);
         }
         let requests = Arc::make_mut(&mut self.requests);
-        if let Some(inheritance) = &change.inheritance {
+        if let Some(carryover) = &change.carryover {
             // The requests of a copy that this one replaces are no longer made.
             if change.is_adoption() {
                 requests.clear();
             }
-            requests.extend(inheritance.requests.iter().map(|&request| (request, version)));
+            requests.extend(carryover.requests.iter().map(|&request| (request, version)));
         }
         requests.extend(change.requests.iter().map(|&request| (request, version)));
         requests.drain(..requests.len().saturating_sub(REQUESTS_KEPT));

@@ -283,6 +283,8 @@ fn a_pull_after_a_restore_from_an_older_backup_keeps_the_newer_one() {
     machines.run(0, "token add b");
     let (newer, site) = (machines.file(0), machines.site.path().to_owned());
     lose_a_revocation(&mut machines, &older);
+    // It would give the later changes back.
+    machines.daemons[EDGE] = None;
     machines.start_intakes();
     machines.approve_publishers();
     for (backup, is_kept) in [(older, false), (newer, true)] {
