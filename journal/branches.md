@@ -54,7 +54,11 @@ The name alone is not enough, as `lab/model/src/shields.rs` shows in four steps:
 A child that is itself on the forgotten branch can still refill from such a shield. It empties or checks its cache before its next lease, as any edge there does.
 
 A purge's ID has 16 bits of its branch's name, in place of 16 of its 40 bits of check, and only after a skip. A longer ID would have had room for all 32, but its length would then have changed at a network's first power cut.
-So one fork in 65,536 can still repeat IDs.
+So one fork in 65,536 could still repeat IDs.
+
+That was later given up. A name now has 64 bits, all of which are in the ID, so an ID on a branch has 48 digits. Every stored name was a varint, so widening it needed no new record or memo.
+A new name is never under 2^32. That tells it from an earlier release's, which keeps its 16 bits in IDs and memos, so requests that wait across the upgrade still match their branch.
+A memo holds one purge fewer, and the log remembers 32 former branches in place of 48, so that both still fit. A report grows by about 10 bytes for each intake that has skipped.
 
 If the third intake returns with more of the very same epoch, edges on the new branch empty their caches too.
 

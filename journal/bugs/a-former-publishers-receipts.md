@@ -11,3 +11,7 @@ already issued.
 **Cost.** None.
 
 **Test.** `a_new_publisher_gets_no_receipt_of_a_former_one_with_its_id` in `crates/intake/tests/daemon/scopes.rs`.
+
+**Later.** The tenure is now in the ID's MAC, unless it is zero, so the receipt needs no record. Only publishers under a reused ID
+lose the receipts of earlier purges, once. The history still finds those by their old IDs, since the record shows the tenure.
+The test is `a_former_publishers_purge_has_no_receipt_even_with_no_record`.

@@ -1,6 +1,6 @@
 # An intake's last records are lost with its disk
 
-This is still open. The purges take effect, and searches of that time say that they are not complete.
+It is fixed by [witnesses](../witnesses.md). This entry keeps the first attempt, which failed.
 
 **Cause.** A record is copied after its purge is acknowledged.
 
@@ -14,6 +14,4 @@ This is still open. The purges take effect, and searches of that time say that t
 
 It keeps the record, but one silent intake then holds up its neighbour's acknowledgements for ten times the promised second. Between cities it also adds at least a round trip to each. So it was not kept.
 
-What is left to try is to put the sealed text in the log, where the same majority saves it. That needs a new kind of frame, which 0.5.0 could not pass on during an upgrade.
-
-**Test.** `known_issue_a_record_that_has_no_copy_yet_is_lost_with_its_disk`, which also checks that the search owns up to the loss.
+**Test.** `a_record_that_its_keeper_has_yet_to_copy_outlives_its_disk`.

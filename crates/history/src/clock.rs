@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
 
 use crate::record::wall_ms;
 
@@ -14,22 +13,23 @@ pub(crate) const TOLERANCE_MS: u64 = 3_600_000;
 const PATIENCE: Duration = Duration::from_secs(600);
 
 /// For tokens. It is more than a reading can be late.
-const TOKENS_TOLERANCE_MS: u64 = 5000;
+pub const TOKENS_TOLERANCE_MS: u64 = 5000;
 
-/// The intakes' median, while they outvote this machine's wall clock. Like that clock, it is the whole process's.
-static MEDIAN: RwLock<Option<Moment>> = RwLock::new(None);
+/// The [`AgreedClock::bounds`] at a majority's last answer. Like the wall clock, they are the whole process's.
+static BOUNDS: RwLock<Option<[Moment; 2]>> = RwLock::new(None);
 
-/// The time by which tokens are made and expire, so that one wrong wall clock neither prolongs nor shortens any.
-pub fn agreed_ms() -> u64 {
+/// The earliest and the latest that the time can be, if most intakes' wall clocks are right. Tokens are made by the
+/// first and work until the second, so that no wrong clock prolongs one. Where this machine's clock agrees, both are that.
+pub fn time_bounds_ms() -> [u64; 2] {
     let now = Moment::now();
-    MEDIAN.read().filter(|median| now.0 - median.0 < PATIENCE).map_or(now.1, |it| it.advanced_to(now))
+    let [earliest, latest] = BOUNDS.read().unwrap_or([now; 2]).map(|bound| bound.advanced_to(now));
+    [earliest, latest].map(|bound| if bound.abs_diff(now.1) > TOKENS_TOLERANCE_MS { bound } else { now.1 })
 }
 
-/// One intake's wall clock, as it tells the others.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct WallClockReading {
-    pub stream: u8,
-    pub wall_ms: u64,
+/// The wall clock, unless most intakes' are to one side of it.
+pub fn agreed_ms() -> u64 {
+    let [earliest, latest] = time_bounds_ms();
+    wall_ms().clamp(earliest, latest)
 }
 
 /// By both of this machine's clocks.
@@ -50,32 +50,44 @@ impl Moment {
 pub(crate) struct AgreedClock {
     started: Moment,
     others: BTreeMap<u8, Moment>,
+    /// With this intake, and with those that have given no reading.
+    intakes: usize,
     /// The latest date in the other intakes' rows, as the file was found.
     pub copied_ms: Option<u64>,
 }
 
 impl Default for AgreedClock {
     fn default() -> Self {
-        Self { started: Moment::now(), others: BTreeMap::new(), copied_ms: None }
+        Self { started: Moment::now(), others: BTreeMap::new(), intakes: 1, copied_ms: None }
     }
 }
 
 impl AgreedClock {
-    pub fn learn(&mut self, now: Moment, reading: WallClockReading) {
-        self.others.insert(reading.stream, Moment(now.0, reading.wall_ms));
+    pub fn learn(&mut self, now: Moment, others: &[(u8, Option<u64>)]) {
+        self.intakes = others.len() + 1;
+        self.others.retain(|known, _| others.iter().any(|(index, _)| index == known));
+        self.others
+            .extend(others.iter().filter_map(|&(index, wall_ms)| Some((index, Moment(now.0, wall_ms?)))));
     }
 
-    /// Sets [`agreed_ms`].
+    /// Sets [`time_bounds_ms`].
     pub fn publish(&self, now: Moment) {
-        let (low, high) = self.medians(now);
-        let median = now.1.clamp(low, high);
-        *MEDIAN.write() = (median.abs_diff(now.1) > TOKENS_TOLERANCE_MS).then_some(Moment(now.0, median));
+        *BOUNDS.write() = Some(self.bounds(now).map(|bound| Moment(now.0, bound)));
     }
 
-    /// The wall clock, unless most intakes' are far to one side of it. In a tie, a step back does not count.
+    /// Any majority has a right clock, so the time is no earlier than all of one, and no later than all of another.
+    fn bounds(&self, now: Moment) -> [u64; 2] {
+        let (all, majority) = (self.readings(now), self.intakes / 2 + 1);
+        all.len().checked_sub(majority).map_or([0, u64::MAX], |spare| [all[spare], all[majority - 1]])
+    }
+
+    /// The wall clock, unless most intakes' are far to one side of it. In a tie it yields only if it has stepped back,
+    /// or is behind what the others had recorded before this process began.
     pub fn date_ms(&self, now: Moment) -> u64 {
         let (low, high) = self.medians(now);
-        let agreed = now.1.max(self.started.advanced_to(now)).clamp(low, high);
+        let is_behind =
+            self.copied_ms.is_some_and(|copied_ms| copied_ms.saturating_sub(now.1) > TOLERANCE_MS);
+        let agreed = if is_behind { high } else { now.1.max(self.started.advanced_to(now)).clamp(low, high) };
         if agreed.abs_diff(now.1) > TOLERANCE_MS { agreed } else { now.1 }
     }
 
@@ -89,10 +101,16 @@ impl AgreedClock {
 
     /// The two are the same for an odd number of intakes.
     fn medians(&self, now: Moment) -> (u64, u64) {
+        let all = self.readings(now);
+        (all[(all.len() - 1) / 2], all[all.len() / 2])
+    }
+
+    /// In order, with this machine's own.
+    fn readings(&self, now: Moment) -> Vec<u64> {
         let fresh = self.others.values().filter(|read| now.0 - read.0 < PATIENCE);
         let mut all = Vec::from_iter(fresh.map(|read| read.advanced_to(now)).chain([now.1]));
         all.sort_unstable();
-        (all[(all.len() - 1) / 2], all[all.len() / 2])
+        all
     }
 }
 
@@ -107,9 +125,7 @@ mod tests {
     fn started(own_ms: u64, others: &[u64]) -> (AgreedClock, Moment) {
         let now = Moment(Instant::now(), own_ms);
         let mut clock = AgreedClock { started: now, ..AgreedClock::default() };
-        (1..)
-            .zip(others)
-            .for_each(|(stream, &wall_ms)| clock.learn(now, WallClockReading { stream, wall_ms }));
+        clock.learn(now, &Vec::from_iter((1..).zip(others.iter().copied().map(Some))));
         (clock, now)
     }
 
@@ -129,13 +145,39 @@ mod tests {
     }
 
     #[test]
+    fn the_time_lies_within_the_bounds_whichever_intakes_have_been_heard() {
+        for (intakes, wrong) in
+            [3, 4, 7].into_iter().flat_map(|it| [(it, TRUE_MS - MONTH_MS), (it, TRUE_MS + MONTH_MS)])
+        {
+            // The wrong clocks are its own and those that it hears first.
+            let shown = |index: u8| if index < (intakes - 1) / 2 { wrong } else { TRUE_MS };
+            for heard in 1..=intakes {
+                let (mut clock, now) = started(wrong, &[]);
+                clock.learn(
+                    now,
+                    &Vec::from_iter((1..intakes).map(|index| (index, (index < heard).then(|| shown(index))))),
+                );
+                let [earliest, latest] = clock.bounds(now);
+                assert!((earliest..=latest).contains(&TRUE_MS) && (heard < intakes || earliest == latest));
+            }
+        }
+    }
+
+    #[test]
+    fn a_start_that_is_behind_its_own_file_dates_by_its_only_peer() {
+        let (mut clock, now) = started(TRUE_MS - MONTH_MS, &[TRUE_MS]);
+        clock.copied_ms = Some(TRUE_MS - 5);
+        assert_eq!(clock.date_ms(now), TRUE_MS);
+    }
+
+    #[test]
     fn a_start_expires_nothing_by_a_wall_clock_that_no_other_has_borne_out() {
         let (mut clock, now) = started(TRUE_MS + MONTH_MS, &[]);
         clock.copied_ms = Some(TRUE_MS - 5);
         assert_eq!(clock.passed_ms(now), TRUE_MS - 5);
         // The others may be gone for good.
         assert_eq!(clock.passed_ms(Moment(now.0 + PATIENCE, now.1)), now.1);
-        clock.learn(now, WallClockReading { stream: 1, wall_ms: TRUE_MS });
+        clock.learn(now, &[(1, Some(TRUE_MS))]);
         assert_eq!(clock.passed_ms(now), TRUE_MS);
     }
 

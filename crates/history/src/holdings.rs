@@ -2,16 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::clock::WallClockReading;
 use crate::ledger::RunLedger;
 use crate::row::{CopyLane, SourceCursor};
+use crate::witness::Series;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HistoryHoldings {
     /// In order of source.
     pub(crate) cursors: Vec<SourceCursor>,
     pub(crate) ledger: RunLedger,
-    pub(crate) clock: WallClockReading,
     /// It keeps nothing older.
     pub(crate) expired_ms: u64,
     /// It has yet to read its file, so it may hold more than it shows.
@@ -20,6 +19,8 @@ pub struct HistoryHoldings {
     pub is_writable: bool,
     /// The intake that it asks to copy its own stream. That is the next voter, unless it is out of reach.
     pub stand_in: Option<u8>,
+    /// Its present series of batches, and the last of those that its witnesses need no longer keep.
+    pub released: (Series, u64),
 }
 
 impl HistoryHoldings {

@@ -2,7 +2,8 @@
 //!
 //! A [`Recorder`] packs each acknowledged request into rows of an SQLite file. Rows never change, so another intake
 //! keeps a copy by asking for those that it lacks. A [`Query`] goes to every intake, and their [`Findings`] are
-//! merged into a [`MergedResults`]. This crate has no network: the intake carries those messages.
+//! merged into a [`MergedResults`]. Until a record has that copy, a [`witness`] holds it. This crate has no network: the intake
+//! carries those messages.
 
 mod audit;
 mod clock;
@@ -25,9 +26,10 @@ mod relation;
 mod row;
 mod search;
 mod store;
+pub mod witness;
 mod writer;
 
-pub use clock::agreed_ms;
+pub use clock::{TOKENS_TOLERANCE_MS, agreed_ms, time_bounds_ms};
 pub use doubt::Incompleteness;
 pub use holdings::HistoryHoldings;
 pub use keys::{BRIEF_KEY_BYTES, KeyKind, KeyList, Understood};

@@ -30,7 +30,10 @@ impl MergedResults {
         let mut next = all().filter_map(|findings| findings.floor).max();
         let mut found: Vec<_> = all().flat_map(|findings| &findings.found).cloned().collect();
         found.retain(|found| Some(found.record.spot) >= next);
-        found.sort_unstable_by_key(|found| (Reverse(found.record.spot), found.done_ms.unwrap_or(u64::MAX)));
+        // An intake's own record of a refusal comes before a witness's record of the same request.
+        found.sort_unstable_by_key(|FoundRecord { record, done_ms, .. }| {
+            (Reverse(record.spot), record.request.keys.is_acknowledged(), done_ms.unwrap_or(u64::MAX))
+        });
         found.dedup_by_key(|found| found.record.spot);
         if found.len() > query.limit {
             found.truncate(query.limit);

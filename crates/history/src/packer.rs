@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::marks::{Exceptions, Mark};
 use crate::record::Spot;
+use crate::records::Records;
 use crate::row::{CopyLane, MAX_SPAN_MS, Range, Row, RowSource, owner};
 
 /// About 200 requests a second. Beyond it a publisher's records take the bulk lane.
@@ -88,6 +89,7 @@ impl Sealer {
         self.rows.push(Row {
             source: *source,
             number: *number,
+            stream: source.stream(),
             owner: owner.into(),
             times_ms,
             positions,
@@ -146,6 +148,26 @@ impl Packer {
         block.add(at_ms, position, encoded);
         if block.bytes.len() >= FULL_ROW_BYTES {
             self.out.seal(lane, owner, block);
+        }
+    }
+
+    /// Seals other intakes' records at once, in the bulk lane.
+    pub fn adopt(&mut self, records: &Records) {
+        let mut records = Vec::from_iter(records.iter());
+        let row_of =
+            |&(spot, publisher, _): &(Spot, _, _)| (spot.id().stream, publisher, spot.at_ms / MAX_SPAN_MS);
+        records.sort_by_key(row_of);
+        for alike in records.chunk_by(|one, next| row_of(one) == row_of(next)) {
+            let ((stream, publisher, _), first) = (row_of(&alike[0]), self.out.rows.len());
+            let mut block = Block::default();
+            for (spot, _, encoded) in alike {
+                block.add(spot.at_ms, spot.id().position.0, encoded);
+                if block.bytes.len() >= FULL_ROW_BYTES {
+                    self.out.seal(CopyLane::Bulk, publisher, &mut block);
+                }
+            }
+            self.out.seal(CopyLane::Bulk, publisher, &mut block);
+            self.out.rows[first..].iter_mut().for_each(|row| row.stream = stream);
         }
     }
 

@@ -14,7 +14,7 @@ pub struct PurgeRecord {
     pub request: RecordedRequest,
 }
 
-/// Orders the whole history: when a request was saved, by its intake's wall clock, and then its ID.
+/// Orders the whole history: when a request got its ID, by its intake's wall clock, and then its ID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "WrittenSpot", into = "WrittenSpot")]
 pub struct Spot {
@@ -25,7 +25,7 @@ pub struct Spot {
     position: u64,
     frames: u8,
     index: u8,
-    branch: u16,
+    branch: u64,
 }
 
 /// The branch lies above the position, in one varint. So a record from before there were branches reads the same.
@@ -40,7 +40,7 @@ impl From<WrittenSpot> for Spot {
             position: place as u64,
             frames,
             index,
-            branch: (place >> u64::BITS) as u16,
+            branch: (place >> u64::BITS) as u64,
         }
     }
 }
@@ -76,6 +76,15 @@ pub enum Api {
     Cloudflare,
     /// `PURGE`, `BAN` and their kin.
     Varnish,
+}
+
+impl PurgeRecord {
+    /// A witness's record of a request cannot say that its intake went on to refuse it.
+    pub(crate) fn supersedes(&self, other: &Self) -> bool {
+        self.spot == other.spot
+            && !self.request.keys.is_acknowledged()
+            && other.request.keys.is_acknowledged()
+    }
 }
 
 impl Spot {

@@ -11,17 +11,19 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use crate::clock::{Moment, WallClockReading};
+use crate::clock::Moment;
 use crate::holdings::HistoryHoldings;
 use crate::keys::BRIEF_KEY_BYTES;
 use crate::ledger::Claim;
 use crate::marks::{Exceptions, Mark};
 use crate::parcel::RowParcel;
 use crate::recent::RecentRequests;
-use crate::record::{RecordedRequest, Spot, wall_ms};
+use crate::record::{PurgeRecord, RecordedRequest, Spot};
+use crate::records::Records;
 use crate::row::{CopyLane, Range, RowSource, SourceCursor, Wanted};
 use crate::search::{Findings, FoundRecord, Query};
 use crate::store::HistoryStore;
+use crate::witness::Series;
 use crate::writer::{self, BATCH_BYTES, HistoryOptions, MEMORY_BYTES, WriteQueue, WriterShared, is_damage};
 
 /// Clones share the file and its thread.
@@ -35,14 +37,15 @@ pub struct Recorder {
     recent: Arc<Mutex<RecentRequests>>,
     network: Arc<AtomicU64>,
     refusals: Arc<AtomicU64>,
+    released: Arc<Mutex<(Series, u64)>>,
     is_handed_over: watch::Sender<bool>,
 }
 
 impl Recorder {
     pub fn start(options: HistoryOptions) -> Result<Self> {
         let (shared, writer) = writer::start(options)?;
-        let (stand_in, unwritable, recent, network, refusals, is_handed_over) = Default::default();
-        Ok(Self { shared, writer, stand_in, unwritable, recent, network, refusals, is_handed_over })
+        let (stand_in, unwritable, recent, network, refusals, released, is_handed_over) = Default::default();
+        Ok(Self { shared, writer, stand_in, unwritable, recent, network, refusals, released, is_handed_over })
     }
 
     /// The network that purges are saved in. Call it before the first is.
@@ -59,15 +62,21 @@ impl Recorder {
         self.shared.now_ms()
     }
 
+    /// Where a request that gets its ID now belongs in the history.
+    pub fn spot(&self, id: PurgeId) -> Spot {
+        Spot::new(self.now_ms(), id).within(self.network())
+    }
+
     /// Takes requests that have just been saved or refused. It never waits for the disk.
-    pub fn record<'a>(&self, saved: impl IntoIterator<Item = (PurgeId, &'a RecordedRequest)>) {
-        let (now_ms, mut queue, mut recent) = (self.now_ms(), self.shared.queue.lock(), self.recent.lock());
-        for (id, request) in saved {
-            let spot = Spot::new(now_ms, id).within(self.network());
+    pub fn record<'a>(&self, saved: impl IntoIterator<Item = (Spot, &'a RecordedRequest)>) {
+        let (mut queue, mut recent) = (self.shared.queue.lock(), self.recent.lock());
+        for (spot, request) in saved {
             recent.push(spot, request);
-            match queue.records.bytes() {
-                ..=MEMORY_BYTES => queue.records.push(spot, request),
-                _ => queue.lose(Range::at(now_ms)),
+            if queue.records.bytes() <= MEMORY_BYTES {
+                queue.records.push(spot, request);
+            } else {
+                queue.lose(Range::at(spot.at_ms));
+                self.shared.losses.fetch_add(1, Relaxed);
             }
         }
         if std::mem::take(&mut queue.is_idle) || queue.records.bytes() >= BATCH_BYTES {
@@ -76,7 +85,38 @@ impl Recorder {
         }
     }
 
-    /// Tells a refused request's record from any other. No purge has such an ID, since none has no frames.
+    /// Returns once these records of other intakes are synced.
+    pub async fn adopt(&self, orphans: &[&PurgeRecord]) -> Result<()> {
+        let mut records = Records::default();
+        orphans.iter().for_each(|orphan| records.push(orphan.spot, &orphan.request));
+        self.write(|queue| {
+            queue.adopted.push(records);
+            queue.is_urgent = true;
+        })
+        .await
+    }
+
+    /// The series in which a batch is sent to witnesses now.
+    pub fn series(&self) -> Series {
+        let HistoryOptions { stream, random: process, .. } = self.shared.options;
+        Series { stream, process, losses: self.shared.losses.load(Relaxed) }
+    }
+
+    /// Tells the witnesses that two histories hold the batches of this series so far.
+    pub fn release(&self, series: Series, through: u64) {
+        *self.released.lock() = (series, through);
+    }
+
+    /// The most that the file may take now.
+    pub fn cap_bytes(&self) -> u64 {
+        self.shared.cap.load(Relaxed)
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.shared.is_failing.load(Relaxed)
+    }
+
+    /// For a request that was refused before it had a place in the stream. No purge has such an ID, since none has no frames.
     pub fn id_for_refusal(&self) -> PurgeId {
         // Each process counts on from a random one of 2^48 numbers, since its disk may not recall the last.
         let number = self.shared.options.random.wrapping_add(self.refusals.fetch_add(1, Relaxed));
@@ -156,19 +196,27 @@ impl Recorder {
         let is_opening = is_writable && cursors.is_empty();
         cursors.retain(|cursor| cursor.last_ms >= expired_ms);
         let (ledger, stand_in) = (self.shared.ledger.lock().clone(), *self.stand_in.lock());
-        let clock = WallClockReading { stream: self.shared.options.stream, wall_ms: wall_ms() };
-        HistoryHoldings { cursors, ledger, clock, expired_ms, is_opening, is_writable, stand_in }
+        let series = self.series();
+        let released = Some(*self.released.lock()).filter(|it| it.0 == series).unwrap_or((series, 0));
+        HistoryHoldings { cursors, ledger, expired_ms, is_opening, is_writable, stand_in, released }
     }
 
-    /// Takes note of the runs that another intake knows of, and of its clock.
+    /// Takes note of the runs that another intake knows of.
     pub fn learn(&self, holdings: &HistoryHoldings) {
         self.shared.ledger.lock().learn(&holdings.ledger);
-        if let Some(is_unwritable) = self.unwritable.lock().get_mut(usize::from(holdings.clock.stream)) {
+        if let Some(is_unwritable) = self.unwritable.lock().get_mut(usize::from(holdings.released.0.stream)) {
             *is_unwritable = !holdings.is_writable;
         }
-        let (mut clock, now) = (self.shared.clock.lock(), Moment::now());
-        clock.learn(now, holdings.clock);
-        clock.publish(now);
+    }
+
+    /// Takes each other voter's index, with what its wall clock shows now if it has lately said.
+    pub fn learn_clocks(&self, others: &[(u8, Option<u64>)]) {
+        self.shared.clock.lock().learn(Moment::now(), others);
+    }
+
+    /// Has tokens go by those clocks. Call it when a majority has answered.
+    pub fn publish_clocks(&self) {
+        self.shared.clock.lock().publish(Moment::now());
     }
 
     /// The file's size, and how many writes have failed.
@@ -295,7 +343,8 @@ impl Recorder {
         self.write(|queue| queue.is_ending = true).await
     }
 
-    async fn flush(&self) -> Result<()> {
+    /// Returns once all that was recorded before the call is synced.
+    pub async fn flush(&self) -> Result<()> {
         self.write(|queue| queue.is_urgent = true).await
     }
 
@@ -337,7 +386,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::{Api, KeyList};
+    use crate::{Api, KeyList, wall_ms};
 
     #[tokio::test]
     async fn a_purge_is_dated_by_the_other_intakes_if_the_wall_clock_is_a_month_behind_theirs() {
@@ -352,12 +401,7 @@ mod tests {
             max_disk_bytes: 1 << 30,
         };
         let (recorder, true_ms) = (Recorder::start(options).unwrap(), wall_ms() + 30 * 86_400_000);
-        for stream in [1, 2] {
-            recorder.learn(&HistoryHoldings {
-                clock: WallClockReading { stream, wall_ms: true_ms },
-                ..HistoryHoldings::default()
-            });
-        }
+        recorder.learn_clocks(&[1, 2].map(|stream| (stream, Some(true_ms))));
         let id = PurgeId { stream: 0, position: Position(1), frames: 1, index: 0, branch: 0 };
         let (from, keys) = ([192, 0, 2, 1].into(), KeyList::default());
         let request = RecordedRequest {
@@ -368,7 +412,7 @@ mod tests {
             soft: false,
             keys,
         };
-        recorder.record([(id, &request)]);
+        recorder.record([(recorder.spot(id), &request)]);
         let found = recorder.find("p0".into(), id, None).await.unwrap().unwrap();
         assert!(found.record.spot.at_ms >= true_ms);
     }

@@ -98,6 +98,8 @@ pub(crate) struct Range {
 pub(crate) struct Row {
     pub source: RowSource,
     pub number: u64,
+    /// That of its records, which is the source's own unless they were [adopted](crate::witness).
+    pub stream: u8,
     pub owner: String,
     pub times_ms: Range,
     pub positions: Range,
@@ -136,6 +138,12 @@ impl Wanted {
         let held = self.held.iter().find(|held| held.source == cursor.source).map_or(0, |held| held.number);
         let is_asked = (cursor.source.stream(), cursor.source.lane()) == (self.stream, self.lane);
         (is_asked && held < cursor.number).then_some(held)
+    }
+}
+
+impl Row {
+    pub fn has_own_records(&self) -> bool {
+        owner::has_records(&self.owner) && self.stream == self.source.stream()
     }
 }
 

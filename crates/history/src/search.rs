@@ -104,10 +104,12 @@ impl ResultPage<'_> {
             && spot.at_ms >= query.since_ms
             && query.before.is_none_or(|before| spot < before)
             && Some(spot) >= self.floor
-            && !self.found.contains_key(&spot);
+            && self.found.get(&spot).is_none_or(|known| record.supersedes(&known.record));
         if !is_wanted {
             return;
         }
+        self.bytes -= self.found.remove(&spot).as_ref().map_or(0, weight);
+        self.other_tags.retain(|&other| other != spot);
         let (keys, matcher) = (&mut record.request.keys, self.matcher.as_ref());
         let covers = |key: (_, &_)| matcher.and_then(|it| it.relate(key)) == Some(Relation::Covers);
         let is_abridged = keys.is_abridged();
@@ -210,8 +212,10 @@ impl HistoryStore {
                 for record in Items::<PurgeRecord>::of(checked_data(row)?)? {
                     let record = record?;
                     let network = record.spot.network;
-                    let is_better =
-                        is_wanted(network) && latest.as_ref().is_none_or(|it| it.spot.network < network);
+                    let is_better = is_wanted(network)
+                        && latest
+                            .as_ref()
+                            .is_none_or(|it| it.spot.network < network || record.supersedes(it));
                     if record.spot.id() == id && record.request.publisher == publisher && is_better {
                         latest = Some(record);
                     }

@@ -108,14 +108,14 @@ impl HistoryStore {
         gaps.iter().try_for_each(|gap| self.add_gap(gap))
     }
 
-    fn add_row(&self, Row { source, number, owner, times_ms, positions, data }: &Row) -> Result<()> {
+    fn add_row(&self, Row { source, number, stream, owner, times_ms, positions, data }: &Row) -> Result<()> {
         let added = self
             .0
             .prepare_cached("INSERT OR IGNORE INTO rows VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?
             .execute(params![
                 source.0,
                 number,
-                source.stream(),
+                stream,
                 owner,
                 times_ms.first,
                 times_ms.last,
@@ -176,7 +176,7 @@ impl HistoryStore {
 
     pub fn rows_for(&self, wanted: &Wanted, expired_ms: u64) -> Result<Rows> {
         let mut statement = self.0.prepare_cached(&format!(
-            "SELECT {DATA}, number, owner, first_ms, last_ms, first_position, last_position FROM rows
+            "SELECT {DATA}, number, owner, first_ms, last_ms, first_position, last_position, stream FROM rows
              WHERE source = ? AND number > ? ORDER BY number",
         ))?;
         let (mut rows, mut bytes, mut skips) = (Vec::new(), 0, false);
@@ -189,6 +189,7 @@ impl HistoryStore {
                     Some(row) => Row {
                         source,
                         number: row.get(2)?,
+                        stream: row.get(8)?,
                         owner: row.get(3)?,
                         times_ms: Range { first: row.get(4)?, last: row.get(5)? },
                         positions: Range { first: row.get(6)?, last: row.get(7)? },
@@ -213,7 +214,15 @@ impl HistoryStore {
 /// It brings a copy's cursor level.
 fn in_place_of_last_row(SourceCursor { source, number, last_ms, has_ended }: SourceCursor) -> Row {
     let owner = if has_ended { owner::END } else { owner::GONE }.into();
-    Row { source, number, owner, times_ms: Range::at(last_ms), positions: Range::default(), data: Vec::new() }
+    Row {
+        source,
+        number,
+        stream: source.stream(),
+        owner,
+        times_ms: Range::at(last_ms),
+        positions: Range::default(),
+        data: Vec::new(),
+    }
 }
 
 #[cfg(test)]

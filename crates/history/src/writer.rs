@@ -70,7 +70,11 @@ pub(crate) struct WriterShared {
     pub copied: watch::Sender<Vec<(u8, CopyLane)>>,
     pub expired_ms: AtomicU64,
     pub disk_bytes: AtomicU64,
+    /// The most that the file may take, for the room on its disk.
+    pub cap: AtomicU64,
     pub failures: AtomicU64,
+    /// How often records of its own have been dropped before they had a copy.
+    pub losses: AtomicU64,
     pub is_failing: AtomicBool,
 }
 
@@ -97,6 +101,7 @@ impl WriterShared {
 #[derive(Default)]
 pub(crate) struct WriteQueue {
     pub records: Records,
+    pub adopted: Vec<Records>,
     /// When records were lost.
     pub lost_ms: Option<Range>,
     /// Each with the run that asked for it.
@@ -125,7 +130,6 @@ struct HistoryWriter {
     eviction: Eviction,
     /// With the last time that it was advanced.
     expiry: (ExpiryClock, Instant),
-    cap: u64,
     next_upkeep: Instant,
     is_evicting: bool,
 }
@@ -133,8 +137,10 @@ struct HistoryWriter {
 pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Thread)> {
     let packer = Packer::new(wall_ms(), options.random, options.stream);
     let (queue, done, readers, written, copied, expired_ms, disk_bytes, failures) = Default::default();
-    let (run, clock, ledger, claim, is_failing) = Default::default();
+    let (run, clock, ledger, claim, is_failing, losses) = Default::default();
     let shared = Arc::new(WriterShared {
+        cap: options.max_disk_bytes.into(),
+        losses,
         options,
         run,
         clock,
@@ -158,7 +164,6 @@ pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Threa
         saved_ledger: RunLedger::default(),
         eviction: Eviction::default(),
         expiry: (ExpiryClock::at(u64::MAX), Instant::now()),
-        cap: shared.options.max_disk_bytes,
         next_upkeep: Instant::now(),
         is_evicting: false,
     };
@@ -171,7 +176,15 @@ impl HistoryWriter {
         let mut spare = Records::default();
         loop {
             let WriteQueue {
-                mut records, lost_ms, copied, waiters, is_urgent, saw_damage, is_ending, ..
+                mut records,
+                adopted,
+                lost_ms,
+                copied,
+                waiters,
+                is_urgent,
+                saw_damage,
+                is_ending,
+                ..
             } = {
                 let mut queue = self.shared.queue.lock();
                 let (is_idle, is_ending) = (queue.records.is_empty(), queue.is_ending);
@@ -186,12 +199,14 @@ impl HistoryWriter {
             records.iter().for_each(|(spot, publisher, encoded)| self.packer.add(spot, publisher, encoded));
             records.clear(4 * BATCH_BYTES);
             spare = records;
+            adopted.iter().for_each(|records| self.packer.adopt(records));
             let done = std::mem::take(&mut *self.shared.done.lock());
             done.into_iter().for_each(|mark| self.packer.add_done(mark));
             let now_ms = self.shared.now_ms();
+            let cap = self.shared.cap.load(Relaxed) as usize;
             let rows = match is_ending {
                 true => self.packer.end(now_ms),
-                false => self.packer.take_rows(now_ms, UNFILED_BYTES.min(self.cap as usize / 8), is_urgent),
+                false => self.packer.take_rows(now_ms, UNFILED_BYTES.min(cap / 8), is_urgent),
             };
             let copied = copied.into_iter().filter(|(run, _)| *run == self.packer.run().0);
             let copied = copied.map(|(_, rows)| rows).collect();
@@ -212,7 +227,8 @@ impl HistoryWriter {
         let outcome = self.write(&own, &copied);
         if let Err(error) = &outcome {
             let mut queue = self.shared.queue.lock();
-            let lost = own.rows.iter().filter(|row| owner::has_records(&row.owner));
+            let lost = own.rows.iter().filter(|row| row.has_own_records());
+            self.shared.losses.fetch_add(lost.clone().next().is_some().into(), Relaxed);
             lost.map(|row| row.times_ms).chain(lost_ms).for_each(|times_ms| queue.lose(times_ms));
             drop(queue);
             self.packer.put_back(own.rows.into_iter().filter(|row| row.owner == owner::START));
@@ -246,7 +262,7 @@ impl HistoryWriter {
         let ran_ms = advanced.elapsed().as_millis() as u64;
         *advanced += Duration::from_millis(ran_ms);
         expiry.advance(shown_ms, ran_ms, retention_ms);
-        let records = own.rows.iter().filter(|row| owner::has_records(&row.owner));
+        let records = own.rows.iter().filter(|row| row.has_own_records());
         records.for_each(|row| expiry.note_record(row.times_ms.first));
         expiry.save_if_due(store)?;
         self.shared.expired_ms.store(expiry.passed_ms.saturating_sub(retention_ms), Relaxed);
@@ -254,7 +270,7 @@ impl HistoryWriter {
             self.next_upkeep = Instant::now() + UPKEEP_INTERVAL;
             let (disk, (_, file)) = (rustix::fs::statvfs(folder)?, store.size()?);
             let share = (disk.f_bavail * disk.f_frsize + file) / DISK_SHARE;
-            self.cap = share.min(*max_disk_bytes).max(LEAST_CAP_BYTES);
+            self.shared.cap.store(share.min(*max_disk_bytes).max(LEAST_CAP_BYTES), Relaxed);
             self.shared.disk_bytes.store(file, Relaxed);
             store.expire(self.shared.expired_ms.load(Relaxed))?;
         }
@@ -273,7 +289,7 @@ impl HistoryWriter {
             .filter(|batch| !batch.is_empty() || !batch.gaps.is_empty())
             .peekable();
         if is_upkeep_due || self.is_evicting || batches.peek().is_some() {
-            self.is_evicting = self.eviction.step(store, self.cap)?;
+            self.is_evicting = self.eviction.step(store, self.shared.cap.load(Relaxed))?;
         }
         if batches.peek().is_some() {
             store.commit(batches)?;
@@ -300,6 +316,7 @@ impl HistoryWriter {
         let folder = &self.shared.options.folder;
         tracing::error!(folder = %folder.display(), "the history of purges {cause}, so it is deleted and copied afresh");
         self.store = None;
+        self.shared.losses.fetch_add(1, Relaxed);
         self.shared.disk_bytes.store(0, Relaxed);
         self.shared.written.send_replace(Vec::new());
         for suffix in ["", "-wal", "-shm"] {

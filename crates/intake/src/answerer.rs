@@ -8,20 +8,28 @@ use postcard::to_stdvec;
 use tokio::sync::Mutex;
 
 use crate::disk::DiskFailure;
+use crate::history::Witnessing;
 use crate::peers::{OtherIntakes, PeerQuestion};
 
 /// Searches take turns, and so do look-ups of single purges. Questions thus take at most two cores from purging.
 struct Answerer {
     recorder: Recorder,
+    witnessing: Arc<Witnessing>,
     disk_failure: DiskFailure,
     peers: OtherIntakes,
     searching: Mutex<()>,
     finding: Mutex<()>,
 }
 
-pub fn start(peers: &OtherIntakes, recorder: Recorder, disk_failure: DiskFailure) {
+pub fn start(
+    peers: &OtherIntakes,
+    recorder: Recorder,
+    witnessing: Arc<Witnessing>,
+    disk_failure: DiskFailure,
+) {
     let answerer = Arc::new(Answerer {
         recorder,
+        witnessing,
         disk_failure,
         peers: peers.clone(),
         searching: ().into(),
@@ -49,10 +57,12 @@ impl Answerer {
             }
             PeerQuestion::Search(query) => {
                 let _turn = self.searching.lock().await;
+                self.witnessing.adopt_orphans().await?;
                 to_stdvec(&self.recorder.search(query).await?)?
             }
             PeerQuestion::Find { publisher, id } => {
                 let _turn = self.finding.lock().await;
+                self.witnessing.adopt_orphans().await?;
                 let before = id.network.is_named().then_some(id.network);
                 to_stdvec(&self.recorder.find(publisher, id.id(), before).await?)?
             }

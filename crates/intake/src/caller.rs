@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use larkspur_history::{Api, KeyList, Purview, RecordedRequest, SearchSubject, agreed_ms};
+use larkspur_history::{Api, KeyList, Purview, RecordedRequest, SearchSubject, time_bounds_ms};
 use larkspur_publishers::{Publisher, Publishers, Token};
 
 use crate::failure::{ApiError, quote};
@@ -105,15 +105,19 @@ impl Caller {
                     && (now.purge_at_edges || self.authority == Authority::Own)
             }
         };
-        !self.token.as_ref().is_some_and(has_expired)
+        self.token.as_ref().is_none_or(|token| require_unexpired(token).is_ok())
             && (self.table == (table.version(), table.digest())
                 || table.by_id(&self.id).is_some_and(|it| is_let_in(it)))
     }
 }
 
 /// Most tokens never expire, and are spared a look at the clock.
-pub fn has_expired(token: &Token) -> bool {
-    token.expires_at_ms.is_some() && token.is_expired(agreed_ms())
+pub fn require_unexpired(token: &Token) -> Result<(), ApiError> {
+    match token.expires_at_ms.map(|_| time_bounds_ms().map(|bound| token.is_expired(bound))) {
+        Some([true, _]) => Err(ApiError::ExpiredToken),
+        Some([false, true]) => Err(ApiError::clocks_disagree()),
+        _ => Ok(()),
+    }
 }
 
 impl Deref for Caller {

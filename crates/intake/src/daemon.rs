@@ -26,8 +26,8 @@ use crate::disk::DiskFailure;
 use crate::health::fleet_file::FleetFile;
 use crate::health::record::HealthRecord;
 use crate::health::watch::watch;
-use crate::history::History;
 use crate::history::messages::ROWS_TO_REFILL;
+use crate::history::{History, Witnessing};
 use crate::id::IdKey;
 use crate::machine::{DiskQueues, IntakeCommand, IntakeMachine, Services, TableLinks};
 use crate::metrics::IntakeMetrics;
@@ -38,6 +38,7 @@ use crate::publishers::{Adopter, TableEditor, TableFreshness};
 use crate::receipt_times::ReceiptTimes;
 use crate::service::Service;
 use crate::succession::SuccessionFile;
+use crate::unsettled::Unsettled;
 use crate::waiters::Waiters;
 use crate::{IntakeLimits, IntakeSettings, answerer, index, owner, roster};
 
@@ -48,6 +49,7 @@ const THREAD_DESCRIPTORS: usize = 8;
 /// Inside the data folder.
 const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
+const SPOOL_FOLDER: &str = "spool";
 const ORIGIN_LEASES_FILE: &str = "origin-leases";
 const HOLDS_FILE: &str = "holds.json";
 const FLEET_FILE: &str = "fleet";
@@ -156,9 +158,12 @@ impl Daemon {
             own: intake_config.index,
         };
         let (failure, health) = (DiskFailure::default(), Arc::new(HealthRecord::new(intake_config.index)));
-        answerer::start(&peers, recorder.clone(), Arc::clone(&failure));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(watch(Arc::clone(&health), peers.clone())));
         let history = History::start(recorder.clone(), &node, &peers);
+        let spool = settings.data.join(HISTORY_FOLDER).join(SPOOL_FOLDER);
+        let (witnessing, witness_queues) =
+            Witnessing::start(spool, recorder.clone(), Arc::clone(&history.keeping), peers.clone())?;
+        answerer::start(&peers, recorder.clone(), witnessing, Arc::clone(&failure));
         let (capacity, trouble, names) =
             (crate::http::capacity(&limits), Arc::default(), settings.parsed_names()?);
         let admission = Arc::new(Admission::new(&limits, node.clock.clone()));
@@ -265,7 +270,11 @@ impl Daemon {
                     roster,
                     succession,
                     stopwatch: Arc::clone(&node.stopwatch),
-                    receipt_times: ReceiptTimes::new(metrics.receipt_seconds.clone()),
+                    unsettled: Unsettled::new(
+                        recorder.clone(),
+                        witness_queues,
+                        ReceiptTimes::new(metrics.receipt_seconds.clone()),
+                    ),
                 },
                 waiters,
                 Arc::clone(&admission.allowance),

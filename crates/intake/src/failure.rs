@@ -80,6 +80,12 @@ impl ApiError {
     pub const BUSY: Self = Self::Unavailable(Refusal::Overloaded);
     pub const NO_SUCH_PURGE: Self = Self::NotFound("this publisher has no such purge");
 
+    pub fn clocks_disagree() -> Self {
+        let message = "the wall clocks of the intakes in touch disagree on when this token expires; try again, or have \
+                       the network's operator set them right";
+        Self::Other(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message.into())
+    }
+
     pub fn status(&self) -> StatusCode {
         self.class().0
     }

@@ -42,6 +42,7 @@ mod roster;
 mod service;
 mod settings;
 mod succession;
+mod unsettled;
 mod waiters;
 
 pub use admission::{REFUSAL_PAUSE, RateLimiter};

@@ -1,7 +1,7 @@
 //! Runs the protocol's [`Intake`] on the protocol thread, and does its I/O.
 //!
 //! HTTP threads and disk threads send commands here. The protocol's effects go out through queues and the socket. Every
-//! submission is either refused at once, or stays in `unsettled` until the protocol settles it.
+//! submission is either refused at once, or stays in [`Unsettled`] until it is answered.
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
@@ -9,13 +9,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_history::{Claim, Recorder};
+use larkspur_history::witness::Pieces;
+use larkspur_history::{Claim, Recorder, TOKENS_TOLERANCE_MS, wall_ms};
 use larkspur_log::VoteFile;
 use larkspur_protocol::{
-    Batch, CityStatus, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, Network, NetworkId,
-    OperatorsWord, Positions, PurgeId, Read, Receipt, Refusal, Roster, RosterChange, RosterRefusal,
-    ServerStatus, SignedRoster, SilentServers, Standing, TableBatch, TableContent, TableHost, TableRefusal,
-    TableUpdate, VoteRecord,
+    Batch, CityStatus, Events, Frame, Intake, IntakeHost, IntakeState, IntakeStatus, MAX_REQUEST_PURGES,
+    Network, NetworkId, OperatorsWord, Positions, PurgeId, Read, Receipt, Refusal, Roster, RosterChange,
+    RosterRefusal, ServerStatus, SignedRoster, SilentServers, Standing, TableBatch, TableContent, TableHost,
+    TableRefusal, TableUpdate, VoteRecord,
 };
 use larkspur_runtime::{Clock, CoreReport, FreezeWatch, Machine, SocketOutbox};
 use larkspur_service::{Bulk, Installer, LivePublishers, Stopwatch, table_content};
@@ -30,8 +31,8 @@ use crate::health::record::HealthRecord;
 use crate::origin_file::OriginFile;
 use crate::outcomes::SaveTicket;
 use crate::publishers::{APPROVAL_ADVICE, TableFreshness};
-use crate::receipt_times::ReceiptTimes;
 use crate::succession::SuccessionFile;
+use crate::unsettled::{EARLIER_PART, Unsettled};
 use crate::waiters::Waiters;
 
 /// A healthy start waits a moment for its peers, which is no cause for a warning.
@@ -52,6 +53,9 @@ pub enum IntakeCommand {
         again_after_s: Option<u16>,
         ticket: SaveTicket,
     },
+    SendRecords(Pieces),
+    /// Each answer with the intake that it is for.
+    AnswerForRecords(Vec<(u8, Vec<u8>)>),
     Synced {
         discarded: Positions,
         expiring: Box<Positions>,
@@ -110,7 +114,7 @@ pub struct Services {
     pub first_file: Option<u64>,
     pub succession: SuccessionFile,
     pub stopwatch: Arc<Stopwatch>,
-    pub receipt_times: ReceiptTimes,
+    pub unsettled: Unsettled,
 }
 
 pub struct IntakeMachine {
@@ -119,12 +123,13 @@ pub struct IntakeMachine {
     table: TableLinks,
     recorder: Recorder,
     bulk: Bulk,
-    unsettled: FxHashMap<u64, (SaveTicket, Time)>,
+    unsettled: Unsettled,
     stopwatch: Arc<Stopwatch>,
-    receipt_times: ReceiptTimes,
     proposals: FxHashMap<u64, TableOutcome>,
     last_ticket: u64,
     last_save: LastSave,
+    /// The confirmation of the table that the present poll has given.
+    confirmed: Option<Time>,
     waiters: Arc<Waiters>,
     allowance: Arc<Allowance>,
     health: Arc<HealthRecord>,
@@ -154,11 +159,11 @@ enum LastSave {
 
 struct IntakeIo<'a> {
     last_save: &'a mut LastSave,
+    confirmed: &'a mut Option<Time>,
     outbox: &'a mut SocketOutbox,
     disk: &'a DiskQueues,
     table: &'a TableLinks,
-    unsettled: &'a mut FxHashMap<u64, (SaveTicket, Time)>,
-    receipt_times: &'a mut ReceiptTimes,
+    unsettled: &'a mut Unsettled,
     proposals: &'a mut FxHashMap<u64, TableOutcome>,
 }
 
@@ -176,7 +181,7 @@ impl IntakeMachine {
             succession,
             one_disk_trial,
             stopwatch,
-            receipt_times,
+            unsettled,
             first_file,
         }: Services,
         waiters: Arc<Waiters>,
@@ -193,12 +198,12 @@ impl IntakeMachine {
             table,
             recorder,
             bulk,
-            unsettled: FxHashMap::default(),
+            unsettled,
             stopwatch,
-            receipt_times,
             proposals: FxHashMap::default(),
             last_ticket: 0,
             last_save: LastSave::Fine,
+            confirmed: None,
             waiters,
             allowance,
             health,
@@ -223,8 +228,8 @@ impl IntakeMachine {
                 self.intake.give_up_epoch();
             }
         });
-        let Self { intake, disk, table, unsettled, proposals, last_save, receipt_times, .. } = self;
-        (intake, IntakeIo { last_save, outbox, disk, table, unsettled, receipt_times, proposals })
+        let Self { intake, disk, table, unsettled, proposals, last_save, confirmed, .. } = self;
+        (intake, IntakeIo { last_save, confirmed, outbox, disk, table, unsettled, proposals })
     }
 
     pub fn core(&self) -> &Intake {
@@ -280,8 +285,45 @@ impl IntakeMachine {
         self.intake.hand_over(now) && self.unsettled.is_empty()
     }
 
+    /// See [`larkspur_history::witness::WitnessSender::recorded_through`].
+    pub fn recorded_through(&mut self) -> u64 {
+        self.unsettled.sender.recorded_through()
+    }
+
+    /// Readings and aliases can multiply a request beyond what the protocol takes at once. All its parts go in together,
+    /// so that no hang-up or revocation falls between them.
+    fn submit(
+        &mut self,
+        now: Time,
+        purges: &[Purge],
+        again_after_s: Option<u16>,
+        ticket: SaveTicket,
+        outbox: &mut SocketOutbox,
+    ) {
+        let again = again_after_s.map(|seconds| (ticket.account(), seconds));
+        self.last_ticket += 1;
+        let number = self.last_ticket;
+        self.unsettled.add(now, number, ticket);
+        let (intake, mut host) = self.with_host(outbox);
+        let (earlier, last) = purges.split_at(purges.len().saturating_sub(MAX_REQUEST_PURGES));
+        for part in earlier.chunks(MAX_REQUEST_PURGES) {
+            intake.submit(now, number | EARLIER_PART, part, &mut host);
+            if !host.unsettled.contains(number) {
+                return;
+            }
+        }
+        match again {
+            None => intake.submit(now, number, last, &mut host),
+            Some((account, seconds)) => intake.submit_twice(number, account, last, seconds, &mut host),
+        }
+    }
+
     pub fn receipt(&self, now: Time, publisher: &str, id: PurgeId, is_soft: bool) -> Receipt {
         self.done.receipt(&self.intake, now, publisher, id, is_soft)
+    }
+
+    fn learn_clocks(&self, now: Time) {
+        self.recorder.learn_clocks(&self.intake.wall_clocks(now, Duration::from_millis(TOKENS_TOLERANCE_MS)));
     }
 
     fn free_waiters(&mut self, now: Time) {
@@ -302,7 +344,7 @@ impl IntakeMachine {
         if has_risen || now >= self.next_own_bounds_check {
             self.next_own_bounds_check = now + OWN_BOUNDS_INTERVAL;
             let done = self.intake.done_for_readers(now, None, self.intake.restore_awaits().unwrap_or(0));
-            self.receipt_times.end(now, &done);
+            self.unsettled.receipt_times.end(now, &done);
             if !self.marked_done.covers(&done) {
                 self.recorder.note_done(&done, self.done.exceptions(&self.intake, now));
                 self.marked_done = done;
@@ -357,18 +399,15 @@ impl Machine for IntakeMachine {
             IntakeCommand::Propose { outcome, .. } if self.lacks_second_disk() => {
                 _ = outcome.send(Err(TableRefusal::Unavailable))
             }
+            IntakeCommand::Submit { ticket, .. } if !self.unsettled.sender.has_room_for(ticket.request()) => {
+                ticket.settle(Err(Refusal::Overloaded))
+            }
             IntakeCommand::Submit { purges, again_after_s, ticket } => {
-                let again = again_after_s.map(|seconds| (ticket.account(), seconds));
-                self.last_ticket += 1;
-                let number = self.last_ticket;
-                self.unsettled.insert(number, (ticket, now));
-                let (intake, mut host) = self.with_host(outbox);
-                match again {
-                    None => intake.submit(now, number, &purges, &mut host),
-                    Some((account, seconds)) => {
-                        intake.submit_twice(number, account, &purges, seconds, &mut host)
-                    }
-                }
+                self.submit(now, &purges, again_after_s, ticket, outbox)
+            }
+            IntakeCommand::SendRecords(pieces) => self.unsettled.sender.handle_pieces(pieces),
+            IntakeCommand::AnswerForRecords(answers) => {
+                answers.iter().for_each(|(to, answer)| self.intake.send_to_witness(now, *to, answer, outbox))
             }
             IntakeCommand::Synced { discarded, expiring } => {
                 self.intake.handle_synced(now, &discarded);
@@ -404,8 +443,16 @@ impl Machine for IntakeMachine {
         for note in self.bulk.take_notes() {
             self.intake.handle_note(now, note);
         }
+        self.intake.set_wall_clock(wall_ms());
         let (intake, mut host) = self.with_host(outbox);
         let deadline = intake.poll(now, &mut host);
+        if let Some(as_of) = self.confirmed.take() {
+            // No token is judged, and no request dated, before the clocks that came with the confirmation are known.
+            self.learn_clocks(now);
+            self.recorder.publish_clocks();
+            self.table.confirmation.raise(as_of);
+        }
+        let deadline = deadline.min(self.unsettled.poll(now, &mut self.intake, outbox));
         self.last_save = match self.last_save {
             // Any other state explains the refusals by itself, and a timeout must not still be shown after a split.
             _ if self.intake.state() != IntakeState::Accepting => LastSave::Fine,
@@ -425,6 +472,7 @@ impl Machine for IntakeMachine {
         self.allowance.follow(&self.intake);
         if now >= self.next_state_check {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
+            self.learn_clocks(now);
             *self.disk.spare.lock() = self.intake.spare_frames(now);
             let status = self.status(now);
             self.table
@@ -513,10 +561,11 @@ impl IntakeHost for IntakeIo<'_> {
             Err(Refusal::NoMajority) => *self.last_save = LastSave::JustRefused,
             Err(_) => {}
         }
-        if let Some((ticket, submitted)) = self.unsettled.remove(&ticket) {
-            outcome.iter().for_each(|&id| self.receipt_times.begin(id, submitted));
-            ticket.settle(outcome);
-        }
+        self.unsettled.settle(ticket, outcome);
+    }
+
+    fn hear_witness(&mut self, now: Time, message: &[u8]) {
+        self.unsettled.hear(now, message);
     }
 
     fn write_table(&mut self, batch: TableBatch) {
@@ -534,7 +583,7 @@ impl IntakeHost for IntakeIo<'_> {
     }
 
     fn confirm_table(&mut self, as_of: Time) {
-        self.table.confirmation.raise(as_of);
+        *self.confirmed = Some(as_of);
     }
 }
 

@@ -6,7 +6,7 @@
 
 use larkspur_publishers::{OperatorRole, OperatorToken, TokenHash};
 
-use crate::caller::has_expired;
+use crate::caller::require_unexpired;
 use crate::failure::ApiError;
 use crate::head::RequestHead;
 use crate::service::Service;
@@ -27,7 +27,7 @@ impl Service {
         }
         match self.publishers()?.operator(hash) {
             Some(_) if !self.desk.takes_operators_from(head) => Err(ApiError::Forbidden(NEEDS_TLS.into())),
-            Some(operator) if has_expired(&operator.token) => Err(ApiError::ExpiredToken),
+            Some(operator) if let Err(refusal) = require_unexpired(&operator.token) => Err(refusal),
             Some(operator) if operator.role < least => Err(ApiError::Forbidden(least.is_needed())),
             found => Ok(found.cloned()),
         }

@@ -4,7 +4,8 @@
 
 use std::hash::BuildHasher;
 
-use larkspur_history::{RecordedRequest, Recorder};
+use larkspur_history::witness::BatchGuard;
+use larkspur_history::{RecordedRequest, Recorder, Spot};
 use larkspur_protocol::{PurgeId, Refusal};
 use tokio::sync::{mpsc, oneshot};
 
@@ -14,25 +15,21 @@ const BATCH: usize = 256;
 type SaveOutcome = Result<PurgeId, Refusal>;
 type Settled = (SaveOutcome, Box<SaveWaiter>);
 
-/// One part of a request. Nearly every request has only one.
-pub struct Submission {
-    pub request: RecordedRequest,
-    pub is_last: bool,
-}
-
 struct SaveWaiter {
-    submission: Submission,
+    request: RecordedRequest,
+    /// Set once the request has its place in the stream.
+    spot: Option<Spot>,
+    batch: Option<BatchGuard>,
     reply: oneshot::Sender<(SaveOutcome, RecordedRequest)>,
 }
 
-impl Submission {
+impl SaveWaiter {
     /// What the history should say. A request that the protocol refuses may take effect, so it is there too.
-    fn record(&mut self, outcome: SaveOutcome, recorder: &Recorder) -> Option<(PurgeId, &RecordedRequest)> {
-        let Ok(id) = outcome else {
+    fn record(&mut self, outcome: SaveOutcome, recorder: &Recorder) -> (Spot, &RecordedRequest) {
+        if outcome.is_err() {
             self.request.keys = self.request.keys.unacknowledged();
-            return Some((recorder.id_for_refusal(), &self.request));
-        };
-        self.is_last.then_some((id, &self.request))
+        }
+        (self.spot.unwrap_or_else(|| recorder.spot(recorder.id_for_refusal())), &self.request)
     }
 }
 
@@ -50,13 +47,9 @@ impl SaveOutcomes {
             let mut batch = Vec::new();
             while receiver.recv_many(&mut batch, BATCH).await > 0 {
                 // The history is written here, because a request's handler is dropped if its client hangs up.
-                recorder.record(
-                    batch
-                        .iter_mut()
-                        .filter_map(|(outcome, waiter)| waiter.submission.record(*outcome, &recorder)),
-                );
+                recorder.record(batch.iter_mut().map(|(outcome, waiter)| waiter.record(*outcome, &recorder)));
                 for (outcome, waiter) in batch.drain(..) {
-                    _ = waiter.reply.send((outcome, waiter.submission.request));
+                    _ = waiter.reply.send((outcome, waiter.request));
                 }
             }
         };
@@ -66,17 +59,29 @@ impl SaveOutcomes {
     /// The request comes back with the outcome.
     pub fn ticket(
         &self,
-        submission: Submission,
+        request: RecordedRequest,
     ) -> (SaveTicket, oneshot::Receiver<(SaveOutcome, RecordedRequest)>) {
         let (reply, outcome) = oneshot::channel();
-        (SaveTicket(self.0.clone(), Box::new(SaveWaiter { submission, reply })), outcome)
+        (
+            SaveTicket(self.0.clone(), Box::new(SaveWaiter { request, spot: None, batch: None, reply })),
+            outcome,
+        )
     }
 }
 
 impl SaveTicket {
     /// The same for all of a publisher's requests.
     pub fn account(&self) -> u64 {
-        rustc_hash::FxBuildHasher.hash_one(&self.1.submission.request.publisher)
+        rustc_hash::FxBuildHasher.hash_one(&self.request().publisher)
+    }
+
+    pub fn request(&self) -> &RecordedRequest {
+        &self.1.request
+    }
+
+    /// `batch` takes its record to the witnesses, unless there is no other voter.
+    pub fn place(&mut self, spot: Spot, batch: Option<BatchGuard>) {
+        (self.1.spot, self.1.batch) = (Some(spot), batch);
     }
 
     pub fn settle(self, outcome: SaveOutcome) {

@@ -1,6 +1,6 @@
 //! The one path that every purge takes, whichever API it came through. [`Service::purge`] shows the steps.
 //!
-//! A purge's ID is issued only after a majority has saved it. Tokens are accepted only while the table of publishers is
+//! A purge's ID is issued only after a majority has saved it, and another intake its record. Tokens are accepted only while the table of publishers is
 //! known to be current, and are checked again just before the save.
 
 use std::ops::Deref;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use larkspur_history::{Api, BRIEF_KEY_BYTES, RecordedRequest, Understood};
 use larkspur_keys::{Fingerprinter, Host};
-use larkspur_protocol::{MAX_REQUEST_PURGES, PurgeId, Receipt, Refusal};
+use larkspur_protocol::{PurgeId, Receipt, Refusal};
 use larkspur_publishers::{Publishers, TokenHash};
 use larkspur_runtime::{Clock, Machine, Protocol};
 use larkspur_service::http::ConnectionBudget;
@@ -24,17 +24,17 @@ use tokio::time::{sleep, timeout};
 use crate::IntakeLimits;
 use crate::admission::{Admission, CallerShare, RateDecision};
 use crate::body::RequestBody;
-use crate::caller::{Caller, has_expired};
+use crate::caller::{Caller, require_unexpired};
 use crate::desk::OperatorDesk;
 use crate::disk::DiskFailure;
 use crate::failure::ApiError;
 use crate::head::RequestHead;
 use crate::history::History;
-use crate::id::IdKey;
+use crate::id::{IdHolder, IdKey};
 use crate::machine::{IntakeCommand, IntakeMachine};
 use crate::metrics::IntakeMetrics;
 use crate::order::{Manner, PurgeOrder, Purges};
-use crate::outcomes::{SaveOutcomes, Submission};
+use crate::outcomes::SaveOutcomes;
 use crate::publishers::{TableFreshness, wait_until};
 use crate::waiters::Waiters;
 
@@ -150,9 +150,7 @@ impl Service {
                            another with `larkspur token add` or POST /v1/publishers/ID/tokens, and revoke this one";
             return Err(ApiError::Other(http::StatusCode::UNAUTHORIZED, "unauthorized", message.into()));
         }
-        if has_expired(token) {
-            return Err(ApiError::ExpiredToken);
-        }
+        require_unexpired(token)?;
         Ok(Caller::new(&table, publisher, Some(token.clone()), head.peer))
     }
 
@@ -211,31 +209,22 @@ impl Service {
         &self,
         publisher: &Caller,
         api: Api,
-        Purges { fingerprints: mut purges, text, manner }: Purges,
+        Purges { fingerprints: purges, text, manner }: Purges,
         room: Option<CallerShare>,
         verdict: &RateDecision,
     ) -> Result<Acknowledged, ApiError> {
         let Manner { soft, again_after_s, .. } = manner;
-        let mut request = publisher.request(api, soft, text);
+        let request = publisher.request(api, soft, text);
         if let Some(seconds) = again_after_s {
             tokio::spawn(sleep(Duration::from_secs(seconds.into())).map(|()| drop(room)));
         }
-        // Readings and aliases can multiply a request. A stream is applied in order, so the last ID speaks for all parts.
-        while purges.len() > MAX_REQUEST_PURGES {
-            let part = purges.split_off(MAX_REQUEST_PURGES.max(purges.len() - MAX_REQUEST_PURGES));
-            let submission = Submission { request, is_last: false };
-            (_, request) = Box::pin(self.save(publisher, part, None, submission, verdict)).await?;
-        }
         let (id, request) = match purges.is_empty() {
             true => (PurgeId::default(), request),
-            false => {
-                self.save(publisher, purges, again_after_s, Submission { request, is_last: true }, verdict)
-                    .await?
-            }
+            false => self.save(publisher, purges, again_after_s, request, verdict).await?,
         };
         let key_bytes = if api == Api::Larkspur { BRIEF_KEY_BYTES } else { FEW_KEY_BYTES };
         let understood = request.keys.understood(soft, key_bytes);
-        let text = self.ids.issue(self.history.recorder.network(), &publisher.id, id);
+        let text = self.ids.issue(self.holder(publisher), id);
         Ok(Acknowledged { id, text, understood })
     }
 
@@ -244,7 +233,7 @@ impl Service {
         publisher: &Caller,
         purges: Vec<Purge>,
         again_after_s: Option<u16>,
-        submission: Submission,
+        request: RecordedRequest,
         verdict: &RateDecision,
     ) -> Result<(PurgeId, RecordedRequest), ApiError> {
         let pass = match &verdict.turnstile {
@@ -256,7 +245,7 @@ impl Service {
             return Err(ApiError::PublisherChanged);
         }
         let (count, began) = (purges.len(), self.clock.now());
-        let (ticket, settled) = self.outcomes.ticket(submission);
+        let (ticket, settled) = self.outcomes.ticket(request);
         self.protocol
             .try_send(IntakeCommand::Submit { purges, again_after_s, ticket })
             .map_err(|_| Refusal::Overloaded)?;
@@ -286,11 +275,18 @@ impl Service {
         Ok((order.purges(publisher, &table, keys).await?, verdict))
     }
 
+    fn holder<'a>(&self, publisher: &'a Caller) -> IdHolder<'a> {
+        IdHolder {
+            network: self.history.recorder.network(),
+            publisher: &publisher.id,
+            tenure: publisher.tenure,
+        }
+    }
+
     /// Checks that the ID was issued to this publisher. It is charged as one purge, since a receipt too takes a turn on
     /// the protocol thread.
     pub async fn look_up(&self, publisher: &Caller, text: &str) -> Result<PurgeId, ApiError> {
-        let network = self.history.recorder.network();
-        let id = self.ids.verify(network, &publisher.id, text).ok_or(ApiError::NO_SUCH_PURGE)?;
+        let id = self.ids.verify(self.holder(publisher), text).ok_or(ApiError::NO_SUCH_PURGE)?;
         self.admit_question(publisher).await.map(|()| id)
     }
 

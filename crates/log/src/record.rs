@@ -52,7 +52,7 @@ pub enum LogRecord<'a> {
     /// Follows each state. Releases up to 0.4.0 wrote none.
     Repeated(Box<Positions>),
     /// Follows each state, once there is [`Marks::unread`] or [`Marks::left_branches`].
-    Coverage(Vec<(u8, Span)>, Vec<(u8, u16, Position)>),
+    Coverage(Vec<(u8, Span)>, Vec<(u8, u64, Position)>),
     /// Follows each state, with [`Marks::has_lost_log`]. Releases up to 0.5.0 wrote none. Release 0.5.1 also listed the
     /// frames under a sweep, which is not read.
     Owed(Vec<(u8, Span)>, bool),

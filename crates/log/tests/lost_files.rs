@@ -250,7 +250,7 @@ fn the_mileages_last_as_long_as_the_checkpoint() {
 fn the_marks_of_repeats_are_read_back_at_their_largest() {
     let mut written = marks(1);
     written.repeated = [Position(u64::MAX); 3].into_iter().collect();
-    written.left_branches = vec![(2, u16::MAX, Position(u64::MAX)); 48];
+    written.left_branches = vec![(2, u64::MAX, Position(u64::MAX)); 32];
     written.unread = vec![(2, larkspur_protocol::Span::at(Position(u64::MAX))); 64];
     let (disk, batch) = (MemoryDisk::default(), Batch { frames: Vec::new(), marks: Some(written.clone()) });
     open(&disk, small()).0.commit(at(0), &batch).unwrap();

@@ -7,14 +7,14 @@ use std::collections::{BTreeSet, VecDeque};
 
 use larkspur_types::position::{PerIntake, Position, Positions};
 use larkspur_types::span::Span;
-use larkspur_wire::Fence;
+use larkspur_wire::{Branch, Fence};
 
 use crate::disk::Marks;
 use crate::memo::RequestId;
 
 /// Together they fit a record of the log.
 const MAX_UNREAD: usize = 64;
-const MAX_LEFT_BRANCHES: usize = 48;
+const MAX_LEFT_BRANCHES: usize = 32;
 const MAX_WITNESSED: usize = 100_000;
 
 /// The latest requests outside the [`Coverage`] whose repeats this process has seen done, or been told of.
@@ -42,7 +42,7 @@ pub(super) struct Coverage {
     /// See [`Marks::unread`].
     pub unread: Vec<(u8, Span)>,
     /// See [`Marks::left_branches`].
-    pub left_branches: Vec<(u8, u16, Position)>,
+    pub left_branches: Vec<(u8, u64, Position)>,
     fences: PerIntake<Fence>,
 }
 
@@ -53,7 +53,7 @@ impl Coverage {
     }
 
     pub fn includes(&self, RequestId { branch, memo }: RequestId) -> bool {
-        let is_present = |fence: &Fence| fence.branch.name as u16 == branch;
+        let is_present = |fence: &Fence| Branch::name_in_ids(fence.branch.name) == branch;
         let was_followed =
             |&(stream, name, through)| (stream, name) == (memo.stream, branch) && memo.position <= through;
         !memo.is_among(&self.unread)
@@ -77,7 +77,7 @@ impl Coverage {
                     false => (old.branch.name, synced[stream]),
                 };
                 has_forked |= !new.continues(old);
-                self.left_branches.push((stream as u8, name as u16, through));
+                self.left_branches.push((stream as u8, Branch::name_in_ids(name), through));
                 self.left_branches.drain(..self.left_branches.len().saturating_sub(MAX_LEFT_BRANCHES));
             }
         }

@@ -71,7 +71,7 @@ pub struct Marks {
     pub unread: Vec<(u8, Span)>,
     /// And but for those on other branches than the present ones, unless the log followed that branch so far.
     #[serde(skip)]
-    pub left_branches: Vec<(u8, u16, Position)>,
+    pub left_branches: Vec<(u8, u64, Position)>,
     /// The log has been empty, old or damaged, and the intake has not heard from every voter since.
     #[serde(skip)]
     pub has_lost_log: bool,

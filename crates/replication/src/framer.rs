@@ -17,7 +17,7 @@ use larkspur_frame::{Frame, MAX_FRAME_PURGES, Payload};
 use larkspur_streams::Stream;
 use larkspur_types::position::Position;
 use larkspur_types::{Purge, Time};
-use larkspur_wire::{ClockReading, Context};
+use larkspur_wire::{Branch, ClockReading, Context};
 
 use crate::request::{PurgeId, Refusal, SaveResult};
 
@@ -37,7 +37,7 @@ struct Unsaved {
 pub(super) struct Framer {
     stream: u8,
     opening: Position,
-    branch: u16,
+    branch: u64,
     key: MacKey,
     /// The hash of each frame from `saved` up to `next`. A later frame may follow any of them.
     links: VecDeque<Link>,
@@ -71,7 +71,7 @@ impl Framer {
         let mut framer = Self {
             stream,
             opening,
-            branch: own.fence.branch.name as u16,
+            branch: Branch::name_in_ids(own.fence.branch.name),
             key: own
                 .tag_key(epoch, cx.intake_keys().expect("an intake has the intake key").shared())
                 .into_owned(),

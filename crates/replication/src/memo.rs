@@ -1,4 +1,4 @@
-//! The memos in a frame. They are stored, in postcard, so only new variants may be added.
+//! The memos in a frame. They are stored, in postcard, so only new variants may be added, and integers widened.
 
 use std::ops::RangeInclusive;
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::request::PurgeId;
 
 /// So many fit a frame, beside its mark and the head of a [`Memo::Copied`].
-pub(super) const MAX_MEMO_PURGES: usize = MAX_FRAME_PURGES - 4;
+pub(super) const MAX_MEMO_PURGES: usize = MAX_FRAME_PURGES - 5;
 
 /// Each but a request states a fact, and so holds even if its frame is never saved.
 #[derive(Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub(super) enum Memo {
     Padding,
     /// A publisher wants these purges again, so long after this frame.
     Again {
-        branch: u16,
+        branch: u64,
         after_s: u16,
         purges: Vec<[u8; Purge::BYTES]>,
     },
@@ -32,7 +32,7 @@ pub(super) enum Memo {
     /// So much time has passed since this branch's requests up to this position of this stream, beyond what its other
     /// memos count.
     Waited {
-        branch: u16,
+        branch: u64,
         since: Position,
         seconds: u16,
     },
@@ -66,12 +66,12 @@ pub(super) struct MemoId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct RequestId {
     /// As in [`PurgeId`].
-    pub branch: u16,
+    pub branch: u64,
     pub memo: MemoId,
 }
 
 impl RequestId {
-    pub fn all_through(branch: u16, stream: u8, position: Position) -> RangeInclusive<Self> {
+    pub fn all_through(branch: u64, stream: u8, position: Position) -> RangeInclusive<Self> {
         let at = |position, index| Self { branch, memo: MemoId { stream, position, index } };
         at(Position(0), 0)..=at(position, u8::MAX)
     }
@@ -149,5 +149,30 @@ impl Memos {
             payload.resize(payload.len().next_multiple_of(Purge::BYTES), 0);
             payload
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_memo_with_an_earlier_releases_short_name_of_a_branch_still_parses() {
+        let stored =
+            postcard::to_extend(&(1u32, u16::MAX, 60u16, &[[7u8; Purge::BYTES]][..]), Vec::new()).unwrap();
+        let memo = postcard::from_bytes(&stored).unwrap();
+        assert!(
+            matches!(memo, Memo::Again { branch: 0xffff, after_s: 60, purges } if purges == [[7; Purge::BYTES]])
+        );
+    }
+
+    #[test]
+    fn the_longest_copy_of_a_request_fits_a_frame() {
+        let memo = MemoId { stream: u8::MAX, position: Position(u64::MAX), index: u8::MAX };
+        let (request, purges) =
+            (RequestId { branch: u64::MAX, memo }, vec![[7; Purge::BYTES]; MAX_MEMO_PURGES]);
+        let mut memos = Memos::default();
+        memos.push(&Memo::Copied { request, after_s: u16::MAX, purges });
+        assert!(memos.take().all(|payload| payload.len() <= MAX_FRAME_PURGES * Purge::BYTES));
     }
 }

@@ -91,7 +91,7 @@ pub struct Repeats {
     /// Since when it has had every memo that the others had saved, and what it had synced then.
     abreast: Option<(Time, Positions)>,
     /// When the stretch began that the next [`Memo::Waited`] counts, the last frame before that, and whose requests waited.
-    stretch: Option<(Time, Position, Vec<u16>)>,
+    stretch: Option<(Time, Position, Vec<u64>)>,
     /// When the stretch began that the next [`Memo::Watched`] counts, and the last requests that waited then.
     watch: Option<(Time, Vec<RequestId>)>,
 }
@@ -226,7 +226,7 @@ impl Repeats {
         }
     }
 
-    pub fn submit(&mut self, (number, account): (u64, u64), branch: u16, purges: &[Purge], after_s: u16) {
+    pub fn submit(&mut self, (number, account): (u64, u64), branch: u64, purges: &[Purge], after_s: u16) {
         let mut places = purges.chunks(MAX_MEMO_PURGES).enumerate().map(|(part, purges)| {
             if part > 0 {
                 self.unsealed.end_frame();

@@ -17,11 +17,13 @@ struct ReportTimer {
 pub(super) struct Reporter {
     own: u8,
     links: PerIntake<ReportTimer>,
+    /// As the host last gave it.
+    pub wall_ms: u64,
 }
 
 impl Reporter {
     pub fn new(own: u8, intakes: usize) -> Self {
-        Self { own, links: (0..intakes).map(|_| ReportTimer::default()).collect() }
+        Self { own, links: (0..intakes).map(|_| ReportTimer::default()).collect(), wall_ms: 0 }
     }
 
     pub fn widen(&mut self, intakes: usize) {

@@ -1,6 +1,7 @@
 //! What intakes tell each other, and what one shows of the rest.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_base::timing::{INTAKE_OVERDUE_AFTER, INTAKE_UNHEARD_AFTER};
 use larkspur_base::{Config, Member, Network};
@@ -73,6 +74,23 @@ impl Replication {
         }
     }
 
+    pub fn set_wall_clock(&mut self, wall_ms: u64) {
+        self.reporter.wall_ms = wall_ms;
+    }
+
+    /// Each other voter, and what its wall clock shows now, unless its last report may be over `longest_age` old.
+    pub fn wall_clocks(&self, now: Time, longest_age: Duration, config: &Config) -> Vec<(u8, Option<u64>)> {
+        let voters = config.roster.voters();
+        let shown = |index| {
+            let (report, heard) = self.quorum.latest(index)?;
+            let is_fresh = self.quorum.answers_within(now, report, longest_age);
+            is_fresh.then(|| report.wall_ms.saturating_add((now - *heard).as_millis() as u64))
+        };
+        let others =
+            config.roster.with_indexes().filter(|&(index, _)| index != self.index && voters.contains(index));
+        others.map(|(index, _)| (index, shown(index))).collect()
+    }
+
     /// Sends the reports that are due. The tuple has the [`Report`]'s fields of the same names, which receipts supply.
     pub fn send_reports(
         &mut self,
@@ -132,6 +150,7 @@ impl Replication {
                 roster: cx.roster().version,
                 is_stuck: self.quorum.is_stuck,
                 greeting: self.birth.greeting(now, index),
+                wall_ms: self.reporter.wall_ms,
             }));
             if self.is_overdue(now, index, routes) {
                 self.reporter.notice_overdue(now, index);

@@ -16,8 +16,8 @@ pub struct PurgeId {
     pub frames: u8,
     /// Where it starts in the first of them.
     pub index: u8,
-    /// Part of the name of its epoch's branch, since another branch may have the same place.
-    pub branch: u16,
+    /// The [name](larkspur_wire::Branch::name_in_ids) of its epoch's branch, since another branch may have the same place.
+    pub branch: u64,
 }
 
 impl PurgeId {

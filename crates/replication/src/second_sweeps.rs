@@ -23,7 +23,7 @@ pub(super) fn requests(sweep: &Frame) -> impl Iterator<Item = (RequestId, Repeat
     (0..).zip(WAITS_S).map(|(index, after_s)| {
         let place = MemoId { stream: sweep.stream, position: sweep.position, index };
         let purges = [Purge::SWEEP.to_bytes()].into();
-        let id = RequestId { branch: sweep.stamp_us as u16, memo: place };
+        let id = RequestId { branch: (sweep.stamp_us as u16).into(), memo: place };
         (id, RepeatRequest { purges, after_s, account: 0, place })
     })
 }

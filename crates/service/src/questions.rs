@@ -30,6 +30,11 @@ impl Questions {
         self.keys.borrow().node.credentials.clone()
     }
 
+    /// For other secrets between intakes, under the key that is now in force. An edge has none.
+    pub fn intake_cipher(&self) -> Option<Cipher> {
+        Some(Cipher::new(self.credentials().intake()?.shared()))
+    }
+
     /// Questions and answers for these intakes go through other cities too.
     pub fn set_detours(&self, detours: Vec<larkspur_protocol::Detour>) {
         self.calls.set_detours(detours);

@@ -170,6 +170,7 @@ fn report(recovered: bool, is_held: bool) -> Body {
         roster: 5,
         is_stuck: !recovered,
         greeting: is_held.then_some(NONCE),
+        wall_ms: 1_800_000_000_000,
         index: 1,
         receiver: 0,
         epoch: 4,
@@ -418,6 +419,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("chunk_neighbours", Body::CatchUp(catch_up::SwarmMessage::Neighbours(Box::new(neighbours)))),
         ("chunk_fetch", Body::CatchUp(catch_up::SwarmMessage::Fetch(Box::new(fetch)))),
         ("table_request", Body::TableRequest(Box::new(table_request))),
+        ("witness", Body::Witness),
         ("intake_leave", Body::IntakeLeave { incarnation: 7 }),
         (
             "roster",

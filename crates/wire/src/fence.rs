@@ -22,31 +22,34 @@ pub struct Fence {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Branch {
     pub since: u32,
-    pub name: u32,
+    pub name: u64,
     /// The name of the branch that it left. One that ends a fork has its own name here.
-    pub parent: u32,
+    pub parent: u64,
 }
 
 impl Branch {
-    /// The branch that this process begins by a skip to `since`. A purge's ID has only 16 bits of the name, so those
-    /// differ from each earlier name that it knows, under which forgotten epochs may have gone on.
+    /// The branch that this process begins by a skip to `since`.
     pub fn skip(self, since: u32, incarnation: u64) -> Self {
-        let is_new =
-            |name: &u32| [0, self.name, self.parent].iter().all(|&known| known as u16 != *name as u16);
-        let mut names = (0..).map(|draw| name(since, incarnation.wrapping_add(draw)));
-        Self { since, name: names.find(is_new).expect("the draws never end"), parent: self.name }
+        Self { since, name: name(since, incarnation), parent: self.name }
+    }
+
+    /// A branch's name as IDs and memos give it. Releases up to 0.5.1 drew 32 bits, and wrote 16 of them there.
+    pub fn name_in_ids(name: u64) -> u64 {
+        if name < LEAST_NAME { name & u64::from(u16::MAX) } else { name }
     }
 }
 
-fn name(since: u32, seed: u64) -> u32 {
+const LEAST_NAME: u64 = 1 << u32::BITS;
+
+fn name(since: u32, seed: u64) -> u64 {
     let hash = larkspur_credentials::digest(&[&since.to_le_bytes(), &seed.to_le_bytes()]);
-    u32::from_le_bytes(*hash.first_chunk().expect("a name is shorter than a hash"))
+    u64::from_le_bytes(*hash.first_chunk().expect("a name is shorter than a hash")).max(LEAST_NAME)
 }
 
 impl Fence {
     /// One name for the branches of all streams. Under one name, a position stands for one frame.
     pub fn branches(fences: &[Self]) -> u32 {
-        fences.iter().fold(0, |all, fence| all.wrapping_add(fence.branch.name))
+        fences.iter().fold(0, |all, fence| all.wrapping_add(fence.branch.name as u32))
     }
 
     /// Whether every position up to the `earlier` fence is sure to mean the same under this one.
@@ -61,7 +64,7 @@ impl Fence {
         if low.branch != high.branch && high.branch.since <= low.epoch {
             // Both may have used the same epochs, so neither goes on.
             let since = high.epoch.saturating_add(1).min(Position::LAST_EPOCH);
-            let name = name(since, (low.branch.name ^ high.branch.name).into());
+            let name = name(since, low.branch.name ^ high.branch.name);
             Self { epoch: since, claimant: None, branch: Branch { since, name, parent: name } }
         } else if low.epoch == high.epoch && low.claimant != high.claimant {
             // Neither claimant gets the epoch, so no order of merging can let each win a majority.
@@ -76,21 +79,19 @@ impl Fence {
 mod tests {
     use super::*;
 
-    fn short_names(parent: Branch) -> impl Iterator<Item = u16> {
-        (0..500_000).map(move |incarnation| parent.skip(20, incarnation).name as u16)
+    /// No process knows of another's skip.
+    #[test]
+    fn no_two_skips_from_one_branch_share_a_name_in_ids_or_have_an_earlier_releases() {
+        let name = |incarnation| Branch::name_in_ids(Branch::default().skip(20, incarnation).name);
+        let names = std::collections::BTreeSet::from_iter((0..500_000).map(name));
+        assert_eq!(names.len(), 500_000, "two branches give the same IDs");
+        assert!(names.first() > Some(&u16::MAX.into()));
     }
 
     #[test]
-    fn no_branch_shares_its_short_name_with_the_one_that_it_left() {
-        let parent = Branch::default().skip(10, 1);
-        assert!(short_names(parent).all(|name| name != 0 && name != parent.name as u16));
-    }
-
-    /// Neither process knows of the other's skip.
-    #[test]
-    #[should_panic(expected = "two branches give the same IDs")]
-    fn known_issue_two_skips_from_one_branch_can_share_a_short_name() {
-        let first = Branch::default().skip(20, 1 << 40).name as u16;
-        assert!(short_names(Branch::default()).all(|name| name != first), "two branches give the same IDs");
+    fn a_branch_that_an_earlier_release_stored_keeps_its_name_in_ids() {
+        let stored = postcard::to_extend(&(20u32, 0xabcd_1234u32, 0u32), Vec::new()).unwrap();
+        let branch: Branch = postcard::from_bytes(&stored).unwrap();
+        assert_eq!((branch.name, Branch::name_in_ids(branch.name)), (0xabcd_1234, 0x1234));
     }
 }

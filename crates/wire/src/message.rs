@@ -90,6 +90,8 @@ pub enum Body {
         mac: Mac,
     },
     Departures(Box<DepartureMessage>),
+    /// A piece of a batch of the history's records follows, encrypted, or the answer to such a batch.
+    Witness,
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -107,7 +109,7 @@ pub struct RepeatInquiry {
     pub position: Position,
     pub frames: u8,
     pub index: u8,
-    pub branch: u16,
+    pub branch: u64,
     /// On the branches with this name, the repeat lies within these positions.
     pub answer: Option<(u32, Positions)>,
 }
@@ -166,6 +168,8 @@ pub struct Report {
     pub is_stuck: bool,
     /// The receiver's last nonce, if it has just spoken from outside the sender's network.
     pub greeting: Option<Nonce>,
+    /// The sender's wall clock, in milliseconds since 1970. No rule of the protocol rests on it.
+    pub wall_ms: u64,
 }
 
 /// How far the sender's disk can be counted on.
@@ -227,7 +231,7 @@ impl Body {
         match self {
             Self::Report(_) | Self::Sightings(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
             Self::Blank(_) | Self::Origins(_) | Self::Bequest(_) | Self::RepeatInquiry(_) => true,
-            Self::Departures(_) => true,
+            Self::Departures(_) | Self::Witness => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
             Self::TableFetch(fetch) => fetch.name.has_secrets,

@@ -24,7 +24,7 @@ pub fn covers(own: Prefixes, theirs: Prefixes) -> bool {
 pub struct Frame {
     pub seat: usize,
     /// The name of its branch.
-    pub branch: u32,
+    pub branch: u64,
     pub after: Position,
     pub position: Position,
     /// If it is a sweep, the frames that were sealed before it.

@@ -18,7 +18,7 @@ pub fn credentials(node: usize, role: Role) -> Credentials {
 
 /// The keys of true frames' tags. Each branch has its own, and an intake writes its fence before it seals on one.
 #[derive(Default)]
-pub struct TagKeys(RwLock<BTreeMap<u32, MacKey>>);
+pub struct TagKeys(RwLock<BTreeMap<u64, MacKey>>);
 
 impl TagKeys {
     pub fn learn(&self, fences: &[Fence]) {

@@ -18,7 +18,7 @@ async fn run(options: HistoryOptions, epoch: u32) -> Recorder {
     tokio::time::sleep(Duration::from_millis(5)).await;
     let recorder = start(options);
     recorder.note_claim(claim(epoch));
-    recorder.record([(id(epoch.into()), &noise("p0", 32))]);
+    recorder.take([(id(epoch.into()), &noise("p0", 32))]);
     recorder
 }
 
@@ -51,7 +51,7 @@ async fn a_copy_accounts_for_a_runs_epochs_whenever_its_keeper_last_looked() {
                 }
                 owner.note_claim(claim(claims + 1));
             }
-            owner.record([(id(1), &noise("p0", 32))]);
+            owner.take([(id(1), &noise("p0", 32))]);
             owner.end().await.unwrap();
             for lane in BOTH {
                 copy_once(&owner, &keeper, lane).await;
@@ -105,7 +105,7 @@ async fn a_refused_request_lies_beyond_all_that_is_ever_done() {
         let folder = tempfile::tempdir().unwrap();
         let recorder = start(HistoryOptions { random, ..options(folder.path(), 0) });
         let (refused, request) = (recorder.id_for_refusal(), noise("p0", 32));
-        recorder.record([(id(1), &request), (refused, &request)]);
+        recorder.take([(id(1), &request), (refused, &request)]);
         let done = Position::new(1_000_000, 1 << 30);
         recorder.note_done(&[done], &[].into());
         let is_done =
@@ -170,7 +170,7 @@ async fn a_flipped_bit_is_neither_listed_nor_copied_and_is_mended_from_the_copy(
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (owner, keeper) = (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
     let story = request("p0", |keys| keys.push_tag(&Tag::parse("story-4711").unwrap()));
-    owner.record([(id(1), &story)]);
+    owner.take([(id(1), &story)]);
     copy(&owner, &keeper, &BOTH).await;
     let file = rusqlite::Connection::open(folders[0].path().join("history.sqlite")).unwrap();
     let mut data: Vec<u8> =
@@ -195,7 +195,7 @@ async fn a_flipped_bit_is_neither_listed_nor_copied_and_is_mended_from_the_copy(
 async fn a_purge_whose_time_of_being_done_was_evicted_does_not_get_a_later_one() {
     let folder = tempfile::tempdir().unwrap();
     let recorder = start(HistoryOptions { max_disk_bytes: 1 << 20, ..options(folder.path(), 0) });
-    recorder.record([(id(1), &noise("quiet", 32))]);
+    recorder.take([(id(1), &noise("quiet", 32))]);
     recorder.note_done(&[Position(1)], &[].into());
     let done_ms = async || recorder.find("quiet".into(), id(1), None).await.unwrap().unwrap().done_ms;
     let truth = done_ms().await.unwrap();

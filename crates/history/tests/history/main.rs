@@ -1,6 +1,7 @@
 //! Real recorders on real files, joined by hand as two intakes join them.
 
 mod accounting;
+mod witnesses;
 
 use std::fs;
 use std::path::Path;
@@ -30,6 +31,17 @@ fn options(folder: &Path, stream: u8) -> HistoryOptions {
 
 fn start(options: HistoryOptions) -> Recorder {
     Recorder::start(options).unwrap()
+}
+
+trait Take {
+    /// Records the requests as of now.
+    fn take<'a>(&self, requests: impl IntoIterator<Item = (PurgeId, &'a RecordedRequest)>);
+}
+
+impl Take for Recorder {
+    fn take<'a>(&self, requests: impl IntoIterator<Item = (PurgeId, &'a RecordedRequest)>) {
+        self.record(requests.into_iter().map(|(id, request)| (self.spot(id), request)));
+    }
 }
 
 fn id(position: u64) -> PurgeId {
@@ -106,7 +118,7 @@ async fn pages_list_each_purge_once_whether_it_is_in_a_tail_filed_bulk_or_copied
     let owner = start(HistoryOptions { max_disk_bytes: 8 << 20, ..options(folders[0].path(), 0) });
     let next = start(options(folders[1].path(), 1));
     for position in 1..=3_000 {
-        owner.record([(id(position), &noise(&format!("p{}", position % 7), 1_000))]);
+        owner.take([(id(position), &noise(&format!("p{}", position % 7), 1_000))]);
         if position % 1_000 == 500 {
             copy(&owner, &next, &[CopyLane::Quiet, CopyLane::Bulk]).await;
         }
@@ -126,12 +138,12 @@ async fn pages_list_each_purge_once_whether_it_is_in_a_tail_filed_bulk_or_copied
 async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let owner = start(HistoryOptions { max_disk_bytes: 4 << 20, ..options(folders[0].path(), 0) });
-    (1..=500).for_each(|position| owner.record([(id(position), &noise(&format!("p{}", position % 50), 64))]));
+    (1..=500).for_each(|position| owner.take([(id(position), &noise(&format!("p{}", position % 50), 64))]));
     for position in 501..=900 {
-        owner.record([(id(position), &noise("flood", 100_000))]);
+        owner.take([(id(position), &noise("flood", 100_000))]);
         owner.find("flood".into(), id(position), None).await.unwrap().unwrap();
     }
-    owner.record([(id(901), &noise("p1", 64))]);
+    owner.take([(id(901), &noise("p1", 64))]);
     let files = fs::read_dir(folders[0].path()).unwrap();
     let bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
     assert!(bytes < 10 << 20, "{bytes} bytes, with the write-ahead log, after 40 MB");
@@ -156,9 +168,9 @@ async fn a_flood_stays_within_the_cap_and_costs_only_its_own_history() {
 async fn a_cap_that_falls_gives_the_disk_back_and_spares_the_quiet() {
     let folder = tempfile::tempdir().unwrap();
     let first = start(options(folder.path(), 0));
-    first.record([(id(1), &noise("quiet", 32))]);
+    first.take([(id(1), &noise("quiet", 32))]);
     for position in 2..4_000 {
-        first.record([(id(position), &noise("flood", 2_500))]);
+        first.take([(id(position), &noise("flood", 2_500))]);
         first.find("flood".into(), id(position), None).await.unwrap();
     }
     first.end().await.unwrap();
@@ -185,7 +197,7 @@ async fn a_cap_that_falls_gives_the_disk_back_and_spares_the_quiet() {
 async fn a_clean_stop_leaves_no_doubt_and_a_damaged_file_is_refilled_from_the_copy() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (first, next) = (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
-    first.record([(id(1), &noise("p0", 32))]);
+    first.take([(id(1), &noise("p0", 32))]);
     first.end().await.unwrap();
     let second = start(options(folders[0].path(), 0));
     let outcome = search(&[&second, &next], &query(None)).await;
@@ -209,7 +221,7 @@ async fn records_that_cannot_be_written_are_owned_up_to() {
     let folder = parent.path().join("history");
     fs::write(&folder, "in the way").unwrap();
     let recorder = start(options(&folder, 0));
-    recorder.record([(id(1), &noise("p0", 32))]);
+    recorder.take([(id(1), &noise("p0", 32))]);
     assert!(matches!(search(&[&recorder], &query(None)).await.doubts[..], [Incompleteness::Silent { .. }]));
     fs::remove_file(&folder).unwrap();
     // A commit that was under way may yet fail.
@@ -228,7 +240,7 @@ async fn a_receipt_gets_the_same_brief_from_memory_and_from_the_file() {
     long.keys.push_everything();
     let short = noise("p0", 64);
     // Threads record out of order.
-    recorder.record([(id(2), &short), (id(1), &long)]);
+    recorder.take([(id(2), &short), (id(1), &long)]);
     let shown = |request: &RecordedRequest| request.keys.understood(false, BRIEF_KEY_BYTES);
     assert!(shown(&long).all && shown(&long).omitted > 0);
     for (position, request) in [(1, &long), (2, &short)] {
@@ -240,7 +252,7 @@ async fn a_receipt_gets_the_same_brief_from_memory_and_from_the_file() {
     }
 
     let filler = noise("flood", 1_900);
-    recorder.record((3..10_000).map(|position| (id(position), &filler)));
+    recorder.take((3..10_000).map(|position| (id(position), &filler)));
     assert_eq!(recorder.recent("p0", id(2)), None);
     assert_eq!(recorder.recent("flood", id(5_000)), Some(filler));
     assert_eq!(recorder.brief("p0".into(), id(2)).await.unwrap(), Some(short));
@@ -250,7 +262,7 @@ async fn a_receipt_gets_the_same_brief_from_memory_and_from_the_file() {
 async fn a_purge_is_dated_done_by_its_own_stream() {
     let folder = tempfile::tempdir().unwrap();
     let recorder = start(options(folder.path(), 0));
-    recorder.record([1, 2].map(id).into_iter().zip([&noise("p0", 32); 2]));
+    recorder.take([1, 2].map(id).into_iter().zip([&noise("p0", 32); 2]));
     recorder.note_done(&[Position(1), Position(9)], &[].into());
     for (position, is_done) in [(1, true), (2, false)] {
         let found = recorder.find("p0".into(), id(position), None).await.unwrap().unwrap();
@@ -264,7 +276,7 @@ async fn a_purge_is_not_dated_done_while_its_publishers_receipts_are_held() {
     let recorder = start(options(folder.path(), 0));
     let purges = [("p0", false), ("p0", true), ("p1", true), ("p0", true), ("p0", false)];
     for (position, (publisher, is_p0_held)) in (1..).zip(purges) {
-        recorder.record([(id(position), &noise(publisher, 32))]);
+        recorder.take([(id(position), &noise(publisher, 32))]);
         recorder.note_done(&[Position(position)], &is_p0_held.then(|| "p0".into()).into_iter().collect());
     }
     for (position, (publisher, is_p0_held)) in (1..).zip(purges) {
@@ -277,7 +289,7 @@ async fn a_purge_is_not_dated_done_while_its_publishers_receipts_are_held() {
 async fn a_file_that_is_begun_again_is_not_read_through_an_old_connection() {
     let folder = tempfile::tempdir().unwrap();
     let first = start(options(folder.path(), 0));
-    first.record([(id(1), &noise("p0", 32))]);
+    first.take([(id(1), &noise("p0", 32))]);
     first.end().await.unwrap();
     let recorder = start(options(folder.path(), 0));
     // Several at once leave idle connections behind.
@@ -289,7 +301,7 @@ async fn a_file_that_is_begun_again_is_not_read_through_an_old_connection() {
     file.execute("UPDATE rows SET data = x'ff000000ff' WHERE owner = 'p0'", []).unwrap();
     assert!(ask().await.is_err());
     assert!(ask().await.is_ok());
-    recorder.record([(id(2), &noise("p0", 32))]);
+    recorder.take([(id(2), &noise("p0", 32))]);
     assert_eq!(positions(&[&recorder], query(None)).await, [2]);
 }
 
@@ -301,7 +313,7 @@ async fn a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates() {
     let tenures = [0, 5, u64::MAX];
     for (position, tenure) in (1..).zip(tenures) {
         let keys = request("p0", KeyList::push_everything).keys.in_tenure(tenure);
-        recorder.record([(id(position), &RecordedRequest { keys, ..noise("p0", 0) })]);
+        recorder.take([(id(position), &RecordedRequest { keys, ..noise("p0", 0) })]);
     }
     for (first, tenure) in (1..).zip(tenures) {
         let query = Query { tenure, ..query(Some("p0")) };
@@ -319,7 +331,7 @@ async fn a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates() {
 async fn records_expire() {
     let folder = tempfile::tempdir().unwrap();
     let first = start(options(folder.path(), 0));
-    first.record([(id(1), &noise("p0", 32))]);
+    first.take([(id(1), &noise("p0", 32))]);
     first.end().await.unwrap();
     tokio::time::sleep(Duration::from_millis(1_100)).await;
     let second = start(HistoryOptions { retention: Duration::from_secs(1), ..options(folder.path(), 0) });
@@ -339,7 +351,7 @@ async fn a_url_finds_exactly_the_purges_whose_fingerprints_its_copy_carries() {
     let mut purged = Vec::new();
     let mut purge = |fingerprint, request| {
         purged.push(fingerprint);
-        recorder.record([(id(purged.len() as u64), &request)]);
+        recorder.take([(id(purged.len() as u64), &request)]);
     };
     for text in &urls {
         let url = Url::parse(text).unwrap();
@@ -408,7 +420,7 @@ async fn format_1_opens_whole() {
 async fn a_former_networks_rows_say_nothing_of_a_new_purge() {
     let folder = tempfile::tempdir().unwrap();
     let former = start(options(folder.path(), 0));
-    former.record([(id(1), &noise("p0", 32))]);
+    former.take([(id(1), &noise("p0", 32))]);
     former.note_done(&[Position(9)], &[].into());
     former.end().await.unwrap();
     // No network is born sooner.
@@ -416,7 +428,7 @@ async fn a_former_networks_rows_say_nothing_of_a_new_purge() {
     let (restored, request) = (start(options(folder.path(), 0)), noise("p0", 32));
     restored.set_network(NetworkId(7));
     assert_eq!(restored.brief("p0".into(), id(1)).await.unwrap(), None);
-    restored.record([(id(1), &request)]);
+    restored.take([(id(1), &request)]);
     let found = restored.find("p0".into(), id(1), None).await.unwrap().unwrap();
     assert_eq!(
         (found.record.spot.network, found.record.request, found.done_ms),
@@ -433,7 +445,7 @@ async fn each_network_has_its_own_purge_and_time_of_being_done_at_one_position()
     let requests = networks.map(|network| {
         let request = noise("p0", 32);
         recorder.set_network(network);
-        recorder.record([(id(2), &request)]);
+        recorder.take([(id(2), &request)]);
         recorder.note_done(&[Position(if network.is_named() { 1 } else { 9 })], &[].into());
         request
     });
@@ -455,7 +467,7 @@ async fn each_network_has_its_own_purge_and_time_of_being_done_at_one_position()
 async fn one_answer_copies_a_second_of_a_burst() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (owner, next) = (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
-    (1..=40).for_each(|position| owner.record([(id(position), &noise("p0", 40_000))]));
+    (1..=40).for_each(|position| owner.take([(id(position), &noise("p0", 40_000))]));
     owner.search(query(Some("nobody"))).await.unwrap();
     let (held, wanted) = (owner.holdings(), next.wanted(0, CopyLane::Bulk).await.unwrap());
     assert!(held.rows_beyond(&[], 0, CopyLane::Bulk) > 4);

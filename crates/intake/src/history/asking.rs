@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use larkspur_history::{FoundRecord, Incompleteness, MergedResults, Query, RecordedRequest, Recorder, Spot};
+use larkspur_history::{
+    FoundRecord, Incompleteness, MergedResults, PurgeRecord, Query, RecordedRequest, Recorder, Spot,
+};
 use larkspur_protocol::{NetworkId, PeerStatus, PurgeId, Standing};
 use larkspur_service::pool::FairPool;
 use larkspur_service::{BoundNode, LivePublishers};
@@ -79,7 +81,7 @@ impl History {
         &self,
         publisher: &str,
         id: PurgeId,
-        is_issued: impl Fn(NetworkId) -> bool,
+        is_issued: impl Fn(&PurgeRecord) -> bool,
     ) -> Result<Option<FoundRecord>, ApiError> {
         let is_issued = &is_issued;
         let ask = |address, patience| async move {
@@ -88,9 +90,9 @@ impl History {
                 let question =
                     PeerQuestion::Find { publisher: publisher.into(), id: Spot::new(0, id).within(before) };
                 let found: Option<FoundRecord> = self.peers.ask(address, &question, patience).await?;
-                match found.as_ref().map(|found| found.record.spot.network) {
-                    Some(network) if is_issued(network) => return Some(found),
-                    Some(network) if network.is_named() && network != before => before = network,
+                match found.as_ref().map(|found| (found.record.spot.network, &found.record)) {
+                    Some((_, record)) if is_issued(record) => return Some(found),
+                    Some((network, _)) if network.is_named() && network != before => before = network,
                     _ => return Some(None),
                 }
             }

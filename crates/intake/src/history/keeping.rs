@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use larkspur_history::witness::Series;
 use larkspur_history::{Claim, CopyLane, HistoryHoldings, Recorder, RowParcel};
 use larkspur_protocol::{IntakeState, MAX_INTAKES, PeerStatus, Roster, Standing};
 use larkspur_service::CancellationToken;
@@ -284,6 +285,18 @@ impl HistoryKeeper {
         }
     }
 
+    /// Whether another voter has all the rows of this intake's stream that are in `held`.
+    pub fn has_copy(&self, held: &HistoryHoldings) -> bool {
+        let (view, own) = (self.view.lock(), self.peers.own);
+        let mut others = candidates(&view.roster, own).filter_map(|index| view.holdings(index));
+        others.any(|theirs| LANES.iter().all(|&lane| held.rows_beyond(&[theirs], own, lane) == 0))
+    }
+
+    /// As each other intake last gave it in [`HistoryHoldings::released`].
+    pub fn releases(&self) -> Vec<(Series, u64)> {
+        self.view.lock().others.values().map(|other| other.holdings.released).collect()
+    }
+
     /// The first voter after this intake that it can reach, and that can write.
     fn stand_in(&self, view: &PeerHoldings) -> Option<u8> {
         let worked = |index| view.others.get(&index).map_or(self.started, |other| other.worked);
@@ -392,7 +405,7 @@ mod tests {
                 soft: false,
                 keys,
             };
-            source.record([(id, &request)]);
+            source.record([(source.spot(id), &request)]);
             // That has it written.
             source.find("p0".into(), id, None).await.unwrap();
             source.holdings()

@@ -1,9 +1,12 @@
 //! Turns a search into a query, and its outcome into a page.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
-use larkspur_history::{BRIEF_KEY_BYTES, FoundRecord, Incompleteness, MergedResults, Query, SearchSubject};
+use larkspur_history::{
+    BRIEF_KEY_BYTES, FoundRecord, Incompleteness, MergedResults, PurgeRecord, Query, SearchSubject,
+};
 use larkspur_keys::{Tag, Url};
 use larkspur_protocol::{Positions, Roster};
 
@@ -11,7 +14,7 @@ use super::asking::History;
 use super::messages::{ListedPurge, MAX_PAGE, PurgeListing, Search};
 use crate::caller::Caller;
 use crate::failure::{ApiError, quote};
-use crate::id::parse_id;
+use crate::id::{IdHolder, parse_id};
 use crate::meaning::{self, LiteralKind};
 
 const DEFAULT_PAGE: usize = 100;
@@ -116,31 +119,39 @@ impl History {
         text: &str,
     ) -> Result<PurgeListing, ApiError> {
         let id = parse_id(text).ok_or(ApiError::NO_SUCH_PURGE)?;
-        let is_issued = |network, publisher: &str| {
-            let verify = |holder: &str| self.ids.verify(network, holder, text).is_some();
-            verify(publisher) || id.frames == 0 && verify(&when_refused(publisher))
-        };
-        let network = self.recorder.network();
-        let publisher = publisher.or_else(|| {
-            let table = self.publishers.current();
-            table
+        // Releases up to 0.5.1 left the tenure out of every ID. The record shows whose the purge was.
+        let is_issued = |network, publisher: &str, tenure| {
+            [tenure, 0]
                 .iter()
-                .map(|one| &one.id)
-                .chain(table.former_ids())
-                .find(|id| is_issued(network, id))
-                .cloned()
+                .any(|&tenure| self.ids.verify(IdHolder { network, publisher, tenure }, text).is_some())
+        };
+        let is_listed = |network, publisher: &str, tenure| {
+            is_issued(network, publisher, tenure) || is_issued(network, &when_refused(publisher), tenure)
+        };
+        let (network, table) = (self.recorder.network(), Arc::clone(&self.publishers.current()));
+        let publisher = publisher.or_else(|| {
+            let mut known = table.iter().map(|one| &one.id).chain(table.former_ids());
+            known.find(|id| is_listed(network, id, table.tenure_began_ms(id))).cloned()
         });
         let publisher = publisher.ok_or(ApiError::NotFound(
-            "no known publisher was given that ID; if it is from before a restore or an upgrade, name its publisher",
+            "no known publisher was given that ID; if it is from before a restore, an upgrade or a reuse of its publisher's ID, name its publisher",
         ))?;
         // Only its record can show that an ID is from before a restore.
-        let found = self.find(&publisher, id, |network| is_issued(network, &publisher)).await?;
-        if found.is_none() && self.ids.verify(network, &publisher, text).is_none() {
+        let is_named =
+            |record: &PurgeRecord| is_listed(record.spot.network, &publisher, record.request.keys.tenure());
+        let found = self.find(&publisher, id, is_named).await?;
+        let holder = IdHolder { network, publisher: &publisher, tenure: table.tenure_began_ms(&publisher) };
+        if found.is_none() && self.ids.verify(holder, text).is_none() {
             return Err(ApiError::NO_SUCH_PURGE);
         }
         let mut found = found.ok_or(ApiError::NotFound(
             "that purge was saved, but its record has expired, was dropped or was lost",
         ))?;
+        // The record may be a witness's, which knows nothing of a refusal.
+        if is_issued(found.record.spot.network, &when_refused(&publisher), found.record.request.keys.tenure())
+        {
+            found.record.request.keys = found.record.request.keys.unacknowledged();
+        }
         if let Some(asker) = asker {
             found.record.request.keys = asker.shown(found.record.request.keys)?;
         }
@@ -182,11 +193,12 @@ impl History {
             let is_done = done.get(&(request.publisher.clone(), request.soft)).is_some_and(|done| {
                 if is_former { done.iter().any(|it| it.0 > 0) } else { id.is_within(done) }
             });
+            let holder =
+                if acknowledged { request.publisher.clone() } else { when_refused(&request.publisher) };
             ListedPurge {
-                id: match acknowledged {
-                    true => self.ids.issue(network, &request.publisher, id),
-                    false => self.ids.issue(network, &when_refused(&request.publisher), id),
-                },
+                id: self
+                    .ids
+                    .issue(IdHolder { network, publisher: &holder, tenure: request.keys.tenure() }, id),
                 at: timestamp(record.spot.at_ms),
                 acknowledged,
                 done: acknowledged && (done_ms.is_some() || is_done),

@@ -1,6 +1,6 @@
 //! The history of purges, and `larkspur explain`, as an intake answers them.
 //!
-//! `keeping` keeps the copies, and `asking` puts questions to the intakes. `listing` and `explain` turn a person's question into
+//! `witnessing` and `keeping` keep the copies, and `asking` puts questions to the intakes. `listing` and `explain` turn a person's question into
 //! those calls, and `diagnosis` words what the edges said.
 
 mod asking;
@@ -10,9 +10,11 @@ mod keeping;
 mod listing;
 pub mod messages;
 mod turns;
+mod witnessing;
 
 pub(crate) use asking::History;
 pub(crate) use listing::timestamp;
+pub(crate) use witnessing::{WitnessQueues, Witnessing};
 
 impl History {
     pub fn peers(&self) -> &crate::peers::OtherIntakes {

@@ -182,29 +182,74 @@ fn a_stop_waits_for_a_keeper_whose_disk_is_slow() {
 }
 
 #[test]
-#[should_panic(expected = "the record is lost")]
-fn known_issue_a_record_that_has_no_copy_yet_is_lost_with_its_disk() {
+fn a_record_that_its_keeper_has_yet_to_copy_outlives_its_disk() {
     let (status, text) = search_after_a_new_disk(Signal::KILL, true);
-    assert!(status == Some(1) && text.contains("chicago failed"), "the loss is not owned up to: {text}");
-    assert!(text.contains("tag farewell"), "the record is lost: {text}");
+    // A request that was never acknowledged may still be missing.
+    assert!(status == Some(1) && text.contains("chicago failed"), "the crash is not owned up to: {text}");
+    assert!(text.matches("tag farewell").count() == 1, "the record is lost: {text}");
 }
 
 #[test]
-fn a_run_that_could_not_open_its_history_is_owned_up_to_after_the_repair() {
+fn every_acknowledged_record_outlives_a_power_cut_that_costs_its_intake_the_disk() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let daemons = site.start_all();
+    let mut ids = site.take_bulk(2, &token, 3);
+    ids.extend((0..50).map(|number| site.take(2, &token, json!({"tags": [number.to_string()]}))));
+    daemons.iter().for_each(|daemon| send_signal(daemon.0.id(), Signal::KILL));
+    drop(daemons);
+    site.wipe(2);
+    let _daemons = NODES.map(|name| site.start(name));
+    let url = format!("http://{}:7402/v1/purges?since=1h", site.ip(0));
+    eventually("each is listed as acknowledged", || {
+        let listing = client().get(&url).bearer_auth(&token).send().and_then(|it| it.json::<Value>());
+        let purges = listing.ok().and_then(|it| it["purges"].as_array().cloned()).unwrap_or_default();
+        ids.iter().all(|id| purges.iter().any(|it| it["id"] == **id && it["acknowledged"] == true))
+    });
+    eventually("the last is found by its ID", || site.look_up(2, &token, &ids[ids.len() - 1]) == 200);
+}
+
+#[test]
+fn a_request_in_several_parts_has_a_record_though_its_sender_hangs_up() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let daemons = site.start_all();
+    let url = format!("http://{}:7402/v1/purges", site.ip(0));
+    // Each has four readings.
+    let urls = Vec::from_iter((0..10_000).map(|page| format!("news.example/{page}?a&b")));
+    let unsaved = || site.status(0)["intake"]["unsaved_purges"].as_u64().unwrap();
+    // An intake that has already noticed the pause takes nothing.
+    eventually("its sender hangs up while a part is being saved", || {
+        site.await_status(0, |status| status["ready"] == true);
+        daemons[1..3].iter().for_each(|it| send_signal(it.0.id(), Signal::STOP));
+        let request = client().post(&url).bearer_auth(&token).json(&json!({"urls": urls}));
+        let has_hung_up = request.timeout(Duration::from_millis(500)).send().is_err() && unsaved() > 0;
+        daemons[1..3].iter().for_each(|it| send_signal(it.0.id(), Signal::CONT));
+        has_hung_up
+    });
+    eventually("it is listed", || site.history("--since 1h").1.contains("news.example/0?"));
+}
+
+#[test]
+fn a_run_that_could_not_open_its_history_is_owned_up_to_and_its_witnesses_keep_its_records() {
     let site = Site::init();
     let token = site.add_publisher();
     let file = site.path().join("data/intake-tokyo/history/history.sqlite");
     fs::create_dir_all(&file).unwrap();
     let mut daemons = site.start_all();
     let id = site.take(1, &token, json!({"tags": ["unrecorded"]}));
-    assert_eq!(site.look_up(0, &token, &id), 503);
+    eventually("a witness has adopted it", || {
+        let status = site.look_up(0, &token, &id);
+        assert_ne!(status, 404);
+        status == 200
+    });
     drop(daemons.remove(1));
     fs::remove_dir(&file).unwrap();
     daemons.push(site.start(NODES[1]));
     site.await_refill(1);
     let (status, text) = site.history("--tag unrecorded");
     assert!(status == Some(1) && text.contains("what the one in tokyo took"), "{text}");
-    assert_eq!(site.look_up(0, &token, &id), 404);
+    assert_eq!(site.look_up(0, &token, &id), 200);
 }
 
 #[test]
@@ -470,4 +515,30 @@ fn explain_does_not_miss_an_edge_that_has_said_goodbye() {
         "the answer is whole",
         || matches!(explain(&machines), (Some(0), text) if text.contains(&second)),
     );
+}
+
+#[test]
+fn a_former_publishers_purge_has_no_receipt_even_with_no_record() {
+    let mut machines = Machines::start();
+    let id = machines.purge(0, &machines.tokens[1], "b.example")["id"].as_str().unwrap().to_owned();
+    machines.run(0, "publisher remove b");
+    machines.run(0, &format!("publisher add b --host b.example --origin {}", machines.origin));
+    let token = machines.run(0, "token add b");
+    machines.daemons[..3].fill_with(|| None);
+    for name in &NODES[..3] {
+        for suffix in ["", "-wal", "-shm"] {
+            let file =
+                machines.site.path().join(format!("{name}/data/{name}/history/history.sqlite{suffix}"));
+            assert!(!file.exists() || fs::remove_file(file).is_ok());
+        }
+        fs::remove_dir_all(machines.site.path().join(format!("{name}/data/{name}/history/spool"))).unwrap();
+    }
+    machines.restart(&[0, 1, 2]);
+    let (url, mut status) = (format!("http://{}:7402/v1/purges/{id}", machines.site.ip(0)), 503);
+    eventually("it answers", || {
+        status = client().get(&url).bearer_auth(&token).send().unwrap().status().as_u16();
+        status != 503
+    });
+    assert!(status != 200, "it gets a receipt");
+    assert_eq!(status, 404);
 }

@@ -4,7 +4,9 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use crate::common::eventually;
+use serde_json::{Value, json};
+
+use crate::common::{client, eventually};
 use crate::machines::Machines;
 use crate::site::{Daemon, NODES, Site};
 
@@ -118,4 +120,33 @@ fn one_wrong_wall_clock_neither_prolongs_a_token_nor_shortens_one() {
             [&brief, &lasting].map(|token| machines.site.purge(0, token)) == [401, 200]
         });
     }
+}
+
+/// With the third intake down, nothing outvotes the clock that is behind.
+#[test]
+fn an_intake_that_starts_on_a_clock_that_is_behind_takes_no_expired_token_and_misdates_no_purge() {
+    let mut machines = Machines::start();
+    let library = machines.site.build_library("operate/wrong_date.c", "SHIFT_S=-86400");
+    let brief = machines.run(0, "token add a --no-wait --expires-in-s 1");
+    // Tokyo's purge is copied to the intake that will restart, and shows it that its clock is behind.
+    machines.purge(1, &machines.tokens[0], "a.example");
+    eventually("the token has expired", || machines.site.purge(0, brief.trim()) == 401);
+    machines.daemons[1..3].fill_with(|| None);
+    let mut command = machines.site.command(&format!("intake --config {0}/{0}.toml", NODES[2]));
+    machines.daemons[2] = Some(Daemon(command.env("LD_PRELOAD", library).spawn().unwrap()));
+    let url = format!("http://{}:7402/v1/purges", machines.site.ip(2));
+    let purge = |token: &str| {
+        let reply = client().post(&url).bearer_auth(token).json(&json!({"tags": ["dated"]})).send();
+        reply.is_ok_and(|reply| reply.status() == 200)
+    };
+    eventually("a token with no expiry works", || {
+        assert!(!purge(brief.trim()), "an expired token works");
+        purge(&machines.tokens[0])
+    });
+    assert!(!purge(brief.trim()), "an expired token works");
+    let search = format!("http://{}:7402/v1/purges?tag=dated&since=1h", machines.site.ip(0));
+    eventually("the purge is dated today", || {
+        let listing = client().get(&search).bearer_auth(&machines.tokens[0]).send().unwrap();
+        listing.json::<Value>().unwrap()["purges"][0]["understood"]["tags"] == json!(["dated"])
+    });
 }

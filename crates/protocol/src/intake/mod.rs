@@ -21,6 +21,7 @@ mod roster;
 mod routes;
 mod table;
 mod tellings;
+mod witnesses;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -215,6 +216,7 @@ impl Intake {
             Body::RepeatInquiry(inquiry) => self.replication.hear_inquiry(from, *inquiry, &mut node.cx, host),
             Body::Blank(blank) => self.replication.hear_blank(now, from, blank),
             Body::FormerTable(former) => self.table.hear_claim(now, former, &node.table),
+            Body::Witness => host.hear_witness(now, tail),
             Body::TableOffer => self.table.hear_offer(now, tail),
             Body::Push | Body::Repair if self.replication.is_full() => {}
             body => node.handle_transfer(now, Message { from, body, tail }, host),

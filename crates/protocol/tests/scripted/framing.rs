@@ -278,3 +278,36 @@ fn an_intake_that_wakes_from_a_freeze_pushes_before_any_peer_has_answered() {
     net.run(ms(30));
     assert_eq!(net.status(edge).counters.purges_received, before + 1);
 }
+
+/// A witness holds a request's record from before it is saved, and must not list a lost purge as acknowledged.
+#[test]
+fn another_intake_tells_a_request_that_was_saved_from_one_that_was_lost_with_its_disk() {
+    let mut net = Net::new(3);
+    let place = |net: &mut Net| {
+        let ticket = net.submit(0, 1);
+        let placed = net.with_intake(0, |intake, _, _| Vec::from_iter(intake.take_placed()));
+        assert_eq!(Vec::from_iter(placed.iter().map(|it| it.0)), [ticket]);
+        net.run(ms(200));
+        (ticket, placed[0].1)
+    };
+    let is_saved = |net: &mut Net, id| {
+        net.with_intake(1, |intake, now, _| {
+            intake.saved_among(now, [(intake.network(), id)].into()).into_values().next()
+        })
+    };
+    let (ticket, saved) = place(&mut net);
+    assert_eq!(net.outcome(ticket), Some(Ok(saved)));
+    net.isolate(&[0]);
+    let (_, lost) = place(&mut net);
+    net.crash(0);
+    net.heal();
+    net.run(secs(2));
+    assert_eq!([saved, lost].map(|id| is_saved(&mut net, id)), [Some(true), None]);
+
+    net[0].host.disk = Disk::empty(3);
+    net.restart(0);
+    net.run_until(secs(10), |net| net.state(0) == IntakeState::Accepting);
+    net.acknowledged_purge(0);
+    net.run(ms(200));
+    assert_eq!([saved, lost].map(|id| is_saved(&mut net, id)), [Some(true), Some(false)]);
+}

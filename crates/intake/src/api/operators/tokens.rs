@@ -1,7 +1,7 @@
 //! `/v1/publishers/ID/tokens` and `/v1/operators`.
 
 use http::StatusCode;
-use larkspur_history::agreed_ms;
+use larkspur_history::{TOKENS_TOLERANCE_MS, agreed_ms, time_bounds_ms};
 use larkspur_publishers::{Operation, OperatorRole, OperatorToken, Token};
 use serde_json::json;
 
@@ -41,7 +41,13 @@ pub async fn add(
     }
     let wanted: NewToken = visit.json(body).await?;
     let role = wanted.role;
-    let (text, token) = wanted.make(agreed_ms()).map_err(|error| denied(&error))?;
+    // A majority's answers bring the other intakes' clocks.
+    visit.require_majority()?;
+    let [earliest_ms, latest_ms] = time_bounds_ms();
+    let (text, token) = wanted.make(earliest_ms).map_err(|error| denied(&error))?;
+    if token.expires_at_ms.is_some() && latest_ms - earliest_ms > 2 * TOKENS_TOLERANCE_MS {
+        return Err(ApiError::clocks_disagree());
+    }
     let operation = match (id, role) {
         (Some(id), None) => Operation::AddToken { id: id.into(), token: token.clone() },
         (None, Some(role)) => Operation::AddOperator(OperatorToken { token: token.clone(), role }),

@@ -43,29 +43,3 @@ fn known_issue_a_name_that_lacks_its_city_differs_from_the_one_that_readers_see(
     let name = request.send().unwrap().headers()["larkspur-edge"].to_str().unwrap().to_owned();
     assert!(listed().contains(&name), "the status has no such name as {name}");
 }
-
-#[test]
-#[should_panic(expected = "it gets a receipt")]
-fn known_issue_a_former_publishers_purge_with_no_record_has_a_receipt() {
-    let mut machines = Machines::start();
-    let id = machines.purge(0, &machines.tokens[1], "b.example")["id"].as_str().unwrap().to_owned();
-    machines.run(0, "publisher remove b");
-    machines.run(0, &format!("publisher add b --host b.example --origin {}", machines.origin));
-    let token = machines.run(0, "token add b");
-    machines.daemons[..EDGE].fill_with(|| None);
-    for name in &NODES[..EDGE] {
-        for suffix in ["", "-wal", "-shm"] {
-            let file =
-                machines.site.path().join(format!("{name}/data/{name}/history/history.sqlite{suffix}"));
-            assert!(!file.exists() || fs::remove_file(file).is_ok());
-        }
-    }
-    machines.restart(&[0, 1, 2]);
-    let (url, mut status) = (format!("http://{}:7402/v1/purges/{id}", machines.site.ip(0)), 503);
-    eventually("it answers", || {
-        status = client().get(&url).bearer_auth(&token).send().unwrap().status().as_u16();
-        status != 503
-    });
-    assert!(status != 200, "it gets a receipt");
-    assert_eq!(status, 404);
-}

@@ -1,0 +1,215 @@
+//! A record's way to a witness's disk, and from there into its history.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Instant;
+
+use larkspur_history::witness::{
+    Assembler, BatchName, Pieces, Series, Spool, SpooledBatch, WitnessMessage, WitnessSender,
+};
+use larkspur_types::Time;
+
+use super::*;
+
+const SERIES: Series = Series { stream: 0, process: 7, losses: 0 };
+const MS: Duration = Duration::from_millis(1);
+
+/// One sender and its peers, in simulated time.
+struct Links {
+    /// Of peers 1, 2 and so on. All seem to be in touch.
+    round_trips_ms: Vec<u32>,
+    silent: Vec<u8>,
+    loss: f32,
+    /// What the sender's link carries, behind a queue of 50 ms.
+    pieces_per_s: u32,
+}
+
+impl Links {
+    fn across_an_ocean() -> Self {
+        Self {
+            round_trips_ms: vec![150, 150, 160, 170],
+            silent: Vec::new(),
+            loss: 0.1,
+            pieces_per_s: 100_000,
+        }
+    }
+
+    /// Each millisecond of `seconds`, `offer` gives the sizes of the requests. Returns, by size, each one's wait in ms.
+    fn run(&self, seconds: u32, offer: impl Fn(u32) -> Vec<usize>) -> BTreeMap<usize, Vec<u32>> {
+        let (mut sender, mut rng, origin) =
+            (WitnessSender::new(SERIES.process), fastrand::Rng::with_seed(1), Instant::now());
+        let mut witnesses = Vec::from_iter((0..=self.round_trips_ms.len()).map(|_| Assembler::default()));
+        let (mut requests, mut offered, mut waits) =
+            (BTreeMap::new(), Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut under_way, mut link_free) = (BinaryHeap::<Reverse<(u32, u8, Vec<u8>)>>::new(), Time::ZERO);
+        let one_way_ms = |peer: u8| self.round_trips_ms[usize::from(peer) - 1] / 2;
+        for ms in 0..(seconds + 3) * 1000 {
+            let now = Time::ZERO + ms * MS;
+            while under_way.peek().is_some_and(|next| next.0.0 <= ms) {
+                let Reverse((_, to, bytes)) = under_way.pop().unwrap();
+                let (message, witness) =
+                    (WitnessMessage::decode(&bytes).unwrap(), &mut witnesses[usize::from(to)]);
+                sender.handle_answer(now, &message);
+                if let Some((name, data)) = witness.add(origin + ms * MS, &message) {
+                    assert!(lz4_flex::decompress_size_prepended(&data).is_ok());
+                    witness.answer(origin + ms * MS, name, true);
+                }
+                for (_, answer) in witness.take_answers(to).into_iter().filter(|_| rng.f32() >= self.loss) {
+                    under_way.push(Reverse((ms + one_way_ms(to), 0, answer)));
+                }
+            }
+            for bytes in if ms < seconds * 1000 { offer(ms) } else { Vec::new() } {
+                let request = requests.entry((bytes, ms % 2)).or_insert_with(|| noise("p0", bytes));
+                if sender.has_room_for(request) {
+                    sender.add(offered.len() as u64, Spot::default(), request);
+                    offered.push((bytes, ms));
+                }
+            }
+            for batch in sender.take_batches(now, SERIES, 1) {
+                sender.handle_pieces(Pieces::cut(batch.name, batch.compressed()));
+            }
+            if sender.due() <= now {
+                let in_touch = (1..).zip(self.round_trips_ms.iter().map(|&it| it * MS)).collect();
+                sender.poll(now, in_touch, |to, piece| {
+                    if link_free - now < 50 * MS {
+                        link_free = link_free.max(now) + Duration::from_secs(1) / self.pieces_per_s;
+                        let arrives = ms + (link_free - now).as_millis() as u32 + one_way_ms(to);
+                        let is_lost = self.silent.contains(&to) || rng.f32() < self.loss;
+                        under_way.extend((!is_lost).then(|| Reverse((arrives, to, piece.into()))));
+                    }
+                });
+            }
+            for (ticket, is_witnessed) in sender.take_outcomes() {
+                let (bytes, began) = offered[ticket as usize];
+                waits.entry(bytes).or_default().push(if is_witnessed { ms - began } else { u32::MAX });
+            }
+        }
+        assert_eq!(waits.values().map(Vec::len).sum::<usize>(), offered.len());
+        waits.values_mut().for_each(|waits| waits.sort_unstable());
+        waits
+    }
+}
+
+fn percentile(waits: &[u32], share: f64) -> u32 {
+    waits[(waits.len() as f64 * share) as usize]
+}
+
+#[test]
+fn at_a_tenth_lost_nearly_every_record_takes_one_round_trip_and_none_a_second() {
+    // The larger is 500,000 keys a second that do not compress.
+    for (bytes, requests) in [(64, 1), (4_000, 4)] {
+        let waits = &Links::across_an_ocean().run(5, |_| vec![bytes; requests])[&bytes];
+        assert!(
+            percentile(waits, 0.99) < 160 && waits[waits.len() - 1] < 1000,
+            "{bytes}: {:?}",
+            &waits[waits.len() - 60..]
+        );
+    }
+}
+
+#[test]
+fn one_silent_witness_delays_next_to_nothing_and_two_delay_nothing_for_a_second() {
+    let waits = |silent: &[u8]| {
+        Links { silent: silent.into(), ..Links::across_an_ocean() }.run(5, |_| vec![64])[&64].clone()
+    };
+    let (one, two) = (waits(&[1]), waits(&[1, 2]));
+    assert!(percentile(&one, 0.98) < 170 && one[one.len() - 1] < 1000);
+    assert!(percentile(&two, 0.5) < 180 && two[two.len() - 1] < 1000);
+}
+
+#[test]
+fn no_request_may_be_acknowledged_while_every_witness_is_silent() {
+    let waits = Links { silent: vec![1, 2, 3, 4], ..Links::across_an_ocean() }.run(1, |_| vec![64]);
+    assert_eq!(waits[&64], [u32::MAX; 1000]);
+}
+
+#[test]
+fn a_flood_of_large_records_on_a_thin_link_gets_through_and_delays_no_small_one_for_a_second() {
+    let links = Links { loss: 0.0, pieces_per_s: 2_000, ..Links::across_an_ocean() };
+    let offer = |ms: u32| {
+        [(10, 64), (20, 100_000)].into_iter().filter(|it| ms.is_multiple_of(it.0)).map(|it| it.1).collect()
+    };
+    let waits = links.run(20, offer);
+    let carried = waits[&100_000].iter().filter(|&&wait| wait < u32::MAX).count();
+    println!("small: p99 {} ms; {carried} of {} large", percentile(&waits[&64], 0.99), waits[&100_000].len());
+    assert!(percentile(&waits[&64], 0.99) < 1000);
+    // The link has room for about 160, beside the small ones.
+    assert!(carried > 80);
+}
+
+fn spooled(number: u64, request: &RecordedRequest) -> SpooledBatch {
+    let mut sender = WitnessSender::new(SERIES.process);
+    sender.add(0, Spot::new(larkspur_history::wall_ms(), id(number)), request);
+    let batch = sender.take_batches(Time::ZERO, SERIES, 1).remove(0);
+    SpooledBatch { name: BatchName { number, ..batch.name }, data: batch.compressed() }
+}
+
+/// Their positions. It takes them all for adopted.
+fn orphans(spool: &mut Spool, most_bytes: u64, has_ended: bool) -> Vec<u64> {
+    let taken = std::iter::from_fn(|| spool.take_orphans(0, most_bytes, |_, _| has_ended).unwrap());
+    taken.flat_map(|(_, orphans)| orphans).map(|it| it.spot.id().position.0).collect()
+}
+
+#[test]
+fn a_spool_gives_up_what_is_not_released_once_its_intake_has_failed_or_it_is_full() {
+    for (most_bytes, has_ended) in [(u64::MAX, true), (0, false)] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut spool = Spool::new(folder.path().join("spool"));
+        spool.append(&[1, 3, 2].map(|number| spooled(number, &noise("p0", 32)))).unwrap();
+        spool.release(SERIES, 1);
+        assert!(orphans(&mut spool, u64::MAX, false).is_empty());
+        assert_eq!(orphans(&mut spool, most_bytes, has_ended), [3, 2]);
+        assert_eq!(fs::read_dir(folder.path().join("spool")).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn a_spool_outlasts_a_restart_and_a_write_that_was_cut_short() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("spool");
+    Spool::new(path.clone()).append(&[1, 2].map(|number| spooled(number, &noise("p0", 32)))).unwrap();
+    let file = fs::File::options().write(true).open(path.join("0")).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+    let mut spool = Spool::new(path);
+    spool.append(&[spooled(3, &noise("p0", 32))]).unwrap();
+    assert_eq!(orphans(&mut spool, u64::MAX, true), [1, 3]);
+}
+
+#[test]
+fn a_batch_is_not_released_before_its_own_intake_has_recorded_all_of_it() {
+    let (mut sender, request) = (WitnessSender::new(SERIES.process), noise("p0", 32));
+    let mut guards = Vec::new();
+    for ms in [0, 10] {
+        guards.extend([0, 1].map(|ticket| sender.add(ticket, Spot::default(), &request)));
+        sender.take_batches(Time::ZERO + ms * MS, SERIES, 1);
+    }
+    for (place, through) in [(3, 0), (0, 0), (0, 1), (0, 2)] {
+        drop(guards.remove(place));
+        assert_eq!(sender.recorded_through(), through);
+    }
+}
+
+#[tokio::test]
+async fn an_adopted_record_is_found_and_copied_and_gives_way_to_its_intakes_own_refusal() {
+    let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let [witness, source, keeper] =
+        [0, 1, 2].map(|stream| start(options(folders[usize::from(stream)].path(), stream)));
+    let (id, request) = (PurgeId { stream: 1, ..id(5) }, noise("p0", 32));
+    let record = larkspur_history::PurgeRecord { spot: source.spot(id), request };
+    witness.adopt(&[&record, &record]).await.unwrap();
+    copy(&witness, &keeper, &[CopyLane::Bulk]).await;
+    for holder in [&witness, &keeper] {
+        assert_eq!(holder.find("p0".into(), id, None).await.unwrap().unwrap().record, record);
+        assert_eq!(positions(&[holder], query(Some("p0"))).await, [5]);
+    }
+
+    let refused = RecordedRequest { keys: record.request.keys.unacknowledged(), ..record.request.clone() };
+    source.record([(record.spot, &refused)]);
+    let is_refused = async |intakes: &[&Recorder]| {
+        let found = search(intakes, &query(Some("p0"))).await.found;
+        found.len() == 1 && !found[0].record.request.keys.is_acknowledged()
+    };
+    assert!(is_refused(&[&witness, &source]).await);
+    source.adopt(&[&record]).await.unwrap();
+    assert!(is_refused(&[&source]).await);
+}
