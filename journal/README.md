@@ -26,6 +26,7 @@ An entry's decision still stands unless the last column says otherwise.
 
 | Entry | Decision | Replaced |
 |---|---|---|
+| [hard-purges-stay-hard](hard-purges-stay-hard.md) | A sweep drops bodies, and no clock dates a frame of an ended epoch. | |
 | [leases-from-end-to-end](leases-from-end-to-end.md) | Each edge has its lease from an intake, and couriers only carry it. | **Partly**, by [leases-in-rounds](leases-in-rounds.md): how asks are carried. |
 | [leases-in-rounds](leases-in-rounds.md) | One feeder polls its city, and repeats only what was lost. | **Partly**, by [short-asks](short-asks.md): who polls, and what an ask holds. |
 | [short-asks](short-asks.md) | Ask for a lease in 15 bytes, and give each 48 edges their own couriers. | |

@@ -15,7 +15,7 @@ Lost data and false reports:
 - An upgrade from 0.4.0 with one of three intakes dead freezes the publishers, and so revocations.
 - In the promises' phase `lose_every_disk`, two purges that were in flight at the wipe got 404, which failed `right-reply`. The checker may be to blame.
 - A receipt stayed at `covers: first` for over 200 s, after one intake's disk was replaced and the other two lost power.
-- One run of a burst with jitter, on a busy machine, reported a purge that some server never applied.
+- One run of a burst with jitter, on a busy machine, reported a purge that some server never applied. [Three more](hard-purges-stay-hard.md#two-leads) did not.
 - In two scripted runs with unsigned chunks, a server with a long backlog stalled when it could reach only its own city.
 
 ## From reading
@@ -32,8 +32,8 @@ Lost data and false reports:
 - nginx does not check a reply that `proxy_next_upstream` discards. Without `proxy_cache`, it does not check a consumed reply against `larkspur_url`.
 - If a Traffic Server's very first `ts.fetch` follows the head of a compressed or shield-bypassed reply, that reply has had validators.
 - A former publisher's ID gets a receipt with no keys once the record has expired or is out of reach.
+- The model checker has no rule for shields' labels.
 - A scoped token gets 403 for a listed URL that has its host as a folder. Writing the dots as `%2E` avoids it.
-- The simulator's cache still gets 304s while unconfirmed, and the model checker has no rule for validators or shields' labels.
 
 ## Not tried by the testers of the fixes
 
@@ -52,7 +52,6 @@ Lost data and false reports:
 - With `compress.so` and aborted reads, Traffic Server stalls for over 30 s, and its descriptors climb.
 - Traffic Server drops a chunked page whose first reader gets 412. One that is named as a shield is still passed over.
 - A 416 at nginx loses a swept copy. nginx over-purges about 4% of queries that have their own key.
-- After a fork that lost a change of origin, a shield's child seemed to fetch from the former origin.
 - An upgrade of a 0.5.0 network that had lately been restored held receipts until `node give-up --unlisted`.
 - An intake that returns to a bare majority still waits for origin leases that have ended.
 - The faults of `wiped-after-split.toml` failed `no-over-purge` in 3 of 8 seeds, before lost disks came to sweep.

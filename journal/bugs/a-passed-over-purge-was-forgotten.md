@@ -15,3 +15,5 @@ Two twins went with it. Purges that were sealed again but never saved were not s
 **What is left.** A holder that stays away for longer than the logs reach never sees the sweep.
 
 **Tests.** `a_passed_over_purge_is_sent_again_whenever_its_holder_restarts`, and the rules `OrphansListedFirst` and `ListedUntilSaved` in the model.
+
+**Later.** Sweeps now drop bodies, so nothing is sent again, and the list and its tests are gone: [hard-purges-stay-hard](../hard-purges-stay-hard.md).

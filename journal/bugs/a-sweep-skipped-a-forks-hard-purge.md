@@ -22,3 +22,5 @@ The fix above was run against that case and does not help. The intakes would hav
 A sweep also stands in for a hard purge that only lost or missing intakes hold, and an unchanged `ETag` then keeps the old page. Sending no validator after a sweep [was tried](etag-defeats-a-missed-hard-purge.md), and cost every body.
 
 **Tests.** `no_sweep_stands_in_for_a_forks_purge_that_the_logs_hold` fails without the fix. `so_it_does_if_the_logs_no_longer_reach_back_to_the_streams_beginning` shows that bodies are kept. Both remainders have expected failures.
+
+**Later.** Sweeps now drop bodies, so the stream is no longer read again, and both remainders are closed: [hard-purges-stay-hard](../hard-purges-stay-hard.md).

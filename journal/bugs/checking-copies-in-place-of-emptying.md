@@ -65,3 +65,5 @@ None of these was built.
 | Draw a branch's name again if its short form is known | In a fork the other name is the very thing that was forgotten. A wider name changes the form of IDs |
 | Hold `done`, or issue old IDs, beside an intake of 0.4.0 or earlier | Those speak another wire version. The upgrade's steps stop them first |
 | Give a restored network a later identity when a stranded server shows one | Every log and ID is bound to the identity. Writing it into backups looks simpler, and is untried |
+
+**Later.** Sweeps now drop bodies, and a server that is ahead of the intakes empties its cache again: [hard-purges-stay-hard](../hard-purges-stay-hard.md).

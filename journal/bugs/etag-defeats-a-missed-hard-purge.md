@@ -12,4 +12,4 @@
 
 **Test.** `no_etag_saves_a_copy_that_may_have_missed_a_hard_purge` in `crates/proxy/tests/proxy/unconfirmed.rs`, and `test_a_publishers_own_bound_holds_whatever_befalls_the_agent` for the other caches.
 
-**Later.** The rule for sweeps cost every copy at a power cut with one intake missing, and was [taken back](checking-copies-in-place-of-emptying.md).
+**Later.** The rule for sweeps cost every copy at a power cut with one intake missing, and was [taken back](checking-copies-in-place-of-emptying.md), and then [brought back](../hard-purges-stay-hard.md).

@@ -140,20 +140,8 @@ fn an_intake_whose_disk_is_stuck_counts_as_missing() {
     let mut net = Net::new(3);
     net[2].host.disk.is_held = true;
     net.restart(0);
-    net.run(secs(11));
+    net.run(secs(7));
     net.acknowledged_purge(0);
-}
-
-#[test]
-fn an_intake_whose_disk_is_only_slow_is_waited_for() {
-    let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net[2].host.disk.is_held = true;
-    net.restart(0);
-    net.run(secs(8));
-    net[2].host.disk.is_held = false;
-    await_service(&mut net, &[0, 1, 2], edge);
-    assert_eq!(net[edge].host.sweeps(), 0);
 }
 
 #[test]
@@ -242,7 +230,7 @@ fn an_edge_that_was_away_gets_the_hard_purges_from_before_the_sweep() {
 }
 
 #[test]
-fn a_resumed_edge_keeps_its_copies_although_a_sweep_covers_the_epoch_of_its_bookmark() {
+fn a_resumed_edge_empties_its_cache_once_if_a_sweep_covers_the_epoch_of_its_bookmark() {
     let mut net = Net::new(3);
     let ([away], [other]) = (net.add_city("north"), net.add_city("south"));
     net.crash(2);
@@ -261,8 +249,8 @@ fn a_resumed_edge_keeps_its_copies_although_a_sweep_covers_the_epoch_of_its_book
     net.run(secs(5));
     net.resume(away, bookmark);
     await_service(&mut net, &[0, 2], away);
-    assert!(net[away].host.sweeps() > 0);
-    assert_eq!(net[away].host.last_resorts(), []);
+    net.run_while(secs(5), |net| net.is_serving(away));
+    assert_eq!(net[away].host.last_resorts(), [larkspur_protocol::Skip::UnknownBookmark]);
 }
 
 #[test]

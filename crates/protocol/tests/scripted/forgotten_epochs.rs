@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_gate::Gate;
-use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId};
+use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId, Skip};
 use larkspur_tier::{CopyTerms, FrameChain, HeldStream, Holdings, TierKeys};
 use larkspur_types::Fingerprint;
 
@@ -49,7 +49,8 @@ fn an_edge_from_forgotten_epochs_gets_the_later_purges() {
         net.heal();
         await_service(&mut net, &[0, 2], first);
         assert!(net.has_applied(first, purge));
-        assert_eq!(net[first].host.last_resorts(), []);
+        // No log has the frames of its landmark.
+        assert_eq!(net[first].host.last_resorts(), [Skip::UnknownBookmark]);
     }
 }
 

@@ -7,7 +7,7 @@
 //! - Nothing stands in for a change to the table. So only a *verified* intake votes on it, which is one that is sure to
 //!   hold every change that its index has ever voted for.
 
-use larkspur_base::timing::INTAKE_DOWN_AFTER;
+use larkspur_base::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER, MISSING_INTAKES_WAIT};
 use larkspur_types::Time;
 use larkspur_wire::Home;
 
@@ -66,12 +66,16 @@ impl Quorum {
         self.basis(self.answers()).is_some_and(|basis| basis.knows_every_epoch() || self.has_skipped)
     }
 
-    /// Whether a voter that is heard has yet to answer, because its path or its disk is slow.
+    /// Whether a voter that is heard has yet to answer, because its path or its disk is slow. A stuck disk ends no sync.
     pub(crate) fn awaits_live_peer(&self, now: Time) -> bool {
-        let unanswered = self.peers.iter().filter(|peer| peer.met.is_none() && peer.unmet.is_none());
-        let mut reports = unanswered.filter_map(|peer| peer.latest.as_ref());
-        reports.any(|(report, heard)| {
-            self.is_vote(report) && now - *heard < INTAKE_DOWN_AFTER && !report.is_stuck
+        let mut unanswered = self.peers.iter().filter(|peer| peer.met.is_none() && peer.unmet.is_none());
+        unanswered.any(|peer| {
+            let is_syncing = peer.last_synced.is_some_and(|at| now - at < MISSING_INTAKES_WAIT);
+            peer.latest.as_ref().is_some_and(|(report, heard)| {
+                self.is_vote(report)
+                    && now - *heard < INTAKE_DOWN_AFTER
+                    && (is_syncing || !self.answers_within(now, report, INTAKE_UNHEARD_AFTER))
+            })
         })
     }
 

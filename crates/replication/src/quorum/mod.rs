@@ -95,6 +95,8 @@ struct IntakePeer {
     latest: Option<(Report, Time)>,
     /// Since when its reports have come without a break, and have all echoed the same one of this intake's.
     same_echo_since: Time,
+    /// When a report last showed that its disk had ended another sync.
+    last_synced: Option<Time>,
     /// The newest answer whose frames this intake has synced too.
     met: Option<PeerAnswer>,
     /// An answer that waits for frames. Later ones do not displace it, or under load none would be met.
@@ -406,6 +408,9 @@ impl Quorum {
         };
         if peer.latest.as_ref().is_none_or(is_news) {
             peer.same_echo_since = now;
+        }
+        if peer.latest.as_ref().is_some_and(|(latest, _)| latest.mileage < report.mileage) {
+            peer.last_synced = Some(now);
         }
         peer.latest = Some((report.clone(), now));
         self.homes[index].hear(sender, report.recovered);

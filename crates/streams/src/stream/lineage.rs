@@ -20,14 +20,16 @@ impl Stream {
         for Junction { tip, own, is_covered } in self.proof.take_junctions() {
             let lineage = &mut self.lineage;
             let witness = lineage.witness.filter(|&(position, _)| position == tip.position).map(|it| it.1);
+            let kept = self.history.link(tip.position);
             match own.map(Witness::of).or(witness) {
                 Some(own) if own != Witness::of(tip.link) => lineage.has_forked = true,
-                // The history may have a liar's frame, so it can only bear the junction out.
-                None if self.history.link(tip.position) != Some(tip.link)
+                None if kept != Some(tip.link)
                     && !self.proof.has_lately_proven(tip)
                     && tip.position != self.proof.skipped() =>
                 {
                     lineage.is_in_doubt = !is_covered;
+                    // Intakes have then made two frames for one position, and the logs may give the other for good.
+                    lineage.has_forked |= is_covered && kept.is_some();
                     if is_covered {
                         lineage.unchecked =
                             Some(lineage.unchecked.map_or(tip.position, |it| it.min(tip.position)));

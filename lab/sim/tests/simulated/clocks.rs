@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use larkspur_scenario::{Args, Plan, Served};
+use larkspur_scenario::{Args, Plan};
 
 use crate::trial::{Run, Trial};
 
@@ -111,7 +111,7 @@ fn late_purges_survive_damaged_logs_and_intakes_whose_clocks_then_gain() {
 
 #[test]
 fn a_wall_clock_that_is_stepped_while_the_only_intake_is_down_costs_no_right_answer() {
-    let run = |step_ms: i32| {
+    for step_ms in [-3_600_000, 0, 3_600_000] {
         let run = small(30)
             .args(|args| args.intakes = vec!["washington".into()])
             .cut_off(2.0..29.0, &["eu"])
@@ -119,16 +119,8 @@ fn a_wall_clock_that_is_stepped_while_the_only_intake_is_down_costs_no_right_ans
             .fault("clock_step", 20.0..30.0, &format!("where = 'washington-intake', ms = {step_ms}"))
             .run();
         assert_never_misdated(&run);
-        run.outcome
-            .record
-            .reads
-            .iter()
-            .filter(|read| read.reply.is_some_and(|it| it.served == Served::Revalidated))
-            .count()
-    };
-    // A step back hides the outage, so earlier purges look later, and drop bodies that were only to be checked.
-    assert!(run(-3_600_000) < run(0));
-    run(3_600_000);
+        run.passes(&["no-over-purge"]);
+    }
 }
 
 #[test]
