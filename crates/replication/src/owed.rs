@@ -56,10 +56,6 @@ impl Replication {
         self.writer.add(frame);
     }
 
-    pub fn adopt_orphans(&mut self) -> Option<Read> {
-        None
-    }
-
     /// Whether this intake has been removed, and may hold a purge that the present intakes lack.
     pub fn owes_bequest(&self) -> bool {
         self.is_unlisted && !self.has_failed() && !self.bequests.is_over()

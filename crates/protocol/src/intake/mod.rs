@@ -481,7 +481,6 @@ impl Intake {
         self.replication.tick(now, &mut self.node.streams, self.table.rumoured(), &mut self.node.cx.rng);
         self.replication.announce(now, &mut self.node.cx.events);
         self.replication.pace_commits(now, &OverlayRoutes(&self.overlay));
-        self.replication.adopt_orphans().into_iter().for_each(|read| host.read(read));
         self.replication
             .tick_bequests(now, &mut self.node.cx, host)
             .into_iter()
