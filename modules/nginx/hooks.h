@@ -19,6 +19,8 @@ void ngx_larkspur_add_reply_filter(void);
 bool ngx_larkspur_answer(ngx_http_request_t *r);
 bool ngx_larkspur_divert_purge(ngx_http_request_t *r);
 
+/* purges.c: before a reply, which must not be written to a stream that a purge's sender has closed. */
+void ngx_larkspur_recall_hang_up(ngx_http_request_t *r);
 /* purges.c: a purge's subrequests, as by `mirror`, get none of its headers. */
 ngx_int_t ngx_larkspur_hide_token(ngx_http_request_t *r);
 /* purges.c: keeps a frozen intake from holding a purge for nginx's own minute. */

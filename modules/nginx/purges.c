@@ -15,9 +15,35 @@ static bool is_diverted(ngx_http_request_t *r) {
     return r->method == NGX_HTTP_UNKNOWN && server->purge_location.len && larkspur_is_purge(text(r->method_name));
 }
 
+static ngx_event_handler_pt handle_request_event;
+
+/*
+ * nginx ends a request whose client has gone, while it waits for an upstream, an auth_request or a limit_req. So it hears
+ * nothing of a purge's sender from the end of the request until the reply.
+ */
+static void ignore_hang_up(ngx_event_t *event) {
+    ngx_connection_t *c = event->data;
+    ngx_http_request_t *r = ((ngx_http_request_t *)c->data)->main;
+    if (c->close || r->header_sent || r->discard_body || (r->request_body && r->request_body->rest > 0)) {
+        handle_request_event(event);
+        return;
+    }
+    /* HTTP/2 marks the stream as failed, and nginx would then try no second intake. */
+    event->error |= c->error;
+    c->error = 0;
+    ngx_http_block_reading(r);
+}
+
+void ngx_larkspur_recall_hang_up(ngx_http_request_t *r) {
+    if (r->connection->read->handler == ignore_hang_up)
+        r->connection->error |= r->connection->read->error;
+}
+
 bool ngx_larkspur_divert_purge(ngx_http_request_t *r) {
     if (!is_diverted(r))
         return false;
+    handle_request_event = r->connection->read->handler;
+    r->connection->read->handler = ignore_hang_up;
     server_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_larkspur_module);
     /* As if it had had its one error page already. */
     r->error_page = 1;

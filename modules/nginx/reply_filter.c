@@ -57,6 +57,7 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
         return refusal;
     if (r != r->main)
         return next_header_filter(r);
+    ngx_larkspur_recall_hang_up(r);
     remove_foreign_lines(r);
     /* A Larkspur cache in front must keep no reply that lacks its tags, or that a copy may have had a part in. */
     bool is_marked = hide_tags(r) || (ngx_larkspur_visit(r) && ngx_larkspur_visit(r)->has_looked_up);

@@ -62,7 +62,11 @@ impl Proxy {
                 response
             })
         };
-        let limits = larkspur_service::http::HttpLimits { uploads_may_stall: true, ..Default::default() };
+        let limits = larkspur_service::http::HttpLimits {
+            uploads_may_stall: true,
+            outlives_client: |method| larkspur_keys::is_purge_method(method.as_str().as_bytes()),
+            ..Default::default()
+        };
         larkspur_service::http::serve(listener, tls, limits, readers, shutdown, handler).await;
     }
 

@@ -99,7 +99,7 @@ unsafe extern "C" fn come_first(_: Handle, event: c_int, handle: Handle) -> c_in
             exchange = Box::into_raw(Box::new(Exchange::new(&plugin().settings)));
             TSUserArgSet(handle, plugin().slot, exchange.cast());
         } else if hook == TS_HTTP_TXN_CLOSE_HOOK && !exchange.is_null() {
-            Box::from_raw(std::mem::take(&mut exchange)).judge_body(&transaction);
+            Box::from_raw(std::mem::take(&mut exchange)).close(&transaction);
             TSUserArgSet(handle, plugin().slot, null_mut());
         }
         resume(handle, exchange.as_mut().map_or(NextHook::Step, |it| it.come_first(&transaction, hook)))

@@ -4,6 +4,7 @@
 #![expect(clippy::missing_safety_doc, reason = "only Traffic Server calls these, as its headers say")]
 
 mod arriving;
+mod background;
 mod bypass;
 mod conditions;
 mod entry;

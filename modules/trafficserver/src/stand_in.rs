@@ -2,6 +2,7 @@
 
 use larkspur_policy::{Occasion, SharedGate, Visit, unkept};
 
+use crate::background::BackgroundRequest;
 use crate::fallback::FoundCopy;
 use crate::names::{READER, RequestNames};
 use crate::parts::NOBODY;
@@ -42,16 +43,8 @@ pub fn choose(
 }
 
 fn refresh(transaction: &Transaction, names: &RequestNames) -> Option<()> {
-    const LEFT_OUT: [&str; 6] =
-        ["host", "connection", "content-length", "transfer-encoding", "range", "upgrade"];
-    let lines = transaction
-        .request()?
-        .to_text(|name| !LEFT_OUT.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes())));
-    let (url, scheme) = (names.as_sent(), transaction.readers_scheme()?);
-    let first_line = [b"GET ", &scheme[..], b"://", url.host, url.target, b" HTTP/1.1\r\n"].concat();
     let reader = [READER.as_bytes(), b": ", &names.to_hand_on(NOBODY, false), b"\r\n"].concat();
-    transaction.ask_in_background(
-        &[&first_line[..], &reader, &lines, b"Host: ", url.host, b"\r\nConnection: close\r\n\r\n"].concat(),
-    );
+    BackgroundRequest::like(transaction, b"GET", &transaction.readers_scheme()?, names.as_sent(), &reader)?
+        .send();
     Some(())
 }

@@ -211,14 +211,9 @@ impl Transaction {
         }
     }
 
-    /// Has Traffic Server take this request too, as from the same reader, and discard the reply.
-    pub fn ask_in_background(&self, request: &[u8]) {
-        unsafe {
-            let (sender, length) = (TSHttpTxnClientAddrGet(self.0), request.len() as c_int);
-            if !sender.is_null() {
-                TSFetchUrl(request.as_ptr(), length, sender, null_mut(), NO_CALLBACK, FetchEvents::default());
-            }
-        }
+    /// Traffic Server keeps an address of either family in a union of this size.
+    pub fn senders_endpoint(&self) -> Option<libc::sockaddr_in6> {
+        unsafe { TSHttpTxnClientAddrGet(self.0).cast::<libc::sockaddr_in6>().as_ref().copied() }
     }
 
     /// The name in `action` must outlast the transaction.

@@ -23,7 +23,7 @@ const HARMLESS: &[&str] = &[
     "x-purge-reason", "x-purge-secret", "x-purge-source", "x-purge-token", "x-requested-with", "x-ua-device",
     "x-user-context-hash", "x-vc-purge-key",
     // Proxies and load balancers
-    "cdn-loop", "client-cert", "client-cert-chain", "client-ip", "forwarded", "larkspur-sender",
+    "cdn-loop", "client-cert", "client-cert-chain", "client-ip", "forwarded", "larkspur-sender", "scheme",
     "surrogate-capability", "true-client-ip", "x-client-ip", "x-cluster-client-ip", "x-forwarded-by",
     "x-forwarded-client-cert", "x-forwarded-for", "x-forwarded-host", "x-forwarded-method", "x-forwarded-path",
     "x-forwarded-port", "x-forwarded-prefix", "x-forwarded-proto", "x-forwarded-protocol", "x-forwarded-scheme",

@@ -33,6 +33,7 @@ pub fn limits(limits: &IntakeLimits) -> server::HttpLimits {
         max_head_bytes: MAX_HEAD_BYTES,
         head_timeout: limits.read_timeout(),
         idle_timeout: IDLE_TIMEOUT,
+        outlives_client: |method| !method.is_safe(),
         ..server::HttpLimits::default()
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hyper::Method;
+
 #[derive(Clone, Copy, Debug)]
 pub struct HttpLimits {
     /// A longer request line and headers get 431. At least 8 KiB.
@@ -16,6 +18,8 @@ pub struct HttpLimits {
     pub drain_timeout: Duration,
     /// Bodies may lie unread for long, so each HTTP/2 stream needs a window that it shares with no other.
     pub uploads_may_stall: bool,
+    /// Which requests are carried through after their HTTP/2 client has gone, as all are on HTTP/1.
+    pub outlives_client: fn(&Method) -> bool,
 }
 
 impl Default for HttpLimits {
@@ -28,6 +32,7 @@ impl Default for HttpLimits {
             stall_timeout: Duration::from_secs(60),
             drain_timeout: Duration::from_secs(5),
             uploads_may_stall: false,
+            outlives_client: |_| false,
         }
     }
 }

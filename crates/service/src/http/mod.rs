@@ -4,6 +4,7 @@ mod acknowledge;
 mod activity;
 mod capacity;
 mod exchange;
+mod hang_up;
 mod limits;
 mod session;
 mod stalls;

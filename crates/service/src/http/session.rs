@@ -4,6 +4,8 @@ use std::convert::Infallible;
 use std::error::Error;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -11,7 +13,7 @@ use futures_util::future::{Either, ready, select};
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderValue, RETRY_AFTER};
 use hyper::server::conn::{http1, http2};
-use hyper::service::service_fn;
+use hyper::service::{Service, service_fn};
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -19,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::activity::ConnectionActivity;
 use super::exchange::{HttpExchange, Paced, STREAM_WINDOW_BYTES};
+use super::hang_up::LateEnd;
 use super::stream::StreamEnd;
 
 const MAX_STREAMS: u32 = 100;
@@ -75,8 +78,19 @@ impl Session {
                 Ok(reply.map(|body| Paced((!omits_body).then_some((body, exchange)))))
             }))
         });
-        let (io, max_head_bytes) = (TokioIo::new(stream), self.activity.limits.max_head_bytes);
+        let max_head_bytes = self.activity.limits.max_head_bytes;
         if is_http2 {
+            let may_have_more = AtomicBool::new(true);
+            let service = service_fn(|request: Request<Incoming>| {
+                may_have_more.store(true, Relaxed);
+                // hyper drops the future of a stream that is reset. The task keeps the stream's charge for memory.
+                if (self.activity.limits.outlives_client)(request.method()) {
+                    Either::Left(tokio::spawn(service.call(request).map(|Ok(reply)| reply)))
+                } else {
+                    Either::Right(service.call(request).map(|Ok(reply)| Ok(reply)))
+                }
+            });
+            let io = TokioIo::new(LateEnd { stream, may_have_more: &may_have_more });
             let windows = if self.activity.limits.uploads_may_stall { MAX_STREAMS } else { 1 };
             let connection = http2::Builder::new(TokioExecutor::new())
                 .max_concurrent_streams(MAX_STREAMS)
@@ -87,7 +101,7 @@ impl Session {
             // Boxed, so that an HTTP/1 connection does not carry the room for it.
             Box::pin(self.drive(connection, |connection| connection.graceful_shutdown())).await
         } else {
-            let connection = http1_builder(max_head_bytes).serve_connection(io, service);
+            let connection = http1_builder(max_head_bytes).serve_connection(TokioIo::new(stream), service);
             self.drive(connection, |connection| connection.graceful_shutdown()).await
         }
     }

@@ -15,7 +15,8 @@ use crate::transaction::Transaction;
 impl Exchange {
     pub(super) fn deliver(&mut self, transaction: &Transaction) -> Option<NextHook> {
         let (gate, mut reply) = (&self.settings.gate, transaction.reply()?);
-        if transaction.is_internal() && self.names.publishers_host().is_some() {
+        self.unanswered = None;
+        if transaction.is_internal() && !self.is_for_intake && self.names.publishers_host().is_some() {
             parts::note(gate, self.part_of);
         }
         self.stand_in.take().into_iter().for_each(unkept::note_failure);

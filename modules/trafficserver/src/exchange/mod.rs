@@ -16,6 +16,7 @@ use std::sync::Arc;
 use larkspur_policy::{self as policy, Served, Visit};
 
 use self::body::ChunkedBody;
+use crate::background::BackgroundRequest;
 use crate::fallback::FoundCopy;
 use crate::fetch::{DEMAND, OriginFetch};
 use crate::head::MessageHead;
@@ -59,6 +60,8 @@ pub struct Exchange {
     was_looked_up: bool,
     own_status: Option<u16>,
     is_for_intake: bool,
+    /// A copy of that purge, until it is answered. Traffic Server ends a transaction whose sender hangs up.
+    unanswered: Option<Box<BackgroundRequest>>,
     fetch: Option<Box<OriginFetch>>,
     body: Option<Box<ChunkedBody>>,
     /// Whether a transform's output must stay out of the cache.
@@ -105,6 +108,7 @@ impl Exchange {
             was_looked_up: false,
             own_status: None,
             is_for_intake: false,
+            unanswered: None,
             fetch: None,
             body: None,
             withholds_output: false,
@@ -147,6 +151,11 @@ impl Exchange {
         next.unwrap_or(NextHook::Step)
     }
 
+    pub fn close(&mut self, transaction: &Transaction) {
+        self.judge_body(transaction);
+        self.unanswered.iter().for_each(|purge| purge.send());
+    }
+
     pub fn come_once_sent(&self, transaction: &Transaction) {
         self.route.iter().for_each(|route| route.await_rest_of_reply(transaction));
     }
@@ -173,6 +182,13 @@ impl Exchange {
         if intakes.is_empty() || !policy::is_purge_method(method) {
             let changes_lookup = self.relay.is_some() || request.get("Surrogate-Capability").is_some();
             return changes_lookup.then_some(NextHook::ComeLast(TS_HTTP_POST_REMAP_HOOK));
+        }
+        // Without its body, a request that an intake would refuse could purge more than it meant.
+        let has_body = request.get("Transfer-Encoding").is_some()
+            || request.get("Content-Length").is_some_and(|length| length != b"0");
+        if !is_internal && !has_body {
+            let url = self.names.as_sent();
+            self.unanswered = BackgroundRequest::like(transaction, method, b"http", url, b"").map(Box::new);
         }
         let address = transaction.sender().map(|address| address.to_string()).unwrap_or_default();
         request.set("Larkspur-Sender", policy::sender(gate, self.names.as_sent().host, address.as_bytes()));

@@ -1,0 +1,188 @@
+"""A purge that has arrived whole takes effect, although its sender does not wait for the reply."""
+
+import contextlib
+import itertools
+import json
+import socket
+import ssl
+import struct
+import threading
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
+
+import sites
+import traffic_server
+from nginx_case import lines_in_manual
+from rig import PATIENCE_S, eventually, free_port, port_of, send
+from traffic_server import PLUGIN, Config
+from traffic_server_case import PLAIN, Case
+
+DATA, HEADERS, RST_STREAM, SETTINGS = 0, 1, 3, 4
+END_STREAM, ACK, END_HEADERS, CANCEL = 1, 1, 4, 8
+
+
+def frame(kind: int, flags: int, stream: int, payload: bytes = b"") -> bytes:
+    return len(payload).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + payload
+
+
+def http2(method: str, path: str, token: str, scheme: str, body: bytes) -> bytes:
+    lines = {":method": method, ":scheme": scheme, ":authority": "p0.example", ":path": path}
+    lines["authorization"] = f"Bearer {token}"
+    # HPACK's literals, each of under 127 bytes.
+    head = b"".join(b"\0%c%b%c%b" % (len(a), a.encode(), len(b), b.encode()) for a, b in lines.items())
+    if body:
+        return frame(HEADERS, END_HEADERS, 1, head) + frame(DATA, END_STREAM, 1, body)
+    return frame(HEADERS, END_HEADERS | END_STREAM, 1, head)
+
+
+@dataclass
+class Door:
+    port: int
+    protocol: str = "http/1.1"
+    is_tls: bool = False
+    # The purge is a POST to an intake's own API.
+    is_api: bool = False
+    # A cache gives up a connection whose handshake it cannot finish, before any module hears of a request.
+    needs_handshake: bool = True
+
+    def send(self, path: str, token: str) -> socket.socket:
+        sender = socket.create_connection(("127.0.0.1", self.port), PATIENCE_S)
+        sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self.is_tls:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+            # In this version the server has the handshake's last word.
+            context.maximum_version = ssl.TLSVersion.TLSv1_2
+            context.set_alpn_protocols([self.protocol])
+            sender = context.wrap_socket(sender)
+        method, body = "PURGE", b""
+        if self.is_api:
+            method, path, body = "POST", "/v1/purges", json.dumps({"urls": [f"p0.example{path}"]}).encode()
+        if self.protocol == "h2":
+            sender.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0))
+            heard = b""
+            while self.needs_handshake and frame(SETTINGS, ACK, 0) not in heard:
+                heard += sender.recv(4096)
+            sender.sendall(http2(method, path, token, "https" if self.is_tls else "http", body))
+        else:
+            lines = f"Host: p0.example\r\nAuthorization: Bearer {token}"
+            lines += f"\r\nContent-Length: {len(body)}" * bool(body)
+            sender.sendall(f"{method} {path} HTTP/1.1\r\n{lines}\r\n\r\n".encode() + body)
+        return sender
+
+    def endings(self) -> list[str]:
+        return ["close", "reset"] + ["cancel"] * (self.protocol == "h2")
+
+
+def hang_up(sender: socket.socket, ending: str) -> None:
+    if ending == "reset":
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    if ending == "cancel":
+        sender.sendall(frame(RST_STREAM, 0, 1, CANCEL.to_bytes(4)))
+    sender.close()
+
+
+class Refusal(BaseHTTPRequestHandler):
+    server: "Refuser"
+
+    def do_PURGE(self) -> None:
+        self.server.asked.setdefault(urlsplit(self.path).path, threading.Event()).wait(PATIENCE_S)
+        with contextlib.suppress(ConnectionError):
+            self.send_error(503)
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+class Refuser(ThreadingHTTPServer):
+    """An intake that holds each purge until its event is set."""
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), Refusal)
+        self.asked: dict[str, threading.Event] = {}
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
+class HangUps(Case):
+    numbers = itertools.count()
+
+    def await_saved(self, paths: list[str]) -> None:
+        def is_saved(path: str) -> bool:
+            token = {"Authorization": f"Bearer {self.cluster.tokens['p0']}"}
+            reply = send(self.cluster.intake_port, "GET", f"/v1/purges?url=p0.example{path}", token)
+            return reply.status == 200 and bool(json.loads(reply.body)["purges"])
+
+        for path in paths:
+            eventually(f"{path} is purged", is_saved, path)
+
+    def assert_none_is_lost(self, *doors: Door, first: Refuser | None = None) -> None:
+        """With `first`, the sender goes once that intake has been asked, and before it refuses."""
+        for door, ending in ((it, ending) for it in doors for ending in it.endings()):
+            with self.subTest(door, ending=ending):
+                paths = [f"/hung-up/{next(self.numbers)}" for _ in range(1 if first else 10)]
+                for path in paths:
+                    sender = door.send(path, self.cluster.tokens["p0"])
+                    if first:
+                        eventually("it is asked", first.asked.__contains__, path)
+                    hang_up(sender, ending)
+                    if first:
+                        # The cache has had its turn to notice by the time it answers another request.
+                        send(doors[0].port, "GET", "/readyz", {"Host": "balancer"})
+                        first.asked[path].set()
+                self.await_saved(paths)
+
+    def nginx(self, *intakes: int, setting: str = "", http: str = "") -> list[Door]:
+        lines = lines_in_manual("nginx.md", "larkspur_purge_location").split("server {")[1].rstrip()[:-1]
+        servers = " backup;".join(f"server 127.0.0.1:{port} max_fails=0" for port in reversed(intakes))
+        lines += f"listen 127.0.0.1:{(port := free_port())} http2; {setting}"
+        upstream = f"upstream intakes {{ {servers}; }} {http}"
+        site = self.enterContext(sites.nginx(sites.beside(self.cluster), lines, upstream))
+        return [Door(site.port), Door(port, "h2")]
+
+    def varnish(self, *intakes: int) -> list[Door]:
+        vcl = "".join(
+            f'backend at{it} {{ .host = "127.0.0.1:{it}"; }} sub vcl_init {{ larkspur.add_intake(at{it}); }}'
+            for it in intakes
+        )
+        site = self.enterContext(sites.varnish(sites.beside(self.cluster), vcl, "-p", "feature=+http2"))
+        return [Door(site.port), Door(site.port, "h2")]
+
+    def trafficserver(self, *intakes: int) -> list[Door]:
+        site, port = sites.beside(self.cluster).new_site(), free_port()
+        options = "".join(f" --intake http://127.0.0.1:{intake}" for intake in intakes)
+        files = {"plugin.config": f"{PLUGIN} --gate {self.cluster.gate}{options}"}
+        remap = PLAIN.replace("ORIGIN", f"http://127.0.0.1:{self.cluster.origin_port}")
+        Config(remap, files=files).write(site.folder, self.cluster.gate, site.port, port)
+        self.enterContext(site.running(*traffic_server.command(site.folder)))
+        return [Door(site.port), Door(port, is_tls=True), Door(port, "h2", is_tls=True)]
+
+    def assert_cache_loses_none(self, name: str) -> None:
+        start, intake = getattr(self, name), self.cluster.intake_port
+        self.assert_none_is_lost(*start(intake))
+        first = self.enterContext(Refuser())
+        self.addCleanup(first.shutdown)
+        self.assert_none_is_lost(*start(first.server_port, intake), first=first)
+
+    def test_at_nginx(self) -> None:
+        self.assert_cache_loses_none("nginx")
+
+    def test_at_an_nginx_that_delays_requests(self) -> None:
+        zone = "limit_req_zone $host zone=all:1m rate=50r/s;"
+        doors = self.nginx(self.cluster.intake_port, setting="limit_req zone=all burst=99;", http=zone)
+        self.assert_none_is_lost(*doors)
+
+    def test_at_varnish(self) -> None:
+        self.assert_cache_loses_none("varnish")
+
+    def test_at_traffic_server(self) -> None:
+        self.assert_cache_loses_none("trafficserver")
+
+    def test_at_the_built_in_edge(self) -> None:
+        port = next(port_of(edge) for edge in self.cluster.edges if not edge.get("cache"))
+        self.assert_none_is_lost(Door(port), Door(port, "h2", needs_handshake=False))
+
+    def test_at_an_intake(self) -> None:
+        ways = itertools.product(["http/1.1", "h2"], [False, True])
+        port = self.cluster.intake_port
+        self.assert_none_is_lost(*(Door(port, it, is_api=api, needs_handshake=False) for it, api in ways))
