@@ -3,7 +3,6 @@
 #include "headers.h"
 #include "no_cache.h"
 #include "shield.h"
-#include "stacked.h"
 
 #define TROUBLE_LOG_INTERVAL_S 10
 
@@ -79,11 +78,6 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     if (!fetch || at_end(r->pool, end_fetch, reader) != NGX_OK)
         return NGX_ERROR;
     reader->fetch = fetch;
-    /* The lookup has begun the visit. */
-    visit_t *visit = ngx_larkspur_visit(r);
-    fetch->upstream = r->upstream;
-    fetch->earlier = visit->fetches;
-    visit->fetches = fetch;
     fetch->refill = larkspur_refill_begin(gate_of(r), &reader->request);
     larkspur_name_page(fetch->refill, text((ngx_str_t){sizeof r->cache->main, r->cache->main}));
     fetch->is_for_cache = r->upstream->cacheable;
@@ -176,7 +170,6 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
     fetch_t *fetch = reader->fetch;
     if (!ngx_larkspur_accept_reply(r, reader))
         return NGX_HTTP_UPSTREAM_INVALID_HEADER;
-    fetch->escapes_purges = ngx_larkspur_escapes_purges(r, reader);
     fetch->fate = larkspur_refill_fate(fetch->refill, u->headers_in.status_n, fetch->sent);
     fetch->may_store = true;
     if (fetch->fate == LARKSPUR_FATE_RENEWED)
@@ -202,7 +195,6 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
 
 void ngx_larkspur_forget_reply(reader_t *reader) {
     take_lifetime(reader->cache);
-    reader->fetch->escapes_purges = false;
     if (!reader->fetch->renewal)
         reader->fetch->stamp = (larkspur_text){0};
 }

@@ -37,7 +37,7 @@ typedef struct {
 typedef struct {
     struct trail *trails;
     struct block *blocks, *last_block;
-    const struct fetch *fetches;
+    struct escape *escapes;
     /* The subrequest for a download's latest slice, and the slice module's context for it. */
     const ngx_http_request_t *slice;
     void *slice_context;

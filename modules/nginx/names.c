@@ -169,13 +169,13 @@ static larkspur_text wanted_target(ngx_http_request_t *r) {
     return trail && trail->part.data ? trail->part : text(r->unparsed_uri);
 }
 
-ngx_int_t ngx_larkspur_name_reader(ngx_http_request_t *r, bool is_redirected, larkspur_request *request) {
+ngx_int_t ngx_larkspur_name_reader(ngx_http_request_t *r, larkspur_request *request) {
     const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
     larkspur_text target = wanted_target(r);
     ngx_array_t urls;
     if (ngx_array_init(&urls, r->pool, 2, sizeof(larkspur_url)) != NGX_OK || add_url(&urls, r->headers_in.server, target) != NGX_OK)
         return NGX_ERROR;
-    if (location->url && !is_redirected) {
+    if (location->url) {
         if (add_operators_url(r, &urls, location->url) != NGX_OK)
             return NGX_ERROR;
         /* Whether a query shares its path's copy is for the cache that has the copy to say. The host must still be obeyed. */

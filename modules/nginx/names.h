@@ -9,7 +9,7 @@ ngx_int_t ngx_larkspur_note_step(ngx_http_request_t *r);
 
 ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *request);
 
-/* Only the URLs whose purges a cache behind this one must obey for it. A redirected request has left the location that asked. */
-ngx_int_t ngx_larkspur_name_reader(ngx_http_request_t *r, bool is_redirected, larkspur_request *request);
+/* Only the URLs whose purges a cache behind this one must obey for it. */
+ngx_int_t ngx_larkspur_name_reader(ngx_http_request_t *r, larkspur_request *request);
 
 #endif

@@ -52,7 +52,7 @@ static ngx_int_t add_hooks(ngx_conf_t *cf) {
         return NGX_ERROR;
     *first = arrive;
     ngx_larkspur_add_reply_filter();
-    return ngx_larkspur_install_shields(cf);
+    return ngx_larkspur_judge_replies(cf) == NGX_OK ? ngx_larkspur_install_shields(cf) : NGX_ERROR;
 }
 
 static void *create_main_conf(ngx_conf_t *cf) {

@@ -37,15 +37,12 @@ typedef struct {
 } lifetime_t;
 
 typedef struct fetch {
-    /* These find it in the visit after a redirect. */
-    const ngx_http_upstream_t *upstream;
-    const struct fetch *earlier;
     larkspur_refill *refill;
     larkspur_sent sent;
     /* Of the reply. The stamp is empty until it is needed. */
     larkspur_fate fate;
     larkspur_text stamp;
-    bool may_store, escapes_purges;
+    bool may_store;
     /* NULL unless the present try is at a shield. */
     struct detour *detour;
     /* The reply is a shield's copy, which that had held for so long. */

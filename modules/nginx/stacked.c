@@ -2,66 +2,92 @@
 #include "headers.h"
 #include "names.h"
 
-static bool is_from_cache_behind(const ngx_http_request_t *r) {
+/* An upstream that has had such a reply, even one that nginx then passed over for another server's. */
+typedef struct escape {
+    const ngx_http_upstream_t *upstream;
+    struct escape *next;
+} escape_t;
+
+static escape_t *escape_of(ngx_http_request_t *r) {
+    const visit_t *visit = r->upstream ? ngx_larkspur_visit(r) : NULL;
+    escape_t *escape = visit ? visit->escapes : NULL;
+    while (escape && escape->upstream != r->upstream)
+        escape = escape->next;
+    return escape;
+}
+
+static bool is_read_from_backend(ngx_http_request_t *r) {
     const ngx_http_upstream_t *u = r->upstream;
+    const reader_t *reader = reader_of(r);
     /* Nobody reads the reply to a background request, such as a mirror. Only the proxy module speaks to a cache. */
     if (r->background || u->schema.len < 4 || ngx_strncasecmp(u->schema.data, (u_char *)"http", 4))
         return false;
-    ngx_list_part_t rest = u->headers_in.headers.part;
-    for (const ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
-        if (larkspur_is_from_cache((larkspur_header){text(line->key), text(line->value)}))
-            return true;
-    return false;
+    return reader ? !r->cached && !reader->fetch->detour : (r->method & (NGX_HTTP_GET | NGX_HTTP_HEAD)) != 0;
 }
 
-static ngx_str_t sent_request(const ngx_http_upstream_t *u) {
-    const ngx_buf_t *sent = u->request_bufs->buf;
-    return (ngx_str_t){sent->last - sent->start, sent->start};
-}
-
-static bool is_misnamed(ngx_http_request_t *r, bool is_redirected) {
+static ngx_int_t judge_line(ngx_http_request_t *r, ngx_table_elt_t *line, ngx_uint_t unused) {
+    if (!larkspur_is_from_cache((larkspur_header){text(line->key), text(line->value)}) || !is_read_from_backend(r) || escape_of(r))
+        return NGX_OK;
     larkspur_request request;
-    if (ngx_larkspur_name_reader(r, is_redirected, &request) != NGX_OK)
-        return true;
-    ngx_str_t cause = string(larkspur_escapes_purges(gate_of(r), text(sent_request(r->upstream)), &request));
-    if (cause.len)
-        ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: %V, as by \"proxy_set_header Host $host\" and no rewrite%s", &cause,
-                      request.url_count > 1 ? ", and larkspur_url may name no other host or path" : "");
-    return cause.len;
+    if (ngx_larkspur_name_reader(r, &request) != NGX_OK)
+        return NGX_ERROR;
+    const ngx_buf_t *sent = r->upstream->request_bufs->buf;
+    ngx_str_t cause = string(larkspur_escapes_purges(gate_of(r), text((ngx_str_t){sent->last - sent->start, sent->start}), &request));
+    if (!cause.len)
+        return NGX_OK;
+    ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: %V, as by \"proxy_set_header Host $host\" and no rewrite%s", &cause,
+                  request.url_count > 1 ? ", and larkspur_url may name no other host or path" : "");
+    visit_t *visit = ngx_larkspur_begin_visit(r);
+    escape_t *escape = ngx_palloc(r->pool, sizeof *escape);
+    if (!visit || !escape)
+        return NGX_ERROR;
+    *escape = (escape_t){r->upstream, visit->escapes};
+    visit->escapes = escape;
+    return NGX_OK;
 }
 
-bool ngx_larkspur_escapes_purges(ngx_http_request_t *r, const reader_t *reader) {
-    bool is_subject = reader ? !reader->fetch->detour : (r->method & (NGX_HTTP_GET | NGX_HTTP_HEAD)) != 0;
-    return is_subject && is_from_cache_behind(r) && is_misnamed(r, false);
+static bool add_key(ngx_array_t *keys, ngx_str_t name, void *value) {
+    ngx_hash_key_t *key = ngx_array_push(keys);
+    if (key)
+        *key = (ngx_hash_key_t){name, ngx_hash_key(name.data, name.len), value};
+    return key;
 }
 
-/* Clearing request_bufs marks a reply as dealt with, since its refusal comes through the same checks. */
-static bool has_fetched(const ngx_http_request_t *r) {
-    /* An earlier location's hit leaves `cached` set for an upstream that has no cache. */
-    return r->upstream && r->upstream->request_bufs && !(r->cached && r->upstream->cache_status);
+/* nginx has no hook for a reply's head, but it looks up each header in this table as it parses it. */
+ngx_int_t ngx_larkspur_judge_replies(ngx_conf_t *cf) {
+    static const ngx_str_t marks[] = {ngx_string("cache-status"), ngx_string("larkspur-tags")};
+    ngx_hash_t *table = &((ngx_http_upstream_main_conf_t *)ngx_http_conf_get_module_main_conf(cf, ngx_http_upstream_module))->headers_in_hash;
+    ngx_array_t *keys = ngx_array_create(cf->temp_pool, 32, sizeof(ngx_hash_key_t));
+    ngx_http_upstream_header_t *mark = ngx_palloc(cf->pool, sizeof *mark);
+    if (!keys || !mark)
+        return NGX_ERROR;
+    for (ngx_uint_t bucket = 0; bucket < table->size; bucket++)
+        for (ngx_hash_elt_t *it = table->buckets[bucket]; it && it->value; it = (void *)ngx_align_ptr(it->name + it->len, sizeof(void *)))
+            if (!add_key(keys, (ngx_str_t){it->len, it->name}, it->value))
+                return NGX_ERROR;
+    /* This header is passed on like one that nginx does not know. */
+    u_char plain[] = "status";
+    *mark = *(ngx_http_upstream_header_t *)ngx_hash_find(table, ngx_hash_key(plain, sizeof plain - 1), plain, sizeof plain - 1);
+    mark->handler = judge_line;
+    if (!add_key(keys, marks[0], mark) || !add_key(keys, marks[1], mark))
+        return NGX_ERROR;
+    ngx_hash_init_t plan = {table, ngx_hash_key_lc, 512, ngx_align(64, ngx_cacheline_size), "upstream_headers_in_hash", cf->pool, NULL};
+    return ngx_hash_init(&plan, keys->elts, keys->nelts);
 }
 
-static bool consumed_reply_escapes(ngx_http_request_t *r) {
-    const visit_t *visit = ngx_larkspur_visit(r);
-    for (const fetch_t *fetch = visit ? visit->fetches : NULL; fetch; fetch = fetch->earlier)
-        if (fetch->upstream == r->upstream)
-            return fetch->escapes_purges;
-    /* The redirect has made a GET of any request. */
-    ngx_str_t sent = sent_request(r->upstream);
-    return is_from_cache_behind(r) && (begins(sent, "GET ") || begins(sent, "HEAD ")) && is_misnamed(r, true);
+/* Only once, since the refusal comes through the same checks. */
+static bool take_escape(ngx_http_request_t *r) {
+    escape_t *escape = escape_of(r);
+    if (escape)
+        escape->upstream = NULL;
+    return escape;
 }
 
 ngx_int_t ngx_larkspur_check_passed_reply(ngx_http_request_t *r) {
     reader_t *reader = reader_of(r);
-    if (!has_fetched(r))
-        return NGX_DECLINED;
     /* An upstream that has ended has no cleanup. An error_page with a whole URL then redirects, and runs no phase. */
-    bool escapes = !r->upstream->cleanup ? r->headers_out.location && consumed_reply_escapes(r)
-                   : reader              ? reader->fetch->escapes_purges
-                                         : ngx_larkspur_escapes_purges(r, NULL);
-    if (!escapes)
+    if (!r->upstream || !(r->upstream->cleanup || r->headers_out.location) || !take_escape(r))
         return NGX_DECLINED;
-    r->upstream->request_bufs = NULL;
     /* For a subrequest this ends the connection, which suits only a slice. */
     if (r == r->main || is_clone(r))
         return ngx_http_filter_finalize_request(r, NULL, NGX_HTTP_BAD_GATEWAY);
@@ -73,11 +99,7 @@ ngx_int_t ngx_larkspur_check_passed_reply(ngx_http_request_t *r) {
 }
 
 ngx_int_t ngx_larkspur_check_consumed_reply(ngx_http_request_t *r) {
-    if (!has_fetched(r))
-        return NGX_DECLINED;
-    bool escapes = consumed_reply_escapes(r);
-    r->upstream->request_bufs = NULL;
-    if (!escapes)
+    if (!take_escape(r))
         return NGX_DECLINED;
     /* nginx has taken some of the reply's headers, such as Cache-Control. */
     ngx_http_clean_header(r);

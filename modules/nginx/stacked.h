@@ -4,8 +4,8 @@
 
 #include "reader.h"
 
-/* For a reply whose headers have just come. `reader` is NULL where there is no cache. It logs why. */
-bool ngx_larkspur_escapes_purges(ngx_http_request_t *r, const reader_t *reader);
+/* Has the head of every upstream's reply judged as it comes. Call it once the config has been read. */
+ngx_int_t ngx_larkspur_judge_replies(ngx_conf_t *cf);
 
 /* For a header filter. NGX_DECLINED lets the reply pass, and anything else is the filter's result. */
 ngx_int_t ngx_larkspur_check_passed_reply(ngx_http_request_t *r);

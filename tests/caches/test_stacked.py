@@ -32,6 +32,7 @@ DETOURS = """location /cached/detour/ {
         location /cached/detour/mirrored/ { proxy_pass http://origin; mirror /cached/hostless; }
         location /cached/detour/bare/ { proxy_pass http://origin; larkspur_url p0.example$uri; }
         location /cached/detour/alias/ { proxy_pass http://origin; larkspur_url p0.example/en$uri; }
+        location /cached/detour/alias/off/ { proxy_pass http://origin; larkspur_url p0.example/en$uri; proxy_cache off; }
     }
     location = /file { internal; return 200 file; }"""
 FRONT_VCL = """sub vcl_recv {
@@ -171,6 +172,24 @@ class Stacked(unittest.TestCase):
                     self.assertEqual(site.get(f"/cached/detour/{end}").body, b"file")
                     reply = site.get(f"/cached/detour/renamed/{end}")
                     self.assertEqual((reply.status, reply.headers["Cache-Control"]), (502, None))
+
+    def test_so_is_one_that_nginx_passes_over_for_another_servers(self) -> None:
+        backup = self.enterContext(sites.nginx(sites.beside(self.cluster), "return 200 backup;"))
+        rules = """proxy_set_header Host $host; proxy_next_upstream http_404;
+            location /cached/ { proxy_pass http://both; }
+            location /renamed/ { proxy_pass http://both/cached/; }
+            location /renamed/off/ { proxy_pass http://both/cached/; proxy_cache off; }"""
+        PAGES["/cached/passed-over"].status = 404
+        for port in self.inner_ports:
+            both = f"upstream both {{ server 127.0.0.1:{port}; server 127.0.0.1:{backup.port} backup; }}"
+            with sites.nginx(sites.beside(self.cluster), f"proxy_cache_valid 1h; {rules}", both) as site:
+                starts = "cached", "renamed", "renamed", "renamed/off"
+                statuses = [site.get(f"/{start}/passed-over").status for start in starts]
+                self.assertEqual(statuses, [200, 502, 502, 502])
+
+    def test_a_consumed_reply_obeys_the_larkspur_url_of_a_location_with_no_cache(self) -> None:
+        PAGES["/cached/detour/alias/off/page"] = Page(status=404)
+        self.assertEqual(self.pairs["nginx", "varnish"].get("/cached/detour/alias/off/page").status, 502)
 
     def test_an_auth_request_or_a_mirror_may_go_to_the_cache_behind(self) -> None:
         for inner in INCLUDES:
