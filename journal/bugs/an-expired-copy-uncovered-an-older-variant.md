@@ -9,6 +9,9 @@ The built-in edge had a twin, when a reply that it may not store removed the new
 
 **Cost.** One walk of a page's objects for each fetch.
 
-**What is left.** A variant that is hidden only in part stays for its other readers, and comes back if the newer copy expires unread. nginx was not changed. By reading, its variants come back only if the main copy is evicted and the origin returns to the same `Vary`.
+**Afterwards.** A variant that was hidden only in part stayed for its other readers, and came back in the same way. Both caches now drop each older variant that shares any reader with a new one.
+That is less code. An origin that varies one page by two unrelated sets of headers now has those copies push each other out.
 
-**Test.** `test_a_variant_that_was_wholly_hidden_does_not_outlive_the_copy_that_hid_it`, and the same in `crates/proxy`.
+**What is left.** nginx was not changed. By reading, its variants come back only if the main copy is evicted and the origin returns to the same `Vary`.
+
+**Test.** `test_a_variant_that_was_hidden_does_not_outlive_the_copy_that_hid_it`, and the same in `crates/proxy`.

@@ -18,6 +18,9 @@ The test is `test_a_header_gets_its_addition_once_…`.
 
 **Again.** A model tester of the modules appended by `regsub`, and through a second header. The module now follows each value through the statements of the subroutine, and counts every header whose value can flow back into it.
 
-**Cost.** A page that has such a header is always fetched whole, even if the rule only replaces text. Pages without it keep their 304s. VCL that reads `beresp.was_304` has only the bound of 512 bytes.
+**And again.** Any mention of `beresp.was_304` turned that off, even in a log line. Now only code that a plain test of it keeps from a 304 is left out.
+Measuring the growth after each 304 was the other way, but Varnish has stored and sent the doubled header by then.
 
-**Test.** `test_nothing_that_vcl_appends_grows_without_end_over_304s`.
+**Cost.** A page that has such a header is always fetched whole, even if the rule only replaces text. Pages without it keep their 304s. Inline C, and a module that is given a header's name as text, have only the bound of 512 bytes.
+
+**Test.** `test_vcl_that_reads_was_304_keeps_its_304s_only_if_they_skip_its_addition`.

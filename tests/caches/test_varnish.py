@@ -417,20 +417,18 @@ class Varnish(contract.Contract):
 
         eventually("it is revalidated", is_revalidated)
 
-    def test_nothing_that_vcl_appends_grows_without_end_over_304s(self) -> None:
-        self.use("""sub vcl_backend_response {
-            set beresp.http.Was-304 = beresp.was_304;
-            if (beresp.http.Vary) { set beresp.http.Vary += ", Scheme"; } else { set beresp.http.Vary = "Scheme"; }
-            set beresp.http.Link += ", </some/rather/long/path/to/a/style/sheet.css>; rel=preload; as=style";
-        }""")
-        self.warm("/appended")
-        for _ in range(24):
-            self.cluster.purge(urls=["p0.example/appended"], soft=True)
-            headers = self.get("/appended").headers
-            self.assertIn(headers["Vary"], ("Scheme", "Scheme, Scheme"))
-            self.assertLess(len(headers["Link"]), 700)
-        renewals = [request for request in PAGES["/appended"].requests if request["If-None-Match"]]
-        self.assertGreaterEqual(len(renewals), 20)
+    def test_vcl_that_reads_was_304_keeps_its_304s_only_if_they_skip_its_addition(self) -> None:
+        for is_renewed, rule in (
+            (False, "set beresp.http.Was-304 = beresp.was_304;"),
+            (True, "if (beresp.was_304) { return (deliver); }"),
+        ):
+            self.use(f'sub vcl_backend_response {{ {rule} set beresp.http.Link += "<a>"; }}')
+            self.warm(path := f"/appended/{is_renewed}")
+            for _ in range(24):
+                self.cluster.purge(urls=[f"p0.example{path}"], soft=True)
+                self.assertEqual(self.get(path).headers["Link"], "<a>")
+            renewals = sum(bool(request["If-None-Match"]) for request in PAGES[path].requests)
+            self.assertEqual(renewals >= 20, is_renewed)
 
     def test_a_health_check_reaches_no_origin_past_a_vcl_recv_above_the_include(self) -> None:
         PAGES["/readyz"].requests.clear()
@@ -551,9 +549,9 @@ class Varnish(contract.Contract):
             admin("vcl.label", "site", "mended")
             eventually("the report ends", lambda: self.get(next(paths)) and not self.fault())
 
-    def test_a_variant_that_was_wholly_hidden_does_not_outlive_the_copy_that_hid_it(self) -> None:
+    def test_a_variant_that_was_hidden_does_not_outlive_the_copy_that_hid_it(self) -> None:
         self.use(above="sub vcl_backend_response { set beresp.http.Path = bereq.url; }")
-        for number, vary in enumerate([{}, {"Vary": "device"}]):
+        for number, vary in enumerate([{}, {"Vary": "device"}, {"Vary": "Device, Theme"}]):
             page = PAGES[path := f"/outlived/{number}"] = Page(headers={"Vary": "Language, Device"})
             for device in "phone", "desk":
                 self.get(path, Language="en", Device=device)

@@ -35,6 +35,8 @@ impl VclInputs {
     /// Takes each file of one VCL, which has compiled. The built-in one comes last.
     pub fn of(sources: &[&[u8]]) -> Self {
         let files = Vec::from_iter(sources.iter().map(|source| tokens(source)));
+        let renewing = Vec::from_iter(files.iter().map(|file| run_after_304(file)));
+        let rewritten = rewritten_headers(&reached(&subroutines(&renewing), "vcl_backend_response"));
         let subroutines = subroutines(&files);
         let [response, fetch, miss, deliver, pipe] =
             ["vcl_backend_response", "vcl_backend_fetch", "vcl_miss", "vcl_deliver", "vcl_pipe"]
@@ -48,7 +50,7 @@ impl VclInputs {
             goes_by_reader: share_a_module(&fetch, &response) || read_in(&response).any(is_of_connection),
             tries_shield: fetch.iter().any(|token| token.ends_with(b".try_shield")),
             remembers_misses: share_a_module(&miss, &deliver),
-            rewritten: rewritten_headers(&response),
+            rewritten,
             renames_in_pipe: pipe_writes(b"bereq.url") || pipe_writes(b"bereq.http.host"),
             changes_front_host_in_pipe: pipe_writes(b"bereq.http.x-forwarded-host"),
         }
@@ -74,12 +76,33 @@ fn read_in<'a>(code: &[&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
     before.zip(code).filter(|(before, _)| !matches!(*before, b"set" | b"unset")).map(|it| *it.1)
 }
 
-/// Those whose value may flow back into them, in any order of the statements. VCL that looks at `beresp.was_304` is
-/// trusted to allow for that. Repeats in `Vary` do no harm, and the module removes them.
-fn rewritten_headers(code: &[&[u8]]) -> HashSet<Vec<u8>> {
-    if code.contains(&&b"beresp.was_304"[..]) {
-        return HashSet::new();
+/// A file's tokens, less the code that a plain test of `beresp.was_304` keeps from running after a 304.
+fn run_after_304(file: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let tokens = Vec::from_iter(file.iter().map(Vec::as_slice));
+    let (mut rest, mut kept) = (&tokens[..], Vec::<&[u8]>::new());
+    while !rest.is_empty() {
+        let has_no_or = || rest.iter().take_while(|&&token| token != b"{").all(|&token| token != b"|");
+        match rest {
+            [b"if", b"(", b"!", b"beresp.was_304", b")" | b"&", ..] if has_no_or() => {
+                _ = take_statement(&mut rest)
+            }
+            [b"if", b"(", b"beresp.was_304", b")", ..] if kept.last() != Some(&&b"else"[..]) => {
+                let branch = take_statement(&mut rest);
+                kept.extend(branch);
+                let returns = matches!(branch, [.., b"return", b"(", _, b")", b";", b"}"]);
+                while matches!(rest, [next, ..] if *next == b"else" || returns && *next != b"}") {
+                    take_statement(&mut rest);
+                }
+            }
+            _ => kept.extend(rest.split_off_first()),
+        }
     }
+    kept.into_iter().map(Vec::from).collect()
+}
+
+/// Those whose value may flow back into them, in any order of the statements. Repeats in `Vary` do no harm, and the
+/// module removes them.
+fn rewritten_headers(code: &[&[u8]]) -> HashSet<Vec<u8>> {
     let mut sources = HashMap::<&[u8], Vec<&[u8]>>::new();
     for statement in code.split(|token| matches!(*token, b";" | b"{" | b"}")) {
         let (target, value) = match statement {
@@ -252,6 +275,15 @@ mod tests {
             (r#"var.set("old", LINK); set LINK = var.get("old") + "a";"#, true),
             (r#"header.append(LINK, "a");"#, true),
             (r#"if (!beresp.was_304) { set LINK += "a"; }"#, false),
+            (r#"if (beresp.was_304) { std.log("a"); return (deliver); } set LINK += "a";"#, false),
+            (r#"if (beresp.was_304) { std.log("a"); } else { set LINK += "a"; }"#, false),
+            (r#"std.log(beresp.was_304); set LINK += "a";"#, true),
+            (r#"set LINK += "a"; if (beresp.was_304) { return (deliver); }"#, true),
+            (r#"if (!beresp.was_304 || LINK) { set LINK += "a"; }"#, true),
+            (r#"if (!beresp.was_304) { } else { set LINK += "a"; }"#, true),
+            (r#"if (LINK) { if (beresp.was_304) { return (deliver); } } set LINK += "a";"#, true),
+            (r#"if (LINK) { } else if (beresp.was_304) { return (deliver); } set LINK += "a";"#, true),
+            (r#"if (beresp.was_304) { if (LINK) { return (deliver); } } set LINK += "a";"#, true),
             (r#"if (LINK) { set LINK = beresp.http.Other + "a"; }"#, false),
             (r#"set beresp.http.Other += LINK; std.log(LINK); set LINK = std.tolower(bereq.url);"#, false),
             (r#"set beresp.http.Vary += "a";"#, false),

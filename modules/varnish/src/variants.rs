@@ -1,4 +1,4 @@
-//! Drops the variants that a new object hides from all their readers. They would come back once it had expired or been
+//! Drops the variants that a new object hides from any of their readers. They would come back once it had expired or been
 //! evicted, and may lack the tag by which it was purged.
 
 use larkspur_policy::is_failure;
@@ -40,10 +40,13 @@ pub fn discard_unreachable(newer: StoredObject, was_forced: bool) {
         return;
     };
     assert_eq!(head.magic, OBJECT_HEAD_MAGIC);
-    let wide = conditions(newer.variant());
+    let new = conditions(newer.variant());
     let is_hidden = |older: &StoredObject| {
-        let narrow = conditions(older.variant());
-        (was_forced || wide.len() < narrow.len()) && wide.iter().all(|it| narrow.contains(it))
+        let old = conditions(older.variant());
+        let shares_readers =
+            new.iter().all(|(name, value)| old.iter().all(|it| it.0 != *name || it.1 == *value));
+        let is_alike = new.len() == old.len() && new.iter().all(|it| old.contains(it));
+        shares_readers && (was_forced || !is_alike)
     };
     unsafe { Lck__Lock(&mut head.lock, c"larkspur".as_ptr(), 0) };
     newer.pages_behind().filter(is_hidden).for_each(StoredObject::discard);

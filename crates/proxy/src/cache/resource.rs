@@ -38,10 +38,8 @@ pub struct Unshared {
 }
 
 fn hides(newer: &Object, older: &Object) -> bool {
-    let (wide, narrow) = (&newer.variant, &older.variant);
-    let is_wholly = || narrow.lies_within(wide) && (narrow.is_for_guests() || !wide.is_for_guests());
-    wide.overlaps(narrow)
-        && (!newer.stamp.may_store() || newer.content().is_some() && !is_failure(newer.status) && is_wholly())
+    newer.variant.overlaps(&older.variant)
+        && (!newer.stamp.may_store() || newer.content().is_some() && !is_failure(newer.status))
 }
 
 impl Resource {
@@ -53,8 +51,8 @@ impl Resource {
         self.displaced.iter().find(|(new, _)| Arc::ptr_eq(new, object)).map(|(_, old)| old)
     }
 
-    /// Drops older variants that a purged one overlaps, so that its readers cannot go back to them. Those that no request
-    /// can reach go too, or they would come back once the copy that hides them had gone.
+    /// Drops each older variant that shares readers with a whole or purged copy. Those readers would go back to it once
+    /// that copy had gone.
     pub(super) fn drop_hidden(&mut self) {
         let mut newer = Objects::new();
         self.objects.retain(|object| {

@@ -68,3 +68,13 @@ async fn a_variant_that_was_wholly_hidden_does_not_outlive_the_copy_that_hid_it(
     let got = rig.read("Accept-Language: de", "/", 200, &translated).await.0;
     assert_ne!(got.body, "first");
 }
+
+#[tokio::test]
+async fn nor_does_one_that_was_hidden_from_some_of_its_readers() {
+    let (rig, both) = (Rig::new().await, "Accept-Language: de\nX-Theme: dark");
+    rig.miss_as("Accept-Language: de", "/", &format!("{FRESH}\nVary: Accept-Language"), "first").await;
+    let themed = "Cache-Control: public, max-age=0\nETag: \"2\"\nVary: X-Theme";
+    rig.miss_as("X-Theme: dark", "/", themed, "second").await;
+    rig.miss_as("X-Theme: dark", "/", "Cache-Control: no-store", "third").await;
+    assert_ne!(rig.read(both, "/", 200, FRESH).await.0.body, "first");
+}
