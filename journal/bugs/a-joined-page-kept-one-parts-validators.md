@@ -10,6 +10,9 @@
 
 **Cost.** Readers of a Lua transform's output get validators only from its stored copy. Where scripts fetch pages, the same holds for `compress`.
 
-**Limit.** If a process's very first `ts.fetch` comes after the head of a compressed reply has left, that reply has had validators. A browser that got some from an earlier release keeps sending them.
+**Afterwards.** A process's very first `ts.fetch` could come after the head of a compressed reply had left. So compressed replies now lose their validators whenever `tslua.so` is loaded.
+The plugin asks the loader, since a reload or an `.include` would escape a reading of the config.
+
+**Limit.** Another plugin's first such fetch can still come too late. A browser that got validators from an earlier release keeps sending them.
 
 **Test.** The class `Identity` in `test_trafficserver_transforms.py`.

@@ -21,7 +21,8 @@ A redirect's target begins no wait, which had undone the count of 0 that it need
 **Cost.** A timer fires every few milliseconds for each reader who waits for the lock. An operator's own count above 1 no longer applies to a refused copy or to the
 transform of a fetch.
 
-**Not fixed.** By the source, an operator's own action or count can crash Traffic Server in the same way on a plain hit, with or without the plugin.
-A model tester of the modules then saw that with `compress.so`: with actions 2 and 5 under the plugin, and with 5 without it. The default settings held. No fix was tried.
+**On a plain hit.** By the source, an operator's own action or count can crash Traffic Server in the same way on a plain hit, with or without the plugin.
+A model tester of the modules then saw that with `compress.so`: with actions 2 and 5 under the plugin, and with 5 without it. The default settings held.
+The plugin now refuses to start with `compress.so` and any action but 0 or 4, the two that never look at the copy again. It cannot see an action that a rule or a reload sets.
 
 **Test.** `TransformsLock` in `test_trafficserver_fallbacks.py`. Without the fix, two of its tests lose their server, and that of the 304 finds the count still raised.

@@ -12,7 +12,6 @@ map / ORIGIN/
 """
 RECORDS: dict[str, int | str] = {
     "exec_thread.limit": 2,
-    "http.cache.open_write_fail_action": 2,
     "http.negative_caching_enabled": 1,
     "http.negative_caching_list": "404",
 }

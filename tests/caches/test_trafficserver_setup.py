@@ -22,8 +22,13 @@ class Purges(Case):
 
 class Refusals(Case):
     def test_what_cannot_be_guarded_is_named(self) -> None:
+        action = "http.cache.open_write_fail_action"
         for words, config in {
             "proxy.config.http.push_method_enabled": Config(PLAIN, {"http.push_method_enabled": 1}),
+            "open_write_fail_action to 0": Config(PLAIN, {action: 2}, "compress.so"),
+            "open_write_fail_action to 0: with compress.so": Config(
+                f"{PLAIN} @plugin=compress.so", {action: 5}
+            ),
             "must come before xdebug.so": Config(PLAIN, files={"plugin.config": f"xdebug.so\n{PLUGIN}"}),
             "remove inliner.so": Config(PLAIN, plugins="inliner.so"),
             "cannot use `--gait`": Config(PLAIN, files={"plugin.config": f"# Ours\n {PLUGIN} --gait /run"}),

@@ -126,6 +126,13 @@ class Identity(Case):
         for path in part, "/whole/validated":
             self.assert_browser_sees_change(site, path, part)
 
+    def test_a_compressed_page_has_none_even_before_a_scripts_first_fetch(self) -> None:
+        rules = f"{PLAIN} @plugin=tslua.so @pparam=idle.lua"
+        files = {"idle.lua": "function do_remap() end"} | COMPRESSING
+        site = self.start(Config(rules, {}, "compress.so compress.config", files))
+        had = site.get(self.page(Last_Modified=LONG_AGO)[0], Accept_Encoding="gzip").headers
+        self.assertEqual((had["Content-Encoding"], had["ETag"], had["Last-Modified"]), ("gzip", None, None))
+
     def test_a_page_that_is_only_compressed_keeps_its_validators(self) -> None:
         files = {"compress.config": COMPRESSING["compress.config"].replace("true", "false")}
         site, (path, _) = (

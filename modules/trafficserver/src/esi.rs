@@ -4,6 +4,7 @@ use std::ffi::CStr;
 use std::path::Path;
 use std::{env, fs};
 
+use crate::settings::uses_of;
 use crate::sys::*;
 
 /// With these, `malloc` returns zeros, which are the options' defaults.
@@ -21,14 +22,9 @@ pub fn check(config_folder: &str) -> Result<(), String> {
     // SAFETY: the text lasts as long as the process.
     let plugins = unsafe { CStr::from_ptr(TSPluginDirGet()) }.to_string_lossy();
     // Traffic Server itself reports a file that it needs and cannot read.
-    let read = |folder: &str, file: &str| fs::read(Path::new(folder).join(file)).unwrap_or_default();
-    for config in ["plugin.config", "remap.config"] {
-        let text = String::from_utf8_lossy(&read(config_folder, config)).into_owned();
-        let lines = text.lines().filter_map(|line| line.split('#').next());
-        let is_flawed = |file: &str| {
-            Path::new(file).ends_with("esi.so") && memchr::memmem::find(&read(&plugins, file), MARK).is_some()
-        };
-        if lines.flat_map(|line| line.split([' ', '\t', '=', '"'])).any(is_flawed) {
+    let read = |file: &str| fs::read(Path::new(&*plugins).join(file)).unwrap_or_default();
+    for (config, file) in uses_of("esi.so", config_folder) {
+        if memchr::memmem::find(&read(&file), MARK).is_some() {
             return Err(format!(
                 "{config} loads an esi.so that never initialises its options: \
                  use Traffic Server 9.2.{MENDED_IN_PATCH} or later, or set GLIBC_TUNABLES={ZEROED_MEMORY}"

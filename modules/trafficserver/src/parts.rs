@@ -5,6 +5,7 @@
 //! that is open. The invariant: no transformed body stays in the cache if its transaction has had a part.
 
 use std::collections::BTreeMap;
+use std::ffi::{CStr, c_int, c_void};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -48,6 +49,16 @@ pub fn note(gate: &SharedGate, whole: Option<u64>) {
     }
 }
 
+/// A script's first `ts.fetch` may come after the head of its reply has left. A reload can bring the plugin at any time.
+fn has_lua() -> bool {
+    unsafe extern "C" fn is_lua(library: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
+        // SAFETY: the loader describes a library that stays loaded during this call, and its name ends in a zero.
+        unsafe { CStr::from_ptr((*library).dlpi_name) }.to_bytes().ends_with(b"/tslua.so").into()
+    }
+    // SAFETY: the callback takes no data.
+    unsafe { libc::dl_iterate_phdr(Some(is_lua), std::ptr::null_mut()) != 0 }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SliceStanding {
     Live,
@@ -87,10 +98,10 @@ impl Whole {
         })
     }
 
-    /// Whether it has had no part, and no plugin of this process has ever fetched one without naming its transaction.
+    /// Whether it has had no part, and no plugin of this process is known to fetch any without naming its transaction.
     pub fn expects_no_part(&self) -> bool {
         let has_part = |number| OPEN.lock().unwrap().get(&number).is_some_and(|state| state.has_part);
-        UNNAMED.load(SeqCst) == 0 && !self.number.is_some_and(has_part)
+        UNNAMED.load(SeqCst) == 0 && !self.number.is_some_and(has_part) && !has_lua()
     }
 
     /// Whether its transformed body may be stored with this stamp. If so, a later part drops it again.

@@ -23,7 +23,7 @@ impl PluginSettings {
         let folder = unsafe { CStr::from_ptr(TSConfigDirGet()) }.to_string_lossy();
         check_plugins(&folder, &words[0])?;
         esi::check(&folder)?;
-        check_records()?;
+        check_records(&folder)?;
         let (mut gate, mut intakes) = (DEFAULT_GATE, Vec::new());
         let mut rest = words[1..].iter().map(String::as_str);
         while let Some(word) = rest.next() {
@@ -73,15 +73,36 @@ fn check_plugins(folder: &str, own_file: &str) -> Result<(), String> {
     Ok(())
 }
 
-fn check_records() -> Result<(), String> {
-    let (name, mut value) = (c"proxy.config.http.push_method_enabled", 0);
-    // SAFETY: it only reads the name.
-    unsafe { TSMgmtIntGet(name.as_ptr(), &mut value) };
-    match value {
-        0 => Ok(()),
-        _ => Err(format!(
-            "set {} to 0: nothing shows whether a pushed page is older than a purge",
-            name.to_string_lossy()
-        )),
+/// Each config that loads this plugin, with the path that it gives.
+pub fn uses_of(plugin: &str, folder: &str) -> Vec<(&'static str, String)> {
+    let mut uses = Vec::new();
+    for config in ["plugin.config", "remap.config"] {
+        // Traffic Server itself reports a file that it needs and cannot read.
+        let text = fs::read(Path::new(folder).join(config)).unwrap_or_default();
+        let text = String::from_utf8_lossy(&text);
+        let lines = text.lines().filter_map(|line| line.split('#').next());
+        let words = lines.flat_map(|line| line.split([' ', '\t', '=', '"']));
+        uses.extend(words.filter(|word| Path::new(word).ends_with(plugin)).map(|word| (config, word.into())));
     }
+    uses
+}
+
+fn check_records(folder: &str) -> Result<(), String> {
+    const PUSH: &CStr = c"proxy.config.http.push_method_enabled";
+    const ACTION: &CStr = c"proxy.config.http.cache.open_write_fail_action";
+    let record = |name: &CStr| {
+        let mut value = 0;
+        // SAFETY: it only reads the name.
+        unsafe { TSMgmtIntGet(name.as_ptr(), &mut value) };
+        value
+    };
+    let (name, reason) = if record(PUSH) != 0 {
+        (PUSH, "nothing shows whether a pushed page is older than a purge")
+    // See [`crate::write_lock`]. Only these two actions never look at the copy again.
+    } else if !matches!(record(ACTION), 0 | 4) && !uses_of("compress.so", folder).is_empty() {
+        (ACTION, "with compress.so, Traffic Server crashes when two readers would store the same output")
+    } else {
+        return Ok(());
+    };
+    Err(format!("set {} to 0: {reason}", name.to_string_lossy()))
 }
