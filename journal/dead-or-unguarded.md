@@ -19,6 +19,26 @@ I did not look there while another cache attends. It would catch a second cache 
 A cut-off unguarded server used to stop counting after 3 s, which was a false `done` too. It now counts until the intake forgets it. A thief can make the same claim, and no time limit
 would be true. Its address and city are its own word, so the claim must carry the name that its ID was made from, and intakes show that. Revoking it ends the stall at once.
 
+## A clean stop looked unguarded
+
+A model tester retired sound Varnish servers, and 9 of 47 held every receipt for good. Varnish's manager keeps the socket for up to 0.1 s after its child has ended. The agent called
+any socket with no guard unguarded until it had been idle for a second, and a machine that ended in that moment left this as its last word.
+
+| Way | Why not |
+|---|---|
+| The module shuts the socket at exit | A signal to the whole group runs no exit handler, and nginx and Traffic Server have managers too |
+| Call it down for the first second | A cache without the module would serve for that second while receipts said `done` |
+| Let a hold expire | No time limit is true |
+| **Call it suspect, and claim no purges meanwhile** | Receipts wait as for any leaseholder, so no longer than the lease if the agent dies |
+
+It becomes unguarded at the look after something takes the agent's knock, or after a second if no knock can be made. A socket that closes resets the knock, which looks like an answer. Hence the further look.
+So the report of a cache that has lost its module comes 0.2 s later than before, or 1 s on a Unix socket. An agent that dies in that time leaves no hold, like one that died just before.
+
+## A receipt said `done` beside `pending: 1`
+
+The count was false. A purge that was done before a hold began stays done, but the counts took every unguarded server as pending, whichever purge was asked about. A scripted test shows exactly that receipt.
+The run that showed it had no cache without the module, so its hold was probably the flicker above. That run was not repeated. Now only an open receipt counts holders.
+
 ## A flaky test was a real stall
 
 `test_a_host_loses_its_copies_when_it_changes_hands` follows a test that uses an unguarded VCL. A fetch of that VCL could store its object after the next `vcl.use`, and

@@ -3,9 +3,11 @@
 import contextlib
 import json
 import os
+import select
 import signal
 import socket
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +15,7 @@ import sites
 import traffic_server
 from machine import CONFIGS, TOKEN, Site
 from rig import (
+    PATIENCE_S,
     Reply,
     eventually,
     is_listening,
@@ -91,12 +94,13 @@ class CacheWatch(Site):
         self.stop("cache", signal.SIGKILL)
         eventually("it is down", lambda: b"cache_down" in send(self.admin, "GET", "/readyz", {}).body)
         # As a manager keeps it while its cache stops.
-        with socket.create_server(("127.0.0.1", self.port)):
-            words = []
+        with socket.create_server(("127.0.0.1", self.port)) as kept:
+            self.assertTrue(select.select([kept], [], [], PATIENCE_S)[0], "the agent knocks")
+            words, judged_by = [], time.monotonic() + 2
 
             def is_down() -> bool:
                 words.append(send(self.admin, "GET", "/readyz", {}).body)
-                return b"cache_down" in words[-1] and any(b"cache_down" not in word for word in words)
+                return b"cache_down" in words[-1] and time.monotonic() > judged_by
 
             eventually("the agent finds the socket idle", is_down)
         self.assertEqual([word for word in words if b"cache_unguarded" in word], [])
