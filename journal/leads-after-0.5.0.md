@@ -29,8 +29,6 @@ Lost data and false reports:
 
 - Beside a 0.5.0 module with over 16 sockets, an unguarded program that shares a named address goes unseen.
 - A lingering 0.4.0 edge may ask a former origin after `done`.
-- nginx does not check a reply that `proxy_next_upstream` discards. Without `proxy_cache`, it does not check a consumed reply against `larkspur_url`.
-- If a Traffic Server's very first `ts.fetch` follows the head of a compressed or shield-bypassed reply, that reply has had validators.
 - A former publisher's ID gets a receipt with no keys once the record has expired or is out of reach.
 - The model checker has no rule for shields' labels.
 - A scoped token gets 403 for a listed URL that has its host as a folder. Writing the dots as `%2E` avoids it.

@@ -641,3 +641,5 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Mixed branches hid a new purge](mixed-branches-hid-a-new-purge.md)
 - [An invalid `CDN-Cache-Control` overrode `no-store`](an-invalid-cdn-header-overrode-no-store.md)
 - [A cache group reached other hosts and spellings](a-cache-group-reached-too-far.md)
+- [A sender who hung up lost its purge](a-sender-who-hung-up-lost-its-purge.md)
+- [nginx acted on an old reply that it passed over](nginx-acted-on-a-reply-that-it-passed-over.md)

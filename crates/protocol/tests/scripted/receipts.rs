@@ -331,7 +331,8 @@ fn a_receipt_that_was_done_before_a_hold_counts_nobody_as_pending() {
     });
     assert_eq!(counts, [(true, 0, false), (false, 1, true)]);
     let receipt = net.with_intake(0, |intake, now, _| intake.receipt(now, earlier, None, 0));
-    assert_eq!((receipt.applied, receipt.pending, receipt.lagging.len()), (2, 0, 0));
+    // The barred one is the process that had other keys.
+    assert_eq!((receipt.applied, receipt.barred, receipt.pending), (2, 1, 0));
 }
 
 #[test]
