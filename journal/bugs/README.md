@@ -3,6 +3,7 @@
 Each entry says who found it, how it showed, its cause, its fix and its test.
 
 - [A replacement took itself for a removed intake](a-replacement-took-itself-for-removed.md)
+- [A reboot trusted the wall clock and a closed journal](a-reboot-trusted-the-wall-clock.md)
 - [A 304 came before a purged trailer](a-304-came-before-a-purged-trailer.md)
 - [A 304 gave one variant to all of Varnish's readers](a-304-narrowed-vary-in-varnish.md)
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)

@@ -14,7 +14,9 @@ That left the machine a second way: to pass the demand to any honest built-in ed
 
 **Balancers and Unix sockets.** Shields behind one balancer could still borrow each other's labels, and a child on a Unix socket had no address to compare. A child sees the same bytes whichever shield the balancer chose, so the honest shields now decide. Each address in `called_at` names its servers, and is in no label once one of them is revoked. A shield must be in its own list, so a misspelt name shows at once. A Unix socket's address is its path.
 
-**What remains.** The list is the operator's word. A server that is added to a balancer and not to the other shields' lists can still borrow from them. A child that was cut off during the revocation keeps the old key until it reaches an intake. The model checker has no rule for labels.
+**The lists failed open.** A server that was added to a balancer and not to the other shields' lists could still borrow from them. So the lists are gone, and any revocation suspends every address until the config has a checksum of the revoked servers. An operator's word in the table would spare the shields' restart, but needs a new item, an API and a command, and mending a list took a restart too. The cost is that step after each revocation, where only a shield's needed it. The test's second and fourth cases were trusted before; they were not run on the old code, whose setting has another form.
+
+**What remains.** A child that was cut off during the revocation keeps the old key until it reaches an intake. The model checker has no rule for labels.
 
 **Cost.** The tiers' format is now 5. A child and a shield on different sides of that change pass each other over, so the origin is asked. So is it when a forwarder's address is not listed, or leads to a revoked server. A label is about 22 bytes longer.
 
