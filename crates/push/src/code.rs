@@ -13,7 +13,7 @@ const LONG_WINDOW: u32 = 21;
 const SHORT_SUM_BYTES: usize = 128;
 
 /// The factor of a batch in a later packet's sum. They make a Cauchy matrix, in which no equation repeats others.
-fn factor(sum: u32, batch: u32) -> u8 {
+pub(crate) fn factor(sum: u32, batch: u32) -> u8 {
     inverse((sum ^ batch) as u8)
 }
 

@@ -12,6 +12,7 @@
 //! low.
 
 pub mod batch;
+pub mod block;
 mod code;
 mod direct;
 mod field;

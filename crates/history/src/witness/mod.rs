@@ -40,7 +40,8 @@ pub enum WitnessMessage<'a> {
     Piece {
         batch: BatchName,
         length: u32,
-        index: u16,
+        block: u8,
+        index: u8,
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },

@@ -3,30 +3,36 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use larkspur_push::block;
 use rustc_hash::FxHashMap;
 
 use super::{BatchName, WitnessMessage};
 
-/// With all that goes round it, a piece fits one datagram. The code needs an even length.
+/// With all that goes round it, a piece fits one datagram.
 const PIECE_BYTES: usize = 1080;
+/// With its spares, a block stays within the code's 256 pieces.
+const MOST_ORIGINALS: usize = 200;
 /// Longer than a sender goes on trying.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
 /// A piece that comes this long after the answer is from a new attempt, so the answer was lost.
 const ANSWER_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
-/// How a batch of some length is cut.
+/// How a batch of some length is cut: into blocks that are coded apart, each of so many pieces.
 struct Layout {
+    blocks: usize,
     originals: usize,
     spares: usize,
     piece_bytes: usize,
 }
 
 impl Layout {
-    /// At 10% loss, the spares cover the mean loss and two standard deviations.
+    /// At 10% loss, the spares cover the mean loss and about three standard deviations.
     fn of(length: usize) -> Self {
-        let originals = length.div_ceil(PIECE_BYTES).max(1);
-        let spares = (originals as f32 / 9.0 + 0.7 * (originals as f32).sqrt()).ceil() as usize;
-        Self { originals, spares, piece_bytes: length.div_ceil(originals).max(1).next_multiple_of(2) }
+        let pieces = length.div_ceil(PIECE_BYTES).max(1);
+        let blocks = pieces.div_ceil(MOST_ORIGINALS);
+        let originals = pieces.div_ceil(blocks);
+        let spares = (originals as f32 / 9.0 + (originals as f32).sqrt()).ceil() as usize;
+        Self { blocks, originals, spares, piece_bytes: length.div_ceil(blocks * originals).max(1) }
     }
 }
 
@@ -38,19 +44,25 @@ pub struct Pieces {
 
 impl Pieces {
     pub fn cut(batch: BatchName, mut bytes: Vec<u8>) -> Self {
-        let (length, Layout { originals, spares, piece_bytes }) =
+        let (length, Layout { blocks, originals, spares, piece_bytes }) =
             (bytes.len() as u32, Layout::of(bytes.len()));
-        bytes.resize(originals * piece_bytes, 0);
-        let spares = reed_solomon_simd::encode(originals, spares, bytes.chunks(piece_bytes))
-            .expect("the code takes 32,768 pieces, and no batch has a tenth of that");
-        let pieces = (0..).zip(bytes.chunks(piece_bytes).chain(spares.iter().map(Vec::as_slice)));
-        let message = |(index, bytes)| WitnessMessage::Piece { batch, length, index, bytes }.encode();
-        Self { number: batch.number, messages: pieces.map(message).collect() }
+        bytes.resize(blocks * originals * piece_bytes, 0);
+        let mut messages = Vec::new();
+        for (block, originals) in
+            (0..).zip(bytes.chunks(originals * piece_bytes).map(|it| it.chunks(piece_bytes)))
+        {
+            let message =
+                |index, bytes: &[u8]| WitnessMessage::Piece { batch, length, block, index, bytes }.encode();
+            messages.extend((0..).zip(originals.clone()).map(|(index, bytes)| message(index, bytes)));
+            let spares = (originals.len() as u8..).take(spares);
+            messages.extend(spares.map(|index| message(index, &block::spare(index, originals.clone()))));
+        }
+        Self { number: batch.number, messages }
     }
 }
 
 enum Arrival {
-    Partial(BTreeMap<usize, Vec<u8>>),
+    Partial(Vec<BTreeMap<u8, Vec<u8>>>),
     Whole,
     Answered { at: Instant, is_synced: bool },
 }
@@ -66,17 +78,22 @@ pub struct Assembler {
 impl Assembler {
     /// Returns the batch that this piece completes.
     pub fn add(&mut self, now: Instant, piece: &WitnessMessage) -> Option<(BatchName, Vec<u8>)> {
-        let &WitnessMessage::Piece { batch, length, index, bytes } = piece else { return None };
+        let &WitnessMessage::Piece { batch, length, block, index, bytes } = piece else { return None };
         if self.last_pruned.is_none_or(|pruned| now - pruned > FORGET_AFTER / 4) {
             self.batches.retain(|_, (began, _)| now - *began < FORGET_AFTER);
             self.last_pruned = Some(now);
         }
-        let (_, arrival) = self.batches.entry(batch).or_insert((now, Arrival::Partial(BTreeMap::new())));
+        let (_, arrival) = self.batches.entry(batch).or_insert((now, Arrival::Partial(Vec::new())));
         match arrival {
-            Arrival::Partial(pieces) => {
-                let layout = Layout::of(length as usize);
-                pieces.insert(index.into(), bytes.into());
-                let mut whole = (pieces.len() >= layout.originals).then(|| join(pieces, &layout))??;
+            Arrival::Partial(blocks) => {
+                let Layout { blocks: count, originals, .. } = Layout::of(length as usize);
+                blocks.resize(count, BTreeMap::new());
+                let pieces = blocks.get_mut(usize::from(block)).filter(|pieces| pieces.len() < originals)?;
+                pieces.insert(index, bytes.into());
+                if blocks.iter().any(|pieces| pieces.len() < originals) {
+                    return None;
+                }
+                let mut whole = Vec::from_iter(blocks.drain(..).map(block::restore)).concat();
                 *arrival = Arrival::Whole;
                 whole.truncate(length as usize);
                 Some((batch, whole))
@@ -104,18 +121,4 @@ impl Assembler {
         };
         std::mem::take(&mut self.due).repeat(2).into_iter().map(answer).collect()
     }
-}
-
-fn join(
-    pieces: &mut BTreeMap<usize, Vec<u8>>,
-    &Layout { originals, spares, .. }: &Layout,
-) -> Option<Vec<u8>> {
-    let coded = pieces.split_off(&originals);
-    if !coded.is_empty() {
-        let coded = coded.iter().map(|(index, bytes)| (index - originals, bytes));
-        let known = pieces.iter().map(|(&index, bytes)| (index, bytes));
-        let restored = reed_solomon_simd::decode(originals, spares, known, coded).ok()?;
-        pieces.extend(restored);
-    }
-    Some(Vec::from_iter(pieces.values().map(Vec::as_slice)).concat())
 }

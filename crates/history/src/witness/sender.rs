@@ -10,8 +10,9 @@ use super::{BatchName, Pieces, Series, WitnessMessage};
 use crate::record::{RecordedRequest, Spot};
 
 const WITNESSES: usize = 2;
-/// Half of the frames' spacing, so that a record leaves no later than its purge.
+/// As for frames, it is doubled after a busy batch. Longer batches need a smaller share of spare pieces.
 const SPACING: Duration = Duration::from_millis(1);
+const BUSY_BYTES: usize = 2 << 10;
 /// A request with more text has a batch of its own, which smaller ones overtake.
 const LARGE_BYTES: usize = 16 << 10;
 const FULL_BATCH_BYTES: usize = 256 << 10;
@@ -26,7 +27,7 @@ const SHUNNED: std::ops::Range<Duration> = Duration::from_millis(500)..Duration:
 /// To each witness. The most is about 350 Mbit/s, or over a million URLs a second, and the least 4 Mbit/s.
 const MOST_PIECES_PER_S: u64 = 40_000;
 const LEAST_PIECES_PER_S: u64 = 500;
-/// What each piece that gets through at the first attempt adds to the pace.
+/// What each piece that gets through adds to the pace.
 const PACE_GAIN: u64 = 2;
 const PACE_BURST: Duration = Duration::from_millis(2);
 const TRAIN_PIECES: usize = 32;
@@ -102,7 +103,13 @@ pub struct WitnessSender {
     pace: TokenBucket,
     pieces_per_s: u64,
     pace_stands_until: Time,
+    /// The pieces of the batches that have been synced, each fading over a second, and when that was counted.
+    delivered: (f32, Time),
     backlog: usize,
+}
+
+fn decayed((count, counted): (f32, Time), now: Time) -> f32 {
+    count * (-(now - counted).as_secs_f32()).exp()
 }
 
 impl WitnessSender {
@@ -125,6 +132,7 @@ impl WitnessSender {
             pace: TokenBucket::new(MOST_PIECES_PER_S, PACE_BURST),
             pieces_per_s: MOST_PIECES_PER_S,
             pace_stands_until,
+            delivered: (0.0, Time::ZERO),
             backlog,
         }
     }
@@ -153,7 +161,7 @@ impl WitnessSender {
     /// Each must come back through [`Self::handle_pieces`].
     pub fn take_batches(&mut self, now: Time, series: Series, epoch: u32) -> Vec<RecordBatch> {
         if !self.open.tickets.is_empty() && self.next_close <= now {
-            self.next_close = now + SPACING;
+            self.next_close = now + if self.open.records.len() > BUSY_BYTES { 2 * SPACING } else { SPACING };
             self.closed.insert(0, std::mem::take(&mut self.open));
         }
         let launch = |OpenBatch { records, tickets, guard }| {
@@ -182,10 +190,11 @@ impl WitnessSender {
             let since = if flight.attempts == 1 { flight.sent_at } else { flight.began };
             self.answer_time = (7 * self.answer_time + (now - since)) / 8;
         }
-        if is_synced && flight.attempts == 1 {
-            self.pieces_per_s =
-                MOST_PIECES_PER_S.min(self.pieces_per_s + PACE_GAIN * flight.pieces.len() as u64);
-            if flight.pieces.len() >= TELLING_PIECES {
+        if is_synced {
+            let pieces = flight.pieces.len();
+            self.pieces_per_s = MOST_PIECES_PER_S.min(self.pieces_per_s + PACE_GAIN * pieces as u64);
+            self.delivered = (decayed(self.delivered, now) + pieces as f32, now);
+            if flight.attempts == 1 && pieces >= TELLING_PIECES {
                 self.pace_stands_until = now + CONGESTED_AFTER;
             }
         }
@@ -246,7 +255,9 @@ impl WitnessSender {
         let is_due = |it: &&mut Flight| !it.pieces.is_empty() && it.unsent == 0 && it.retry_at <= now;
         for flight in self.flights.values_mut().filter(is_due) {
             if flight.attempts > 0 && flight.pieces.len() >= TELLING_PIECES && self.pace_stands_until <= now {
-                self.pieces_per_s = LEAST_PIECES_PER_S.max(self.pieces_per_s / 2);
+                // A stalled machine fails batches too, so the pace stays above what the link has just carried.
+                let least = LEAST_PIECES_PER_S.max(decayed(self.delivered, now) as u64);
+                self.pieces_per_s = least.clamp(self.pieces_per_s / 2, self.pieces_per_s);
                 self.pace_stands_until = now + CONGESTED_AFTER;
             }
             flight.witnesses.clone_from(&self.in_touch);

@@ -118,6 +118,13 @@ fn one_silent_witness_delays_next_to_nothing_and_two_delay_nothing_for_a_second(
 }
 
 #[test]
+fn the_largest_record_gets_through_a_tenth_lost_within_a_second() {
+    let waits =
+        &Links::across_an_ocean().run(2, |ms| vec![1 << 20; ms.is_multiple_of(200).into()])[&(1 << 20)];
+    assert!(waits.len() == 10 && waits[9] < 1000, "{waits:?}");
+}
+
+#[test]
 fn no_request_may_be_acknowledged_while_every_witness_is_silent() {
     let waits = Links { silent: vec![1, 2, 3, 4], ..Links::across_an_ocean() }.run(1, |_| vec![64]);
     assert_eq!(waits[&64], [u32::MAX; 1000]);
