@@ -8,10 +8,12 @@
 
 **A failed attempt.** A reply of over 1 MiB took that room before its head was sent, or got 503. But quick readers then held the room too, and a model tester saw 21 of 74 prompt downloads broken off by newcomers.
 
-**Fix.** Such a reply gets 503 if it could not pause now, or would leave its publisher under a thirty-second of its fetches. It holds no room until it pauses, and then overdraws the room if need be.
+**A second attempt.** It held no room until it paused, and then overdrew. One address still lost what it paused beyond a third of the room, and a crowd could hold 31 parts in 32 of a publisher's fetches.
 
-**Cost.** Downloads from many addresses that begin together and then pause can hold 31 parts in 32 of a publisher's fetches, and not three quarters. While paused ones fill the room, a prompt one gets 503 too. A tester saw most of 20 simultaneous misses refused beside 96 paused downloads, which `known_issue_a_crowds_paused_downloads_…` shows.
+**Fix.** The first attempt lacked only one thing. Such a reply takes its room before its head, or gets 503, and no newcomer displaces it.
 
-**What remains.** One address still loses what it pauses beyond a third of the room, or it could lock a publisher out. At their heads, its downloads look the same whether they will pause or not. Replies of no stated length can still break off.
+**Cost.** Prompt downloads count too. With 30 fetches, a crowd gets 11 at once, where it got 14. One address gets about a third of all fetches.
 
-**Tests.** `a_long_private_download_is_refused_…`, `downloads_that_wait_for_their_origin_…` and the expected failure `known_issue_many_downloads_of_one_address_…`, in `crates/proxy/tests/proxy/uploads.rs`.
+**What remains.** Replies of no stated length can still break off. To reserve room for those would limit every dynamic page.
+
+**Tests.** `an_address_that_begins_many_downloads_…` and `a_crowds_paused_downloads_…`, in `crates/proxy/tests/proxy/uploads.rs`. Both were expected failures.

@@ -363,8 +363,7 @@ impl Miss {
         let own = match own {
             // A shared body is fetched at the origin's pace.
             Some(own) if !matches!(outcome, FlightOutcome::Shared { .. }) => {
-                let has_spare = || self.proxy.origins.has_spare(&self.read);
-                match self.proxy.slow_readers.admit_reply(self.peer, &self.read, own, has_spare) {
+                match self.proxy.slow_readers.admit_reply(self.peer, &self.read, own) {
                     None => return Some(self.refuse()),
                     admitted => admitted,
                 }

@@ -1,8 +1,8 @@
 //! Requests to origins that a reader keeps open: unfinished uploads, unread replies, and requests that it has left. A
 //! reader chooses the publisher and the pace, so the publishers' shares do not bound these. One client may hold less than
 //! half of the room for requests in these ways, which leaves some for every publisher's misses. All clients
-//! together may hold three quarters of a publisher's share. Only long downloads that were admitted before that
-//! was reached may go beyond it, since none can be told from a prompt one until it pauses.
+//! together may hold three quarters of a publisher's share. A long download takes its room before its head is sent,
+//! and keeps it, since none can be told from a prompt one until it pauses.
 
 use std::io;
 use std::net::SocketAddr;
@@ -127,28 +127,29 @@ impl SlowReaders {
         ProxyBody::Stream(self.watch_chunks(peer, read, chunks))
     }
 
-    /// The same for the reply to a read. A long one is `None` if it could not pause now, and its reader then gets a
-    /// refusal in place of a download that breaks off. It holds no room until it does pause.
+    /// The same for the reply to a read. A long one never gives way. It is `None` if there is no room for it to pause, so
+    /// that its reader gets a refusal in place of a download that breaks off.
     pub fn admit_reply(
         self: &Arc<Self>,
         peer: SocketAddr,
         read: &ReaderRequest,
         reply: Response,
-        has_spare: impl FnOnce() -> bool,
     ) -> Option<Response> {
         let (head, body) = reply.into_parts();
         let body = match body {
             ProxyBody::Stream(chunks) if fields::length(&head.headers) > Some(LONG_BYTES) => {
                 let (weight, refusal) = (self.weight(read), CancellationToken::new());
                 let mut share = self.stalled_by_publisher.open(read.publisher.everything());
-                self.turn_away_if_full(
-                    &self.stalls.enter(peer, weight, refusal.clone()),
-                    &mut share,
-                    weight,
-                    &refusal,
-                );
-                (!refusal.is_cancelled() && has_spare()).then_some(())?;
-                ProxyBody::Stream(self.watch(peer, read, chunks, Some(self.room_bytes.load(Relaxed))))
+                let stall = self.stalls.enter(peer, weight, refusal.clone());
+                self.turn_away_if_full(&stall, &mut share, weight, &refusal);
+                let room = (!refusal.is_cancelled() && stall.pin()).then_some((stall, share))?;
+                ProxyBody::Stream(
+                    chunks
+                        .inspect(move |_| {
+                            let _kept = &room;
+                        })
+                        .boxed(),
+                )
             }
             body => self.watch_reply(peer, read, body),
         };
@@ -156,17 +157,6 @@ impl SlowReaders {
     }
 
     pub fn watch_chunks(self: &Arc<Self>, peer: SocketAddr, read: &ReaderRequest, chunks: Chunks) -> Chunks {
-        self.watch(peer, read, chunks, None)
-    }
-
-    /// A reply that was admitted into a room of some size gives way only if its client is greedy by that size.
-    fn watch(
-        self: &Arc<Self>,
-        peer: SocketAddr,
-        read: &ReaderRequest,
-        chunks: Chunks,
-        admitted_into: Option<usize>,
-    ) -> Chunks {
         struct ReplySource {
             chunks: Chunks,
             awaits_origin: bool,
@@ -181,15 +171,7 @@ impl SlowReaders {
             while end.run_until_cancelled(sleep(GRACE)).await.is_some() {
                 if watched.upgrade().is_some_and(|source| !source.lock().awaits_origin) {
                     let stall = readers.stall(peer, weight, end.clone());
-                    if let Some(room_bytes) = admitted_into {
-                        stall.give_way_beyond(
-                            room_bytes.max(readers.room_bytes.load(Relaxed)) / 3,
-                            usize::MAX,
-                        );
-                        share.overdraw(weight);
-                    } else {
-                        readers.turn_away_if_full(&stall, &mut share, weight, &end);
-                    }
+                    readers.turn_away_if_full(&stall, &mut share, weight, &end);
                     end.cancelled().await;
                 }
             }

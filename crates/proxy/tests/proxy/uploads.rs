@@ -152,23 +152,21 @@ async fn a_long_private_download_is_refused_before_its_head_or_may_pause_even_if
         pause_while_memory_runs_short(15, |page| 2 + page),
         pause_while_memory_runs_short(10, |_| 1)
     );
-    assert_eq!((crowd, one_address), (14, 10));
+    assert_eq!((crowd, one_address), (11, 10));
 }
 
-/// One address may not hold so much, and nothing showed at their heads that these would pause.
 #[tokio::test]
-#[should_panic(expected = "the download goes on")]
-async fn known_issue_many_downloads_of_one_address_are_cut_off_if_they_pause_together() {
-    pause_while_memory_runs_short(15, |_| 1).await;
+async fn an_address_that_begins_many_downloads_is_refused_some_and_loses_none() {
+    assert_eq!(pause_while_memory_runs_short(15, |_| 1).await, 11);
 }
 
 #[tokio::test]
 async fn downloads_that_wait_for_their_origin_give_way_to_none_that_pauses() {
     let (rig, mut prompt) = (Rig::with(EdgeSettings { max_fetches: 60, ..patient() }).await, Vec::new());
-    for page in 0..27 {
+    for page in 0..20 {
         prompt.push(begin_download(&rig, 1, page).await);
     }
-    let (paused, origin) = begin_download(&rig, 2, 27).await;
+    let (paused, origin) = begin_download(&rig, 2, 20).await;
     send_file(origin);
     tokio::time::sleep(Duration::from_secs(1)).await;
     for (reply, origin) in prompt {
@@ -180,11 +178,10 @@ async fn downloads_that_wait_for_their_origin_give_way_to_none_that_pauses() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "did not reach the origin")]
-async fn known_issue_a_crowds_paused_downloads_leave_their_publisher_few_fetches() {
+async fn a_crowds_paused_downloads_leave_their_publisher_room_for_misses() {
     let (rig, mut begun) = (Rig::with(EdgeSettings { max_fetches: 30, ..patient() }).await, Vec::new());
     for page in 0..14 {
-        begun.push(begin_download(&rig, 2 + page, page).await);
+        begun.extend(Some(begin_download(&rig, 2 + page, page).await).filter(|it| it.0.status() != 503));
     }
     let (_paused, mut origins): (Vec<_>, Vec<_>) = begun.into_iter().unzip();
     // This is more than a reader's window, and never the whole file.

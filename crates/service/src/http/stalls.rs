@@ -45,6 +45,7 @@ struct StallEntry {
     bytes: usize,
     weight: usize,
     eviction: CancellationToken,
+    is_pinned: bool,
 }
 
 struct Weights<K> {
@@ -105,7 +106,10 @@ impl StallLedger {
 
     fn heaviest(&self) -> Option<StallKey> {
         let &(_, peer) = self.connections.get(&self.clients.ranked.last()?.1)?.ranked.last()?;
-        self.stalls.range((peer, 0)..).next().map(|(&key, _)| key)
+        self.stalls
+            .range((peer, 0)..=(peer, u64::MAX))
+            .find(|(_, entry)| !entry.is_pinned)
+            .map(|(&key, _)| key)
     }
 
     fn outweighs(&self, heavy: SocketAddr, light: SocketAddr, by: usize) -> bool {
@@ -147,7 +151,7 @@ impl Stalls {
         let mut ledger = self.0.lock();
         ledger.count += 1;
         let key = (peer, ledger.count);
-        ledger.stalls.insert(key, StallEntry { bytes, weight, eviction });
+        ledger.stalls.insert(key, StallEntry { bytes, weight, eviction, is_pinned: false });
         ledger.bytes += bytes;
         ledger.change(peer, |held| held + weight);
         Stall { stalls: self.clone(), key, bytes }
@@ -174,6 +178,11 @@ impl Stalls {
 }
 
 impl Stall {
+    /// From now on no other wait displaces this one. Returns false if one has already.
+    pub fn pin(&self) -> bool {
+        self.stalls.0.lock().stalls.get_mut(&self.key).map(|entry| entry.is_pinned = true).is_some()
+    }
+
     /// Evicts the heaviest while all hold more than this, but spares ordinary readers and this one's equals.
     pub fn displace_greedy(&self, most_bytes: usize) {
         let mut ledger = self.stalls.0.lock();
