@@ -29,6 +29,7 @@ They cost more now, so two were mended.
 - **[A slow disk](bugs/a-slow-disk-passed-for-a-stuck-one.md).** Waiting 10 s for every peer that is heard was tried a second time, and again broke the 7 s beside a stuck disk.
 - **Seed 12100167 of `chaos`.** The only intake vouched for frames that its slow disk had not synced, and lost them in a power cut. An agent had put them in its landmark, and so found itself ahead after a restart.
   Each vouch now says how many of its positions are unsaved, which is a byte or two a stream. A server keeps its candidate for a landmark until all of it is saved. Sending the saved frame's link would have spared that wait, at far more bytes.
+  That alone did not pass the seed. The next epoch's opening was saved, and its position lies above the lost frames. So a candidate is dropped once a later epoch is saved.
 
 The later landmark showed a slow path. After a fork, a server read again from its landmark, and waited 12 s for a frame of which the logs gave only the other branch's.
 But it had held a different frame in that very place, and only intakes can sign one. It now takes that for a fork at once.

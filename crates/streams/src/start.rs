@@ -103,6 +103,11 @@ impl HeldPrefixes {
         }
     }
 
+    /// Whether a later epoch has been saved, whose opening may have written off the frames that were held.
+    fn are_overtaken(&self, streams: &Streams) -> bool {
+        streams.iter().any(|(index, it)| self.positions[usize::from(index)].epoch() < it.saved.epoch())
+    }
+
     fn are_saved(&self, streams: &Streams) -> bool {
         streams.iter().all(|(index, stream)| self.positions[usize::from(index)] <= stream.saved)
     }
@@ -137,6 +142,7 @@ impl Landmark {
     /// Call it only while the streams are [of one history](Streams::is_of_one_history) with the last vouch.
     pub fn confirm(&mut self, now: Time, as_of: Time, streams: &Streams) {
         self.was_confirmed = true;
+        self.next.take_if(|(_, held)| held.are_overtaken(streams));
         if let Some((_, held)) = self.next.as_mut().filter(|(noted, _)| *noted < as_of) {
             held.keep_shared(streams);
             if held.are_saved(streams) {

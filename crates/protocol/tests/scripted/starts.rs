@@ -208,7 +208,7 @@ fn an_edge_that_starts_ahead_of_a_majority_with_an_old_disk_empties_its_cache_on
 /// Seed 12100167 of `chaos`. The intake vouches for frames that its slow disk has yet to sync.
 #[test]
 fn a_power_cut_that_loses_only_unsaved_frames_costs_a_restarted_edge_no_copy() {
-    for intakes in [1, 3] {
+    for (intakes, renews_first) in [(1, false), (3, false), (1, true), (3, true)] {
         let mut net = Net::new(intakes);
         let [edge] = net.add_city("north");
         net.run_with_purges(secs(1), 0, ms(10));
@@ -219,12 +219,21 @@ fn a_power_cut_that_loses_only_unsaved_frames_costs_a_restarted_edge_no_copy() {
         }
         let held = net[edge].edge().unwrap().bookmark().unwrap().positions[0];
         assert!(held > net[0].host.disk.once_held[0], "the script has missed its aim");
-        resume_after(&mut net, edge, |net| {
+        let cut_power = |net: &mut Net| {
             (0..intakes).for_each(|intake| net.crash(intake));
             (0..intakes).for_each(|intake| net[intake].host.disk.is_held = false);
             net.run(secs(1));
             (0..intakes).for_each(|intake| net.restart(intake));
-        });
+        };
+        if renews_first {
+            // The new epoch is then saved, and its positions lie above the lost frames.
+            cut_power(&mut net);
+            let back = net[edge].now();
+            net.run_until(secs(10), |net| net[edge].host.confirmed() >= Some(back));
+            resume_after(&mut net, edge, |_| ());
+        } else {
+            resume_after(&mut net, edge, cut_power);
+        }
         net.run_until(secs(10), |net| net.is_serving(edge));
         assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 0));
     }

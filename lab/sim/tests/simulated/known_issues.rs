@@ -106,7 +106,7 @@ fn an_intake_that_reboots_among_peers_that_answer_in_two_seconds_has_no_copy_rev
 /// The slow peer needs two syncs to answer, which is longer than the wait for one that is silent.
 #[test]
 fn an_intake_that_reboots_beside_a_slow_disk_makes_no_sweep() {
-    for seed in UNTIL_ONE_MISSES {
+    for seed in 0..8 {
         let intakes = ["san-jose", "chicago", "london"].map(String::from).into();
         let run = Trial::lasting(14)
             .args(|args| {
