@@ -59,7 +59,7 @@ impl Bulk {
     }
 }
 
-pub(crate) struct Work {
+pub(crate) struct BulkWork {
     worker: ChunkWorker,
     calls: Calls,
     reader: ClockReader,
@@ -70,7 +70,7 @@ pub(crate) struct Work {
     pub wake_protocol: Box<dyn Fn() + Send>,
 }
 
-impl Work {
+impl BulkWork {
     pub fn new(
         worker: ChunkWorker,
         calls: Calls,
@@ -87,7 +87,7 @@ impl Work {
     }
 }
 
-impl BulkMachine for Work {
+impl BulkMachine for BulkWork {
     fn handle_message(&mut self, came: Time, message: &[u8], outbox: &mut SocketOutbox) {
         if Calls::is_call(message) {
             self.calls.take(self.clock.now() - came, message);

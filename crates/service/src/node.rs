@@ -23,7 +23,7 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::admin::{METRIC_PREFIX, Port};
-use crate::bulk::{Bulk, ChunkHost, Work};
+use crate::bulk::{Bulk, BulkWork, ChunkHost};
 use crate::calls::Calls;
 use crate::files::FileWatch;
 use crate::memory::Memory;
@@ -72,7 +72,7 @@ pub struct BoundNode {
 
 struct Unstarted {
     wiring: Wiring,
-    work: Work,
+    work: BulkWork,
     reloader: Reloader,
     rekeying: rekeying::RekeyerParts,
     admin: TcpListener,
@@ -137,8 +137,13 @@ impl BoundNode {
         let calls = Calls::new(config.address, thread.clone());
         let (stopwatch, intakes) = (Arc::default(), watch::Sender::default());
         let reader = ClockReader::new(Arc::clone(&stopwatch), config.address, intakes.subscribe());
-        let (work, bulk) =
-            Work::new(ChunkWorker::new(&protocol), calls.clone(), reader, wiring.seams.clock.clone(), thread);
+        let (work, bulk) = BulkWork::new(
+            ChunkWorker::new(&protocol),
+            calls.clone(),
+            reader,
+            wiring.seams.clock.clone(),
+            thread,
+        );
         Ok(Self {
             name: config.name.clone().unwrap_or_else(|| default_name(config, &secrets)),
             questions: Questions {
