@@ -105,6 +105,12 @@ fn parts_share_a_run_and_one_of_them_reports_on_all() {
     assert!(report["clock_error_ms"].as_f64() > Some(0.0));
     assert!(report["latency_ms"]["p50"].as_f64() >= Some(report["floor_ms"]["p50"].as_f64().unwrap() * 0.9));
     assert!(report["lag_ms"]["transit_between_cities"]["datagrams"].as_u64() > Some(0));
+    let seconds = report["role_seconds"].as_array().unwrap();
+    let intakes =
+        seconds.iter().find(|it| it["role"] == "intake" && it["nodes"] == 5).expect("all were measured");
+    assert!(intakes["threads"]["protocol"]["cpu_percent"].as_f64() > Some(0.0), "{intakes}");
+    assert_eq!(intakes["drops"].as_object().unwrap().len(), 3, "{intakes}");
+    assert!(report["roles"]["intake"]["per_node_s"]["protocol.signing_ns"].as_f64() > Some(0.0));
     for other in others {
         let output = other.wait_with_output().unwrap();
         assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");

@@ -76,7 +76,7 @@ impl Findings {
         let mut warnings: Vec<String> = self.failures.into_iter().take(FAILURES_NAMED).collect();
         if !self.lost_parts.is_empty() {
             warnings.push(format!(
-                "Parts {:?} were lost. Their servers are not judged, and a check that needed their purges may fail wrongly.",
+                "Parts {:?} were lost. Their servers fail `fast`, and a check that needed their purges may fail wrongly.",
                 self.lost_parts
             ));
         }

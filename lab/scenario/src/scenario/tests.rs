@@ -35,6 +35,16 @@ fn every_scenario_fits_any_world_and_names_figures_that_exist() {
 }
 
 #[test]
+fn a_small_large_world_has_fewer_publishers_unless_it_is_asked_for_them() {
+    let publishers = |publishers| {
+        let small =
+            Args { servers: Some(40), seconds: Some(1.0), rate: Some(50.0), ..Args::scenario("large") };
+        Plan::new(&Args { publishers, ..small }).unwrap().table.members().count()
+    };
+    assert_eq!([None, Some(1_000_000)].map(publishers), [2_000, 1_000_000]);
+}
+
+#[test]
 fn the_load_has_the_stated_rate_and_shares() {
     let plan = plan("steady", 20.0, None);
     let all = requests(&plan, |_| true);
