@@ -15,7 +15,8 @@ pub(crate) const MAX_PURGES_PER_S: f64 = 10_000_000.0;
 pub struct Args {
     /// steady, lossy, burst, burst-CITY, stalls, burst-stalls, starved, flood, overload, thin-hub, thin-fleet, thin-city,
     /// thin-cities, cable-cut, thin-transit, lossy-transit, jittery-transit, rolling-restart, slow-servers, sparse, regional-loss,
-    /// peak-failure, long-split, holes, tight-bound, changes, chaos, stretch, large, or the path of a scenario file
+    /// peak-failure, long-split, holes, tight-bound, changes, chaos, stretch, large, crowded-burst, crowded-split,
+    /// crowded-large, or the path of a scenario file
     #[arg(required_unless_present = "workload", conflicts_with = "workload")]
     pub scenario: Option<String>,
     /// A folder with purges.jsonl and faults.jsonl, in place of a scenario

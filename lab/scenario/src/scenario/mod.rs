@@ -60,7 +60,10 @@ const BUILT_IN: &[(&str, &str)] = &built_in![
     "changes",
     "chaos",
     "stretch",
-    "large"
+    "large",
+    "crowded-burst",
+    "crowded-split",
+    "crowded-large"
 ];
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
