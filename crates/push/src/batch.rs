@@ -143,6 +143,20 @@ pub(crate) fn runs(mut bytes: &[u8], streams: usize) -> impl Iterator<Item = Opt
     })
 }
 
+/// How much of a batch is purges, and how much signatures. The rest is framing.
+pub fn purge_and_signature_bytes(bytes: &[u8]) -> [usize; 2] {
+    runs(bytes, MAX_INTAKES).flatten().fold(
+        [0; 2],
+        |[purges, signed], FrameRun { start, mut rest, signatures, .. }| {
+            let first =
+                if let RunStart::Whole(frame) = start { frame.words().len() * Purge::BYTES } else { 0 };
+            let further =
+                std::iter::from_fn(|| take_further(&mut rest)).map(|(_, it)| it.len() - FRAME_TAG_BYTES);
+            [purges + first + further.sum::<usize>(), signed + signatures.flatten().count() * SIGNED_BYTES]
+        },
+    )
+}
+
 /// Reads a batch that was made by [`Batches::add_whole`]. Anything else yields `None`.
 pub fn whole_frames(
     bytes: &[u8],

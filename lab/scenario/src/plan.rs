@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_protocol::Tuning;
-use larkspur_world::{Fault, World};
+use larkspur_world::{Fault, PROMISE_MS, World};
 
 use crate::args::MAX_SECONDS;
+use crate::check::misses_fast;
 use crate::readers::{STALE_AFTER_US, SWEEP_US, Survey};
 use crate::scenario::{DRAIN_US, Places, place_intakes};
-use crate::schedule::{CATCH_UP_US, Physics};
+use crate::schedule::{CATCH_UP_US, Physics, Reach, TAIL_PROMISE_US};
 use crate::workload::{Workload, read_faults};
-use crate::{Args, Micros, Readers, Requests, SECOND, Scenario, Schedule, Table, ms_to_us, seconds};
+use crate::{Args, Micros, Readers, Record, Requests, SECOND, Scenario, Schedule, Table, ms_to_us, seconds};
 
 /// A publisher gives up on an intake after this long, and tries the next nearest.
 pub const ATTEMPT_TIMEOUT_US: Micros = 2 * SECOND;
@@ -67,6 +68,28 @@ impl Plan {
     /// The fastest path that the faults left when a purge arrived.
     pub fn floor_us(&self, intake: usize, server: usize, arrived_us: Micros) -> Micros {
         self.physics.floor_us(intake, server, arrived_us)
+    }
+
+    /// Whether a purge that a server applied in this span was past a limit of `fast` that bound it.
+    pub fn is_late(&self, intake: usize, server: usize, span_us: Range<Micros>) -> bool {
+        let (Range { start, end }, latency_us) = (span_us.clone(), self.latency_us(intake, server, span_us));
+        let over_floor_us = |ms| self.floor_us(intake, server, start).saturating_add(ms_to_us(ms));
+        let limit_us = self.scenario.over_floor_ms.map_or(0, over_floor_us).max(ms_to_us(PROMISE_MS));
+        latency_us > limit_us && self.physics.is_due_promptly(intake, server, start, end)
+            || latency_us > TAIL_PROMISE_US
+                && self.physics.reach(intake, server, start, end) != Reach::Neither
+    }
+
+    /// Those that were measured, and miss `fast`.
+    pub fn servers_missing(&self, record: &Record) -> impl Iterator<Item = usize> + Clone {
+        record.tally.servers.iter().filter(|(_, tally)| misses_fast(self, tally)).map(|(&node, _)| node)
+    }
+
+    /// The scenario's, with their seconds, or else the whole load.
+    pub fn phases(&self) -> Vec<(String, Range<u64>)> {
+        let named = self.scenario.phases.iter().map(|it| (it.name.clone(), it.from_s.into()..it.to_s.into()));
+        let whole = ("load".to_owned(), 0..(self.load_us as u64).div_ceil(SECOND as u64));
+        named.chain(self.scenario.phases.is_empty().then_some(whole)).collect()
     }
 
     /// Reads the whole load twice, to check it and to choose what readers will watch.

@@ -68,7 +68,7 @@ mod tests {
     #[test]
     fn a_full_socket_drops_datagrams_and_delays_nothing_else() {
         let (mut backlog, mut turn) = (Backlog::default(), Vec::new());
-        let datagram = || Input::Message([0; 1024 - TAG_BYTES].into(), 0, 0);
+        let datagram = || Input::Message([0; 1024 - TAG_BYTES].into(), Default::default(), 0);
         assert_eq!((0..5000).filter(|_| backlog.push(datagram())).count(), 4096);
         assert!(backlog.push(Input::Synced));
         backlog.take_turn(&mut turn);

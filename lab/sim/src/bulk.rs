@@ -8,12 +8,14 @@ use bytes::Bytes;
 use larkspur_protocol::{Brief, ChunkWorker, Network, SpoolJob, TAG_BYTES};
 use larkspur_runtime::WANTED_BUFFER_BYTES;
 use larkspur_types::Time;
+use larkspur_types::work::Work;
 use rustc_hash::FxHashMap;
 
-use crate::cpu::CHECKSUM_BYTES_PER_NS;
 use crate::disk::{Disk, READ_NS};
 use crate::environment::Host;
 use crate::event::Input;
+use crate::hops::Via;
+use crate::network::Transit;
 use crate::process::Process;
 
 /// About as many datagrams as the real thread finds in one batch of trains.
@@ -53,18 +55,21 @@ impl BulkThread {
 
     /// Returns when the next turn is due.
     pub fn run_turn(&mut self, process: &mut Process, disk: &Disk, host: &mut Host) -> Time {
+        Work::ReceiveCall.count(1);
         for (came, datagram) in self.datagrams.drain(..TURN_DATAGRAMS.min(self.datagrams.len())) {
             self.socket_bytes -= datagram.len() + TAG_BYTES;
             if let Some(Input::Message(message, ..)) =
-                host.receive(came, Input::Message(datagram, host.nic.node as u32, host.env.now_ns))
+                host.receive(came, Input::Message(datagram, Transit::default(), host.env.now_ns))
             {
                 self.worker.handle_message(came, &message, &mut Outlet { process, host });
             }
         }
+        host.env.hops.iter_mut().for_each(|hops| hops.carrier.via = Via::Chunk);
         self.worker.deliver(host.now(), |frame, dates| process.apply_late(frame, dates, host));
-        let now = host.clock.read(host.cpu.busy_until_ns);
-        let read_clock = |it: &mut Outlet| it.host.clock.read(it.host.cpu.busy_until_ns);
+        let now = host.clock.read(host.charge_counts());
+        let read_clock = |it: &mut Outlet| it.host.clock.read(it.host.charge_counts());
         let due = self.worker.poll(now, &mut Outlet { process, host }, read_clock);
+        host.charge_counts();
         while let Some(job) = self.worker.take_spool_job() {
             self.use_spool(job, disk, host);
         }
@@ -77,7 +82,6 @@ impl BulkThread {
     fn use_spool(&mut self, job: SpoolJob, disk: &Disk, host: &mut Host) {
         match job {
             SpoolJob::Write { offset, bytes } => {
-                host.cpu.charge(host.env.now_ns, bytes.len() as u64 / CHECKSUM_BYTES_PER_NS);
                 self.spool.extend((!disk.is_full).then_some((offset, bytes)));
             }
             SpoolJob::Read { offset, .. } => {

@@ -76,8 +76,14 @@ impl Cores {
         }
     }
 
+    /// Moves packets, which has a protocol thread's priority whichever thread they are for.
+    pub fn forward(&mut self, share: Share, now_ns: u64, cost_ns: u64) {
+        let start_ns = self.next_free_ns(share, Thread::Protocol).max(now_ns);
+        self.take(share, Thread::Protocol, start_ns..start_ns + cost_ns);
+    }
+
     /// Takes so much time from the bulk threads.
-    pub fn interrupt(&mut self, share: Share, now_ns: u64, cost_ns: u64) {
+    fn interrupt(&mut self, share: Share, now_ns: u64, cost_ns: u64) {
         let free_ns = self.next_free(share, Thread::Bulk);
         *free_ns = now_ns.max(*free_ns) + cost_ns;
     }

@@ -1,36 +1,13 @@
-//! The processor time of a node's protocol thread. The costs were measured on real processes, as
-//! journal/wake-ups.md describes.
+//! The processor time of a node's threads. They pay for the operations that the product counts, and for those that a
+//! daemon's loop and sockets would count around it.
 
 use std::net::SocketAddr;
 
 use larkspur_runtime::Trains;
+use larkspur_types::work::{self, KINDS, Work};
 
-/// One turn of the thread's loop: waking, polling the protocol and going back to sleep.
-const TURN_NS: u64 = 51_000;
-const RECEIVE_NS: u64 = 3_500;
-/// Taking one train down the network stack.
-const TRAIN_NS: u64 = 8_000;
-/// Each datagram in it.
-const SEND_NS: u64 = 1_000;
-/// Each way, mostly for authentication.
-const BYTE_NS: u64 = 1;
-/// Taking one request from an intake's HTTP threads.
-pub const REQUEST_NS: u64 = 5_000;
+use crate::costs::Prices;
 
-/// An intake's checking of one edge's ask for a lease, and its share of the grant.
-pub const LEASE_ASK_NS: u64 = 3_400;
-/// This one is from a profile of the simulator, and is probably too high.
-pub const SHORT_LEASE_ASK_NS: u64 = 1_900;
-
-/// Making and checking one frame's signature. The second is AWS-LC's cost, so it errs on the slow side.
-pub const SIGN_NS: u64 = 10_000;
-pub const VERIFY_NS: u64 = 44_000;
-
-/// Putting a chunk together, and checking it.
-pub const CHECKSUM_BYTES_PER_NS: u64 = 4;
-/// Dating and hashing a frame of a chunk.
-pub const FRAME_NS: u64 = 200;
-pub const HASH_BYTES_PER_NS: u64 = 2;
 /// Looking for a purge in a gate whose keys are too many for the processor's caches.
 pub const FULL_GATE_NS: u64 = 15;
 
@@ -42,79 +19,136 @@ const USUAL_SLOWNESS: std::ops::Range<f64> = 0.7..1.3;
 const LAGGARD_SLOWNESS: std::ops::Range<f64> = 1.3..2.5;
 const LAGGARD_CHANCE: f64 = 0.05;
 
-#[derive(Clone)]
 pub struct Cpu {
+    prices: Prices,
     slowness: f64,
     /// What its share of a machine's cores multiplies costs by as well.
     pub slowdown: f64,
     /// When the work charged so far is done. During a turn, this is the thread's own present.
     pub busy_until_ns: u64,
-    pub used_ns: u64,
-    pub turns: u64,
+    /// Since when it has worked, or waited for a core, without a break.
+    pub busy_since_ns: u64,
+    pub usage: Usage,
     /// Those of this turn that later datagrams may still join.
     trains: Trains,
+    /// Whether a system call to send them has been counted.
+    is_sending: bool,
+}
+
+/// What a thread has done.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Usage {
+    pub ns: u64,
+    pub units: [u64; KINDS],
+}
+
+impl Usage {
+    pub fn add_growth(&mut self, before: &Self, now: &Self) {
+        self.ns += now.ns - before.ns;
+        (0..KINDS).for_each(|kind| self.units[kind] += now.units[kind] - before.units[kind]);
+    }
+}
+
+/// What a machine's costs are multiplied by.
+pub fn slowness(seed: u64) -> f64 {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let range = if random.f64() < LAGGARD_CHANCE { LAGGARD_SLOWNESS } else { USUAL_SLOWNESS };
+    range.start + random.f64() * (range.end - range.start)
+}
+
+/// Drops what has been counted and not yet charged, since it was the simulator's own work.
+#[inline]
+pub fn forget_counts() {
+    work::drain(|_, _| {});
 }
 
 impl Cpu {
-    pub fn new(random: &mut fastrand::Rng) -> Self {
-        let range = if random.f64() < LAGGARD_CHANCE { LAGGARD_SLOWNESS } else { USUAL_SLOWNESS };
+    pub fn new(prices: Prices, slowness: f64) -> Self {
+        let (usage, trains) = Default::default();
         Self {
-            slowness: range.start + random.f64() * (range.end - range.start),
+            prices,
+            slowness,
             slowdown: 1.0,
             busy_until_ns: 0,
-            used_ns: 0,
-            turns: 0,
-            trains: Trains::default(),
+            busy_since_ns: 0,
+            usage,
+            trains,
+            is_sending: false,
         }
+    }
+
+    /// Charges for what has been counted since the last call, and returns when that is done.
+    #[inline]
+    pub fn charge_counts(&mut self, now_ns: u64) -> u64 {
+        let mut cost_ns = 0.0;
+        work::drain(|work, units| {
+            self.usage.units[work as usize] += units;
+            cost_ns += self.prices.0[work as usize] * units as f64;
+        });
+        self.charge(now_ns, cost_ns as u64)
     }
 
     /// Queues work behind all earlier work, and returns when it is done.
     #[inline]
     pub fn charge(&mut self, now_ns: u64, cost_ns: u64) -> u64 {
         let cost_ns = (cost_ns as f64 * self.slowness * self.slowdown) as u64;
-        self.used_ns += cost_ns;
+        self.usage.ns += cost_ns;
         self.busy_until_ns = self.busy_until_ns.max(now_ns) + cost_ns;
         self.busy_until_ns
     }
 
     #[inline]
     pub fn begin_turn(&mut self, now_ns: u64) {
-        self.trains.clear();
-        self.turns += 1;
-        self.charge(now_ns, TURN_NS);
+        self.begin_batch();
+        Work::Turn.count(1);
+        self.charge_counts(now_ns);
     }
 
-    #[inline]
-    pub fn receive(&mut self, now_ns: u64, bytes: usize) -> u64 {
-        self.charge(now_ns, RECEIVE_NS + bytes as u64 * BYTE_NS)
+    fn begin_batch(&mut self) {
+        self.trains.clear();
+        self.is_sending = false;
     }
 
     #[inline]
     pub fn send(&mut self, now_ns: u64, to: SocketAddr, bytes: usize) -> u64 {
         if self.trains.is_full() {
-            self.trains.clear();
+            self.begin_batch();
         }
-        let (_, is_first) = self.trains.add(to, bytes);
-        self.charge(now_ns, u64::from(is_first) * TRAIN_NS + SEND_NS + bytes as u64 * BYTE_NS)
+        Work::SendCall.count((!std::mem::replace(&mut self.is_sending, true)).into());
+        Work::SentTrain.count(self.trains.add(to, bytes).1.into());
+        Work::SentDatagram.count(1);
+        Work::SentByte.count(bytes);
+        self.charge_counts(now_ns)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use larkspur_protocol::MacKey;
+
     use super::*;
 
     #[test]
     fn machines_are_uneven_round_the_measured_cost() {
-        let mut random = fastrand::Rng::with_seed(1);
-        let mut costs: Vec<u64> = (0..1000).map(|_| Cpu::new(&mut random).charge(0, 1000)).collect();
+        let mut costs: Vec<u64> = (0..1000).map(|seed| (slowness(seed) * 1000.0) as u64).collect();
         costs.sort_unstable();
         assert!(costs[0] < 750 && (970..1060).contains(&costs[500]) && costs[990] > 2000, "{costs:?}");
     }
 
     #[test]
     fn work_queues_behind_work_but_not_behind_idleness() {
-        let mut cpu = Cpu { slowness: 2.0, ..Cpu::new(&mut fastrand::Rng::with_seed(1)) };
+        let mut cpu = Cpu::new(Prices([0.0; KINDS]), 2.0);
         assert_eq!([100, 110, 500].map(|now_ns| cpu.charge(now_ns, 10)), [120, 140, 520]);
-        assert_eq!(cpu.used_ns, 60);
+        assert_eq!(cpu.usage.ns, 60);
+    }
+
+    #[test]
+    fn the_products_own_operations_are_charged_once_each() {
+        let mut cpu = Cpu::new(Prices(Work::ALL.map(|it| if it == Work::Hash { 300.0 } else { 0.0 })), 1.0);
+        let mac = |value: u8| MacKey::new(&[1; 32]).mac("test", &value);
+        mac(0);
+        forget_counts();
+        _ = [1, 2].map(mac);
+        assert_eq!([cpu.charge_counts(0), cpu.charge_counts(0)], [600, 600]);
     }
 }

@@ -7,15 +7,16 @@ use larkspur_path::Paths;
 use larkspur_protocol::{Frame, FrameRef, Network, PurgeId, SpanSet, Voters, message_kind};
 use larkspur_scenario::{Meter, Read, Record, Reply, Verdict};
 use larkspur_types::Time;
+use larkspur_types::work::Work;
 use larkspur_world::{NodeFault, mix};
 
 use crate::Bug;
 use crate::backlog::socket_bytes;
 use crate::clock::Clock;
 use crate::cores::Cores;
-use crate::cpu::Cpu;
+use crate::cpu::{Cpu, forget_counts};
 use crate::event::{EventKind, EventQueue, EventSource, Input};
-use crate::hops::{Carrier, Hops};
+use crate::hops::{Carrier, Hops, Via};
 use crate::network::{CityNetwork, FIRST_PORT, Nic};
 use crate::operators::TableEdit;
 use crate::payloads::Payloads;
@@ -140,11 +141,13 @@ pub struct Platform {
 impl Platform {
     #[inline]
     pub fn host<'a, 'run>(&'a mut self, env: &'a mut Environment<'run>) -> Host<'a, 'run> {
+        forget_counts();
         let Self { nic, cpu, paths, clock, process_number, .. } = self;
         Host { env, nic, cpu, paths, clock, process_number: *process_number }
     }
 
     pub fn bulk_host<'a, 'run>(&'a mut self, env: &'a mut Environment<'run>) -> Host<'a, 'run> {
+        forget_counts();
         let Self { nic, bulk_cpu: cpu, bulk_paths: paths, clock, process_number, .. } = self;
         Host { env, nic, cpu, paths, clock, process_number: *process_number }
     }
@@ -175,10 +178,17 @@ impl Host<'_, '_> {
         self.env.notify(self.nic.node, notice);
     }
 
+    /// Returns when the work so far is done.
+    #[inline]
+    pub fn charge_counts(&mut self) -> u64 {
+        self.cpu.charge_counts(self.env.now_ns)
+    }
+
     /// Dates a frame by when the work so far in this turn is done.
     #[inline]
     pub fn applied(&mut self, frame: &FrameRef) {
-        let at_us = self.env.timebase.harness_us(self.cpu.busy_until_ns);
+        let done_ns = self.charge_counts();
+        let at_us = self.env.timebase.harness_us(done_ns);
         self.env.meter.applied(self.nic.node, frame.stream, frame.position.0, at_us);
         self.env.hops.iter_mut().for_each(|hops| hops.add(frame, self.nic.node, at_us));
     }
@@ -186,18 +196,21 @@ impl Host<'_, '_> {
     /// Passes a datagram through the path layer, as a daemon's driver does. Other inputs come back as they are.
     #[inline]
     pub fn receive(&mut self, now: Time, input: Input) -> Option<Input> {
-        let Input::Message(datagram, sender, came_ns) = &input else { return Some(input) };
-        self.cpu.receive(self.env.now_ns, socket_bytes(&input));
+        let Input::Message(datagram, transit, came_ns) = &input else { return Some(input) };
+        Work::ReceivedDatagram.count(1);
+        Work::ReceivedByte.count(socket_bytes(&input));
         let Environment { now_ns, network, events, .. } = self.env;
         let wire =
             &mut |to: &[_], datagram: &[_]| network.send(*now_ns, (self.nic, self.cpu), to, datagram, events);
         let message = self.paths.receive(now, datagram, wire)?;
         if let Some(hops) = &mut self.env.hops {
-            hops.carrier = Carrier { sender: *sender, is_push: message_kind(&message) == Some("push") };
+            let via = if message_kind(&message) == Some("push") { Via::Push } else { Via::Pull };
+            let came_us = self.env.timebase.harness_us(*came_ns);
+            hops.carrier = Carrier { via, transit: *transit, came_us, ..hops.carrier };
         }
         match message {
             Cow::Borrowed(_) => Some(input),
-            Cow::Owned(message) => Some(Input::Message(message.into(), *sender, *came_ns)),
+            Cow::Owned(message) => Some(Input::Message(message.into(), *transit, *came_ns)),
         }
     }
 
@@ -210,7 +223,8 @@ impl Host<'_, '_> {
 
 impl Network for Host<'_, '_> {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
-        let Environment { now_ns, network, events, .. } = self.env;
+        let Environment { now_ns, network, events, shared, .. } = self.env;
+        network.log_message(*now_ns, to, message, shared.plan.world.intakes().len());
         let wire =
             &mut |to: &[_], datagram: &[_]| network.send(*now_ns, (self.nic, self.cpu), to, datagram, events);
         self.paths.send(self.clock.read(*now_ns), to, message, wire);

@@ -10,7 +10,7 @@ use larkspur_scenario::{Micros, Owner};
 use larkspur_types::Purge;
 use larkspur_world::NodeFault;
 
-use crate::network::Passage;
+use crate::network::{Passage, Transit};
 use crate::operators::TableEdit;
 
 pub struct Event {
@@ -46,7 +46,7 @@ pub enum EventKind {
     /// A datagram reaches the queues at the receiving end.
     Arrival {
         port: u16,
-        sender: u32,
+        transit: Transit,
         message: Arc<[u8]>,
     },
     /// For the network of the shard that keeps a city's wide-area queues, and not for a machine.
@@ -79,8 +79,8 @@ pub enum EventKind {
 
 /// What a process is handed. While it is busy or paused, these wait.
 pub enum Input {
-    /// With the node that sent it, and the true time at which it reached the machine.
-    Message(Arc<[u8]>, u32, u64),
+    /// With how it came, and the true time at which it reached the machine.
+    Message(Arc<[u8]>, Transit, u64),
     /// An index into the plan's reads.
     Read(u32),
     OriginReply {

@@ -18,7 +18,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
 use crate::Bug;
 use crate::admission::Admission;
-use crate::cpu::{LEASE_ASK_NS, SHORT_LEASE_ASK_NS};
+use crate::cpu::forget_counts;
 use crate::disk::{Disk, READ_NS};
 use crate::environment::{Host, Notice};
 use crate::event::{Input, Submission};
@@ -120,16 +120,11 @@ impl IntakeProcess {
         }
         match input {
             Input::Message(message, _, came_ns) => {
-                let leases_ns = |core: &Intake| {
-                    core.counters().lease_asks * LEASE_ASK_NS
-                        + core.counters().short_lease_asks * SHORT_LEASE_ASK_NS
-                };
-                let (before_ns, known) = (leases_ns(core), core.new_frames().len());
-                let came = host.clock.read(came_ns);
+                let (known, came) = (core.new_frames().len(), host.clock.read(came_ns));
                 core.handle_message(now, came, &message, &mut DiskHost { host, now, disk, daemon });
-                host.cpu.charge(host.env.now_ns, leases_ns(core).saturating_sub(before_ns));
+                let done_ns = host.charge_counts();
                 if let Some(hops) = &mut host.env.hops {
-                    let at_us = host.env.timebase.harness_us(host.cpu.busy_until_ns);
+                    let at_us = host.env.timebase.harness_us(done_ns);
                     core.new_frames().skip(known).for_each(|frame| hops.add(&frame, host.nic.node, at_us));
                 }
             }
@@ -333,7 +328,9 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
             self.host.notify(Notice::Synced(earlier.frames));
         }
         if let Some(marks) = &batch.marks {
+            self.host.charge_counts();
             self.host.env.shared.tag_keys.learn(&marks.fences);
+            forget_counts();
         }
         let bytes = batch.frames.iter().map(|frame| frame.payload.len()).sum();
         let mut sync_ns = self.disk.sync_ns(bytes, &mut self.host.env.random);

@@ -4,6 +4,7 @@ use larkspur_path::Paths;
 use larkspur_protocol::{ChunkWorker, City, Config, Events, Liar, NodeStatus, Roster, is_bulk, is_patient};
 use larkspur_runtime::Rest;
 use larkspur_types::Time;
+use larkspur_types::work::Work;
 use larkspur_world::{LINK_MBIT_S, NodeFault, Role, clock_rate, mix};
 
 use crate::backlog::{Backlog, socket_bytes};
@@ -11,16 +12,21 @@ use crate::bulk::BulkThread;
 use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::cores::{Share, Thread};
-use crate::cpu::{Cpu, REQUEST_NS};
+use crate::cpu::{Cpu, Usage, slowness};
 use crate::disk::Disk;
 use crate::environment::{Environment, Host, Notice, Platform};
 use crate::event::{EventKind, Input};
+use crate::hops::{Carrier, Turn};
 use crate::intake::IntakeProcess;
-use crate::network::{FIRST_PORT, Nic, address, address_on};
+use crate::network::{FIRST_PORT, Nic, Transit, address, address_on};
 use crate::process::{Kept, Process};
 
 /// A real timer is no finer than this, and it keeps a deadline in the past from stopping time.
 const TIMER_SLACK_NS: u64 = 20_000;
+
+/// From when a sleeping thread has cause to wake until it runs, on a machine with cores to spare. What comes meanwhile
+/// shares the turn.
+const WAKING_NS: u64 = 100_000;
 
 /// An intake that has been removed stops by itself, and its supervisor starts it again after this.
 const RESTART_NS: u64 = 2_000_000_000;
@@ -66,7 +72,9 @@ impl Machine {
         let is_agent = plan.world.nodes()[node].role == Role::Edge
             && mix(mix(plan.seed, 0xa9e47), node as u64) % 100 < plan.agents_percent().into();
         env.record.agents.extend(is_agent.then_some(node));
-        let cpu = Cpu::new(&mut env.random);
+        let (costs, slowness) =
+            (&env.shared.costs, slowness(mix(mix(plan.seed, 0xc9f), plan.machine(node) as u64)));
+        let prices = if node < plan.world.intakes().len() { costs.intake } else { costs.server };
         Self {
             is_agent,
             kept: None,
@@ -74,9 +82,9 @@ impl Machine {
             lineage: Vec::new(),
             platform: Platform {
                 nic: Nic::new(node),
-                bulk_cpu: cpu.clone(),
+                bulk_cpu: Cpu::new(costs.bulk, slowness),
                 bulk_paths: Paths::new(address(node, FIRST_PORT), 0),
-                cpu,
+                cpu: Cpu::new(prices, slowness),
                 paths: Paths::new(address(node, FIRST_PORT), 0),
                 clock: Clock::new(0, &mut env.random),
                 process_number: 0,
@@ -103,21 +111,23 @@ impl Machine {
     #[inline]
     pub fn handle(&mut self, kind: EventKind, env: &mut Environment) {
         match kind {
-            EventKind::Arrival { port, sender, message } if port == self.platform.nic.port => {
-                let now_ns = env.now_ns;
-                match env.network.receive(now_ns, &mut self.platform.nic, sender as usize, &message) {
-                    Some(at_ns) if at_ns == now_ns => {
-                        self.deliver(Input::Message(message, sender, at_ns), env)
-                    }
-                    Some(at_ns) => {
-                        self.schedule(at_ns, EventKind::Input(Input::Message(message, sender, at_ns)), env)
-                    }
-                    None => {}
+            EventKind::Arrival { port, mut transit, message } if port == self.platform.nic.port => {
+                let (now_ns, sender) = (env.now_ns, transit.sender as usize);
+                let Some(at_ns) = env.network.receive(now_ns, &mut self.platform.nic, sender, &message)
+                else {
+                    return;
+                };
+                transit.inward_us += ((at_ns - now_ns) / 1000) as u32;
+                let input = Input::Message(message, transit, at_ns);
+                if at_ns == now_ns {
+                    self.deliver(input, env)
+                } else {
+                    self.schedule(at_ns, EventKind::Input(input), env)
                 }
             }
             EventKind::Timer if env.now_ns == self.timer_ns => {
                 self.timer_ns = u64::MAX;
-                self.wake_at(self.due_ns, env);
+                self.turn_at(self.due_ns, env);
             }
             EventKind::BulkTimer if env.now_ns == self.bulk_timer_ns => {
                 self.bulk_timer_ns = u64::MAX;
@@ -219,9 +229,17 @@ impl Machine {
         }
     }
 
-    /// Has the protocol thread take a turn by this time, or as soon afterwards as it is free.
+    /// Gives the protocol thread cause for a turn at this time. It has to wake first, unless it is still at work then.
     #[inline]
     fn wake_at(&mut self, at_ns: u64, env: &mut Environment) {
+        let at_ns = at_ns.max(env.now_ns);
+        let is_asleep = at_ns > self.platform.cpu.busy_until_ns;
+        self.turn_at(at_ns.saturating_add(if is_asleep { WAKING_NS } else { 0 }), env);
+    }
+
+    /// Has it take a turn by this time, or as soon afterwards as it is free.
+    #[inline]
+    fn turn_at(&mut self, at_ns: u64, env: &mut Environment) {
         if self.is_paused {
             return;
         }
@@ -244,12 +262,14 @@ impl Machine {
         let (now_ns, now) = (env.now_ns, self.platform.clock.read(env.now_ns));
         let host = &mut self.platform.host(env);
         let began_ns = begin_turn(Thread::Protocol, host);
+        for lane in [false, true] {
+            let is_in_lane =
+                |input: &Input| matches!(input, Input::Message(it, ..) if is_patient(it) == lane);
+            Work::ReceiveCall.count(inputs.iter().any(is_in_lane).into());
+        }
         for input in inputs.drain(..) {
             match &input {
-                Input::Admitted(_) => {
-                    host.cpu.charge(now_ns, REQUEST_NS);
-                    self.rest.took_command(Time::from_nanos(now_ns));
-                }
+                Input::Admitted(_) => self.rest.took_command(Time::from_nanos(now_ns)),
                 Input::Message(datagram, ..) if is_patient(datagram) => {
                     self.rest.took_patient_datagram(Time::from_nanos(now_ns), now);
                 }
@@ -507,9 +527,9 @@ impl Machine {
         &self.platform.nic
     }
 
-    /// The protocol thread's turns and nanoseconds of work so far, and the bulk thread's nanoseconds.
-    pub fn work(&self) -> [u64; 3] {
-        [self.platform.cpu.turns, self.platform.cpu.used_ns, self.platform.bulk_cpu.used_ns]
+    /// Of the protocol thread and the bulk thread.
+    pub fn usage(&self) -> [Usage; 2] {
+        [self.platform.cpu.usage, self.platform.bulk_cpu.usage]
     }
 
     pub fn is_paused(&self) -> bool {
@@ -538,14 +558,27 @@ impl Machine {
 fn begin_turn(thread: Thread, host: &mut Host) -> u64 {
     let free_ns = host.nic.share.map_or(0, |share| host.env.cores.next_free_ns(share, thread));
     let began_ns = free_ns.max(host.env.now_ns);
+    if host.env.now_ns > host.cpu.busy_until_ns {
+        host.cpu.busy_since_ns = host.env.now_ns;
+    }
+    if let Some(hops) = &mut host.env.hops {
+        let times_ns = [host.cpu.busy_since_ns, host.env.now_ns, began_ns];
+        let [busy_since_us, woke_us, began_us] = times_ns.map(|ns| host.env.timebase.harness_us(ns));
+        let (transit, turn) = (
+            Transit { sender: host.nic.node as u32, ..Transit::default() },
+            Turn { busy_since_us, woke_us, began_us },
+        );
+        hops.carrier = Carrier { transit, turn, came_us: woke_us, ..Carrier::default() };
+    }
     host.cpu.begin_turn(began_ns);
     began_ns
 }
 
 fn end_turn(thread: Thread, began_ns: u64, host: &mut Host) {
+    host.charge_counts();
     if let Some(share) = host.nic.share {
         host.env.cores.take(share, thread, began_ns..host.cpu.busy_until_ns);
-        host.env.cores.interrupt(share, host.env.now_ns, std::mem::take(&mut host.nic.forwarding_ns));
+        host.env.cores.forward(share, host.env.now_ns, std::mem::take(&mut host.nic.forwarding_ns));
     }
 }
 

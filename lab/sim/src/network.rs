@@ -5,12 +5,14 @@ use std::ops::{AddAssign, Sub};
 use std::sync::Arc;
 
 use larkspur_protocol::{MAX_DATAGRAM_BYTES, TAG_BYTES, message_kind};
+use larkspur_types::work::Work;
 use larkspur_world::{HEADER_BYTES, LINK_MBIT_S, Links, Queue};
 use rustc_hash::FxHashMap;
 
 use crate::cores::Share;
 use crate::cpu::Cpu;
 use crate::event::{Event, EventKind, EventQueue};
+use crate::probe::LinkLog;
 use crate::shards::{HOP_NS, LEAST_DELAY_NS, Place};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
@@ -135,13 +137,24 @@ impl SharedLinks {
     }
 }
 
+/// How a datagram came: the time that it spent in the sending side's queues, on the wire, and in the receiving side's.
+#[derive(Clone, Copy, Default)]
+pub struct Transit {
+    pub sender: u32,
+    pub outward_us: u32,
+    pub wire_us: u32,
+    pub inward_us: u32,
+}
+
 /// A datagram that has left its machine.
 pub struct Passage {
     sender: u32,
     node: usize,
     port: u16,
     message: Arc<[u8]>,
-    /// When it was through its machine's queues.
+    /// When its thread had sent it.
+    ready_ns: u64,
+    /// When it was through its machine's queues, and once it has left its city, through that one's too.
     sent_ns: u64,
     /// There is none if it will be lost.
     transit_ns: Option<u64>,
@@ -160,6 +173,8 @@ pub struct CityNetwork<'run> {
     pub inward_kinds: Option<FxHashMap<&'static str, u64>>,
     /// Datagrams that met that link's queues full.
     pub queue_drops: u64,
+    /// Only for the probe.
+    pub log: Option<LinkLog>,
     pub links: Links,
     /// The true time that is zero to `links`.
     pub faults_start_ns: u64,
@@ -185,6 +200,7 @@ impl<'run> CityNetwork<'run> {
             wide_area_kinds: FxHashMap::default(),
             inward_kinds: None,
             queue_drops: 0,
+            log: None,
             links,
             faults_start_ns: 0,
             random,
@@ -201,6 +217,28 @@ impl<'run> CityNetwork<'run> {
         now_ns.wrapping_sub(self.faults_start_ns)
     }
 
+    /// The log, with the second of the load.
+    fn log(&mut self, now_ns: u64) -> Option<(&mut LinkLog, u64)> {
+        let second = self.fault_time_ns(now_ns) / 1_000_000_000;
+        Some((self.log.as_mut()?, second))
+    }
+
+    /// Takes a message before it is cut into fragments.
+    pub fn log_message(&mut self, now_ns: u64, to: &[SocketAddr], message: &[u8], intakes: usize) {
+        let second = self.fault_time_ns(now_ns) / 1_000_000_000;
+        let Some(log) = &mut self.log else { return };
+        let nodes =
+            to.iter().filter_map(|&address| node_at(address)).filter(|&node| node < self.places.len());
+        let cities = nodes.map(|node| self.links.city_of(node)).filter(|&city| city != self.city);
+        log.note_message(second, self.city, cities, message, intakes);
+    }
+
+    fn count_drop(&mut self, now_ns: u64, is_inward: bool) {
+        self.queue_drops += 1;
+        let city = self.city;
+        self.log(now_ns).into_iter().for_each(|(log, second)| log.note_drop(second, city, is_inward));
+    }
+
     pub fn send(
         &mut self,
         now_ns: u64,
@@ -213,6 +251,7 @@ impl<'run> CityNetwork<'run> {
         assert!(bytes <= MAX_DATAGRAM_BYTES, "the protocol sent a datagram of {bytes} bytes");
         let message: Arc<[u8]> = message.into();
         let kind = std::cell::LazyCell::new(|| message_kind(&message).unwrap_or("Fragment"));
+        Work::SealedDatagram.count(to.len().min(1));
         for &address in to {
             let ready_ns = cpu.send(now_ns, address, bytes);
             nic.traffic.datagrams_sent += 1;
@@ -221,6 +260,10 @@ impl<'run> CityNetwork<'run> {
                 continue;
             };
             let neighbour = (self.links.city_of(node) == self.city).then_some(node);
+            let cities = [self.city, self.links.city_of(node)];
+            if let Some((log, second)) = self.log(now_ns).filter(|_| neighbour.is_none()) {
+                log.note_packet(second, cities, bytes + HEADER_BYTES);
+            }
             let sent_ns = (nic.outward.admit(ready_ns, bytes, LINK_MBIT_S))
                 .and_then(|ns| Some(ns.max(self.shared_outward.admit(now_ns, nic, neighbour, bytes)?)));
             let Some(sent_ns) = sent_ns else {
@@ -233,7 +276,7 @@ impl<'run> CityNetwork<'run> {
             let transit_ns =
                 self.links.transit(nic.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random);
             let (sender, message) = (nic.node as u32, message.clone());
-            let passage = Passage { sender, node, port, message, sent_ns, transit_ns };
+            let passage = Passage { sender, node, port, message, ready_ns, sent_ns, transit_ns };
             match (neighbour, transit_ns, self.place.gateway) {
                 (Some(_), Some(transit_ns), _) => self.arrive(sent_ns + transit_ns, passage, events),
                 (Some(_), None, _) => {}
@@ -254,16 +297,16 @@ impl<'run> CityNetwork<'run> {
 
     /// The city's queue is entered now, because it must see the times of all its machines in order.
     #[inline]
-    fn leave_city(&mut self, now_ns: u64, late_ns: u64, passage: Passage, events: &mut EventQueue) {
+    fn leave_city(&mut self, now_ns: u64, late_ns: u64, mut passage: Passage, events: &mut EventQueue) {
         let bytes = passage.message.len() + TAG_BYTES;
         let mbit_s = self.links.wide_area_mbit_s(self.city, self.fault_time_ns(now_ns));
         let Some(left_ns) = self.outward.admit(now_ns, bytes, mbit_s) else {
-            self.queue_drops += 1;
-            return;
+            return self.count_drop(now_ns, false);
         };
         self.wide_area_bytes += (bytes + HEADER_BYTES) as u64;
         let Some(transit_ns) = passage.transit_ns else { return };
-        let at_ns = passage.sent_ns.max(left_ns - late_ns) + transit_ns.max(LEAST_DELAY_NS);
+        passage.sent_ns = passage.sent_ns.max(left_ns - late_ns);
+        let at_ns = passage.sent_ns + transit_ns.max(LEAST_DELAY_NS);
         match self.places[passage.node].gateway {
             Some(gateway) => self.hop(at_ns - HOP_NS, gateway, passage, events),
             None => self.arrive(at_ns, passage, events),
@@ -279,7 +322,9 @@ impl<'run> CityNetwork<'run> {
         }
         let mbit_s = self.links.wide_area_mbit_s(self.city, self.fault_time_ns(now_ns));
         let entered_ns = self.inward.admit(now_ns, bytes, mbit_s);
-        self.queue_drops += u64::from(entered_ns.is_none());
+        if entered_ns.is_none() {
+            self.count_drop(now_ns, true);
+        }
         entered_ns
     }
 
@@ -293,8 +338,12 @@ impl<'run> CityNetwork<'run> {
 
     #[inline]
     fn arrive(&mut self, at_ns: u64, passage: Passage, events: &mut EventQueue) {
-        let Passage { sender, node, port, message, .. } = passage;
-        let event = events.source.event(at_ns, node, EventKind::Arrival { port, sender, message });
+        let Passage { sender, node, port, message, ready_ns, sent_ns, transit_ns } = passage;
+        let (wire_ns, us) = (transit_ns.unwrap_or(0), |ns: u64| (ns / 1000) as u32);
+        let [outward_us, wire_us, inward_us] =
+            [sent_ns - ready_ns, wire_ns, at_ns.saturating_sub(sent_ns + wire_ns)].map(us);
+        let transit = Transit { sender, outward_us, wire_us, inward_us };
+        let event = events.source.event(at_ns, node, EventKind::Arrival { port, transit, message });
         if self.places[node].shard == self.place.shard {
             events.add(event)
         } else {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use larkspur_protocol::{FrameRef, MAX_INTAKES, PayloadPool, Signature, Signer, Tip};
+use larkspur_types::work::Work;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
@@ -68,6 +69,8 @@ impl PayloadPool for Payloads {
         let slot = &slots[larkspur_world::mix(tip.position.0, stream.into()) as usize % slots.len()];
         let claim = Some((signer.network, stream, tip, *signature));
         let is_known = *slot.lock() == claim;
+        // A real server would check it itself.
+        Work::SignatureCheck.count(is_known.into());
         is_known || signer.verify(stream, tip, signature).then(|| *slot.lock() = claim).is_some()
     }
 

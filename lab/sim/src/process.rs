@@ -9,10 +9,11 @@ use larkspur_protocol::{
 };
 use larkspur_scenario::Micros;
 use larkspur_types::Time;
+use larkspur_types::work::Work;
 
 use crate::Bug;
 use crate::cache::Cache;
-use crate::cpu::{FRAME_NS, FULL_GATE_NS, HASH_BYTES_PER_NS, SIGN_NS, VERIFY_NS};
+use crate::cpu::{FULL_GATE_NS, forget_counts};
 use crate::disk::Disk;
 use crate::environment::Host;
 use crate::event::Input;
@@ -77,33 +78,18 @@ impl Process {
 
     #[inline]
     pub fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
-        let before_ns = self.signatures_ns();
         match self {
             Self::Edge(edge) => edge.handle(now, input, host),
             Self::Intake(intake) => intake.handle(now, input, disk, host),
         }
-        host.cpu.charge(host.env.now_ns, self.signatures_ns().saturating_sub(before_ns));
     }
 
     #[inline]
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
-        let before_ns = self.signatures_ns();
-        let due = match self {
+        match self {
             Self::Edge(edge) => edge.poll(now, host),
             Self::Intake(intake) => intake.poll(now, disk, host),
-        };
-        host.cpu.charge(host.env.now_ns, self.signatures_ns().saturating_sub(before_ns));
-        due
-    }
-
-    /// The processor time that frames' signatures have taken so far.
-    #[inline]
-    fn signatures_ns(&self) -> u64 {
-        let counters = match self {
-            Self::Edge(edge) => edge.core.counters(),
-            Self::Intake(intake) => intake.core.counters(),
-        };
-        counters.signatures_made * SIGN_NS + counters.signatures_checked * VERIFY_NS
+        }
     }
 
     pub fn take_brief(&mut self) -> Option<Brief> {
@@ -116,7 +102,6 @@ impl Process {
     /// For the bulk thread, as is [`Self::send`].
     pub fn apply_late(&mut self, frame: FrameRef<'_>, dates: Dates, host: &mut Host) {
         let Self::Edge(edge) = self else { unreachable!("an intake's worker applies nothing") };
-        host.cpu.charge(host.env.now_ns, FRAME_NS + frame.payload.0.len() as u64 / HASH_BYTES_PER_NS);
         CacheHost { host, server: &mut edge.server }.apply(frame, dates);
     }
 
@@ -278,6 +263,9 @@ impl TableHost for CacheHost<'_, '_, '_> {
 impl EdgeHost for CacheHost<'_, '_, '_> {
     #[inline]
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
+        Work::AppliedFrame.count(1);
+        Work::AppliedPurge.count(frame.purges().len());
+        self.host.charge_counts();
         // An edge makes a sweep of its own at position zero.
         let is_own = frame.position.0 == 0 && frame.is_sweep();
         let is_true =
@@ -286,6 +274,7 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
         if let Some(cache) = &mut self.server.cache {
             cache.apply(&frame, dates, self.host);
         }
+        forget_counts();
         if self.host.env.shared.plan.cached_keys > 0 {
             self.host.cpu.charge(self.host.env.now_ns, FULL_GATE_NS * frame.purges().len() as u64);
         }

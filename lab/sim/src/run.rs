@@ -10,7 +10,7 @@ use crate::shards::Shards;
 use crate::shared::Shared;
 use crate::simulation::Simulation;
 use crate::watch::Watch;
-use crate::{Bug, Summary};
+use crate::{Bug, Costs, Probe, Summary};
 
 /// The name of the simulator's own safety check.
 pub const AUDIT: &str = "audit";
@@ -36,8 +36,10 @@ pub struct Options {
     pub watch_every_ms: u32,
     /// Selectors: the servers to which frames are traced.
     pub trace: Vec<String>,
+    pub probe: bool,
     /// Planted in every node.
     pub bug: Option<Bug>,
+    pub costs: Costs,
 }
 
 pub struct Outcome {
@@ -49,17 +51,25 @@ pub struct Outcome {
     pub intake_states: Vec<Option<IntakeState>>,
     /// For each frame, its way to the last of the servers that were traced. The slowest is first.
     pub ways: Vec<String>,
+    pub probe: Option<Probe>,
 }
 
 impl Outcome {
     pub fn report(&self, plan: &Plan) -> Report {
         let mut harness = Harness { simulated: true, ..Harness::default() };
+        for scheduled in &plan.schedule.faults {
+            // The checker is not told of these, so they are as a hypervisor's on a real machine.
+            if scheduled.fault.stalls().is_some_and(|stalls| stalls.excused == Some(false)) {
+                harness.starved_nodes.extend(&scheduled.victims);
+            }
+        }
         if self.summary.confirmed_after_ms.is_none() {
             harness.warnings.push("Some nodes were still unconfirmed when the load began.".to_owned());
         }
         harness.extra.insert("queue_drops".to_owned(), self.summary.queue_drops.into());
         harness.extra.insert("counters".to_owned(), serde_json::json!(self.summary.counters));
         harness.extra.insert("roles".to_owned(), self.summary.roles_json());
+        harness.extra.extend(self.probe.iter().map(|probe| ("probe".to_owned(), serde_json::json!(probe))));
         Report::with_checks(plan, &self.record, harness, [(AUDIT, self.audit.clone())])
     }
 }
@@ -77,7 +87,7 @@ pub fn run(plan: &Plan, options: &Options) -> Result<Outcome> {
 fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcome> {
     let traced = options.trace.iter().map(|it| plan.world.select(it)).collect::<Result<Vec<_>, _>>()?;
     let shards = Shards::new(plan);
-    let shared = Shared::new(plan, shards.places.clone(), options.bug)?;
+    let shared = Shared::new(plan, shards.places.clone(), options)?;
     let mut run = Run {
         simulation: Simulation::new(&shared, &shards, is_parallel)?,
         watch: Watch::new(plan, &options.watch)?,
@@ -92,8 +102,12 @@ fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcom
     let earliest_ns = run.simulation.now_ns + nanos(routing_us.max(-plan.start_us));
     run.simulation.schedule(earliest_ns.next_multiple_of(nanos(SECOND)));
     run.advance_to(0)?;
-    if !traced.is_empty() {
-        run.simulation.trace_frames();
+    let frames_one_in = if traced.is_empty() { Probe::frames_one_in(plan) } else { 1 };
+    if options.probe || !traced.is_empty() {
+        run.simulation.trace_frames(frames_one_in);
+    }
+    if options.probe {
+        run.simulation.log_links();
     }
 
     let mut sampler = Sampler::new(plan, &run.simulation, confirmed_after_ms);
@@ -109,11 +123,13 @@ fn carry_out(plan: &Plan, options: &Options, is_parallel: bool) -> Result<Outcom
     let intake_states = intake_states(&run.simulation, plan.world.intakes().len());
     let (costs, summary) = sampler.finish(&run.simulation);
     let audit = run.simulation.audit();
-    let hops = run.simulation.take_hops();
+    let (mut hops, links) = (run.simulation.take_hops(), run.simulation.take_link_log());
     let mut record = run.simulation.finish();
     record.merge(costs);
-    let ways = crate::hops::describe(plan, &record.attempts, hops, &traced.concat());
-    Ok(Outcome { record, summary, audit, intake_states, ways })
+    crate::hops::sort(&mut hops);
+    let probe = options.probe.then(|| Probe::new(plan, &record, &hops, frames_one_in, &links));
+    let ways = crate::hops::describe(plan, &record.attempts, &hops, &traced.concat());
+    Ok(Outcome { record, summary, audit, intake_states, ways, probe })
 }
 
 struct Run<'run> {

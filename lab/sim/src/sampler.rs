@@ -6,7 +6,9 @@ use std::fmt;
 use larkspur_protocol::{NodeStatus, Role};
 use larkspur_scenario::{Micros, NodeCost, Plan, Record, SECOND};
 use larkspur_types::STALENESS_BOUND;
+use larkspur_types::work::Work;
 
+use crate::cpu::Usage;
 use crate::network::Traffic;
 use crate::simulation::Simulation;
 
@@ -25,7 +27,7 @@ pub struct Sampler<'plan> {
 #[derive(Default)]
 struct Tracked {
     traffic: Traffic,
-    work: [u64; 3],
+    usage: [Usage; 2],
     cost: NodeCost,
     /// How many of its earlier processes are in `cost`.
     exits_counted: usize,
@@ -55,8 +57,8 @@ struct RoleSummary {
     total: Traffic,
     /// Of any one node in any one second.
     most: Traffic,
-    turns: u64,
-    cpu_seconds: f64,
+    /// Of the protocol threads and the bulk threads.
+    usage: [Usage; 2],
     /// Of any one node in any one second, as a share of a core.
     peak_cpu: f64,
     largest_state_bytes: usize,
@@ -67,7 +69,7 @@ impl<'plan> Sampler<'plan> {
     pub fn new(plan: &'plan Plan, simulation: &Simulation, confirmed_after_ms: Option<u64>) -> Self {
         let track = |machine: &crate::machine::Machine| Tracked {
             traffic: machine.nic().traffic,
-            work: machine.work(),
+            usage: machine.usage(),
             cost: NodeCost { node: machine.nic().node, ..NodeCost::default() },
             exits_counted: 0,
             role: machine.status(simulation.now_ns).map(|status| status.role),
@@ -99,8 +101,8 @@ impl<'plan> Sampler<'plan> {
         for (node, (machine, tracked)) in simulation.machines().zip(&mut self.nodes).enumerate() {
             let traffic =
                 machine.nic().traffic - std::mem::replace(&mut tracked.traffic, machine.nic().traffic);
-            let before = std::mem::replace(&mut tracked.work, machine.work());
-            let [turns, cpu_ns, bulk_ns] = std::array::from_fn(|kind| tracked.work[kind] - before[kind]);
+            let before = std::mem::replace(&mut tracked.usage, machine.usage());
+            let [cpu_ns, bulk_ns] = [0, 1].map(|thread| tracked.usage[thread].ns - before[thread].ns);
             self.summary.queue_drops += traffic.queue_drops;
             if node >= plan.world.intakes().len() {
                 let city = &mut cities[plan.world.nodes()[node].city];
@@ -126,10 +128,9 @@ impl<'plan> Sampler<'plan> {
                 let busiest = cpu_ns.max(bulk_ns) as f64 / 1e9 / seconds;
                 tracked.cost.peak_thread_cpu = tracked.cost.peak_thread_cpu.max(busiest);
                 role.node_seconds += seconds;
-                role.turns += turns;
+                (0..2).for_each(|it| role.usage[it].add_growth(&before[it], &tracked.usage[it]));
                 role.reader_seconds +=
                     if plan.readers.servers.binary_search(&node).is_ok() { seconds } else { 0.0 };
-                role.cpu_seconds += cpu_ns as f64 / 1e9;
                 role.peak_cpu = role.peak_cpu.max(cpu_ns as f64 / 1e9 / seconds);
                 role.total += traffic;
                 role.most = role.most.max(traffic);
@@ -185,7 +186,20 @@ fn role_name(role: &Role) -> String {
 impl RoleSummary {
     /// The mean and the peak.
     fn cpu_percent(&self) -> [f64; 2] {
-        [self.cpu_seconds / self.node_seconds, self.peak_cpu].map(|share| share * 100.0)
+        [self.usage[0].ns as f64 / 1e9 / self.node_seconds, self.peak_cpu].map(|share| share * 100.0)
+    }
+
+    fn wake_ups_per_s(&self) -> f64 {
+        self.usage[0].units[Work::Turn as usize] as f64 / self.node_seconds
+    }
+
+    /// Each thread's time and counts, under the names that real nodes give them.
+    fn rates(&self) -> BTreeMap<String, f64> {
+        let named = |(thread, usage): (&'static str, Usage)| {
+            let totals = Work::ALL.map(Work::name).into_iter().zip(usage.units).chain([("cpu_ns", usage.ns)]);
+            totals.map(move |(name, total)| (format!("{thread}.{name}"), total as f64 / self.node_seconds))
+        };
+        ["protocol", "bulk"].into_iter().zip(self.usage).flat_map(named).collect()
     }
 }
 
@@ -205,7 +219,7 @@ impl Summary {
             let [mean, peak] = summary.cpu_percent();
             let figures = serde_json::json!({
                 "node_seconds": summary.node_seconds, "protocol_cpu_percent": mean, "peak_protocol_cpu_percent": peak,
-                "wake_ups_per_s": summary.turns as f64 / summary.node_seconds,
+                "wake_ups_per_s": summary.wake_ups_per_s(), "per_node_s": summary.rates(),
             });
             (role_name(role), figures)
         };
@@ -243,7 +257,7 @@ impl fmt::Display for Summary {
             }
             let [mean, peak] = summary.cpu_percent();
             write!(out, "{:>13}", format!("{mean:.1} / {peak:.0}"))?;
-            write!(out, "{:>10.0}", summary.turns as f64 / node_seconds)?;
+            write!(out, "{:>10.0}", summary.wake_ups_per_s())?;
             writeln!(out, "{:>8}{:>11}", total.queue_drops, largest_state_bytes / 1000)?;
         }
         writeln!(out, "{:<30}{:>16}{:>16}", "Counters", "under load", "whole run")?;

@@ -8,16 +8,17 @@ use larkspur_keys::{Fingerprinter, PublisherKeys, Tag, Url};
 use larkspur_scenario::{Micros, Object, Owner, Plan};
 use larkspur_types::Fingerprint;
 
-use crate::Bug;
 use crate::audit::AcknowledgedFrames;
 use crate::keys::TagKeys;
 use crate::payloads::Pages;
 use crate::shards::Place;
 use crate::table::Tables;
+use crate::{Bug, Costs, Options};
 
 pub struct Shared<'plan> {
     pub plan: &'plan Plan,
     pub bug: Option<Bug>,
+    pub costs: Costs,
     pub has_liars: bool,
     pub tag_keys: TagKeys,
     /// For each node.
@@ -40,7 +41,7 @@ pub struct ObjectKeys {
 }
 
 impl<'plan> Shared<'plan> {
-    pub fn new(plan: &'plan Plan, places: Vec<Place>, bug: Option<Bug>) -> Result<Self> {
+    pub fn new(plan: &'plan Plan, places: Vec<Place>, options: &Options) -> Result<Self> {
         let fingerprinter = Fingerprinter::new(std::array::from_fn(|byte| plan.seed.to_le_bytes()[byte % 8]));
         let publisher_keys: Vec<_> = (0..plan.publishers.max(1))
             .map(|site| [false, true].map(|is_heir| fingerprinter.publisher(&Owner { site, is_heir }.id())))
@@ -60,7 +61,8 @@ impl<'plan> Shared<'plan> {
             has_liars: plan.schedule.faults.iter().any(|fault| fault.action() == Some(NodeFault::Lie)),
             tag_keys: TagKeys::default(),
             plan,
-            bug,
+            bug: options.bug,
+            costs: options.costs,
             places,
             object_keys,
             publisher_keys,

@@ -10,6 +10,7 @@ use crate::environment::Environment;
 use crate::event::{Event, EventKind, EventSource};
 use crate::hops::{Hop, Hops};
 use crate::machine::Machine;
+use crate::probe::LinkLog;
 use crate::publishers::Publishers;
 use crate::round::{Neighbours, Round};
 use crate::shards::Shards;
@@ -203,8 +204,18 @@ impl<'run> Simulation<'run> {
         self.cities.iter().flat_map(|city| &city.env.network.wide_area_kinds)
     }
 
-    pub fn trace_frames(&mut self) {
-        self.cities.iter_mut().for_each(|city| city.env.hops = Some(Hops::default()));
+    pub fn trace_frames(&mut self, one_in: u64) {
+        self.cities.iter_mut().for_each(|city| city.env.hops = Some(Hops::new(one_in)));
+    }
+
+    pub fn log_links(&mut self) {
+        self.cities.iter_mut().for_each(|city| city.env.network.log = Some(LinkLog::default()));
+    }
+
+    pub fn take_link_log(&mut self) -> LinkLog {
+        let mut all = LinkLog::default();
+        self.cities.iter_mut().filter_map(|city| city.env.network.log.take()).for_each(|log| all.merge(log));
+        all
     }
 
     pub fn take_hops(&mut self) -> Vec<Hop> {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use larkspur_scenario::Plan;
-use larkspur_sim::{Options, Sweep};
+use larkspur_sim::{Costs, Options, Sweep};
 use larkspur_world::{Placement, World};
 
 #[derive(clap::Subcommand)]
@@ -23,7 +23,7 @@ pub struct SimArgs {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// Runs the seeds from A up to but not including B, and prints a line for each check that one fails
-    #[arg(long, value_name = "A..B", value_parser = parse_seeds, conflicts_with_all = ["seed", "html", "watch", "trace", "summary"])]
+    #[arg(long, value_name = "A..B", value_parser = parse_seeds, conflicts_with_all = ["seed", "html", "watch", "trace", "probe", "summary"])]
     seeds: Option<Range<u64>>,
     /// With --seeds: cuts each failure down to the faults that it needs, writes it here, and sorts failures by those
     #[arg(long, value_name = "FOLDER", requires = "seeds", conflicts_with = "workload")]
@@ -37,6 +37,13 @@ pub struct SimArgs {
     /// Prints each frame's hops and waits on its way to the last of these servers, the slowest first, on standard error
     #[arg(long, value_name = "WHO,WHO", value_delimiter = ',')]
     trace: Vec<String>,
+    /// Says which hops and queues delayed each server that misses, and what wide-area bytes were spent on, on standard
+    /// error and under `probe` in the JSON
+    #[arg(long)]
+    probe: bool,
+    /// The price of each kind of work, from benchmarks/cpu-costs [default: those in lab/sim/costs.json]
+    #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
+    costs: Option<PathBuf>,
     /// Also prints the traffic of each role and the protocol's counters, on standard error
     #[arg(long)]
     summary: bool,
@@ -77,9 +84,12 @@ fn simulate(args: SimArgs) -> anyhow::Result<ExitCode> {
     let plan = Plan::new(&args.lab)?;
     let show_progress = args.watch.is_empty();
     let (watch, watch_every_ms, trace) = (args.watch, args.every_ms, args.trace);
-    let options = Options { threads, show_progress, watch, watch_every_ms, trace, bug: None };
+    let costs = args.costs.as_deref().map(Costs::read).transpose()?.unwrap_or_default();
+    let options =
+        Options { threads, show_progress, watch, watch_every_ms, trace, probe: args.probe, bug: None, costs };
     let outcome = larkspur_sim::run(&plan, &options)?;
     outcome.ways.iter().for_each(|way| eprintln!("{way}"));
+    outcome.probe.iter().for_each(|probe| eprintln!("{probe}"));
     if args.summary {
         eprintln!("{}", outcome.summary);
     }

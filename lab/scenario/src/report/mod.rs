@@ -23,9 +23,7 @@ use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 use serde_json::{Map, Value};
 
-use crate::check::{
-    Evidence, bystander_hit_ratio, bystanders_kept_ratio, check_all, lead_to_miss, misses_fast,
-};
+use crate::check::{Evidence, bystander_hit_ratio, bystanders_kept_ratio, check_all, lead_to_miss};
 use crate::{Args, Micros, Plan, Record, SECOND, Served, Verdict, Wish, is_safety_check, seconds};
 
 /// Without an outage there is nothing to catch up on, and on real processes nothing to show a lost save.
@@ -134,8 +132,7 @@ impl Report {
         let busiest = senders.max_by(|a, b| a.peak_sent_mbit_s.total_cmp(&b.peak_sent_mbit_s));
         harness.notes.extend(plan.notes.iter().cloned());
         harness.warnings.extend(doubts(plan, record, purges_offered));
-        let missing =
-            record.tally.servers.iter().filter(|(_, tally)| misses_fast(plan, tally)).map(|(&node, _)| node);
+        let missing = plan.servers_missing(record);
         let missing_on_starved_machines =
             missing.clone().filter(|it| harness.starved_nodes.contains(it)).count();
         let (mut missing_by_city, mut missing_by_lead) = (BTreeMap::new(), BTreeMap::new());

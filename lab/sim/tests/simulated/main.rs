@@ -11,6 +11,7 @@ mod known_issues;
 mod large;
 mod liars;
 mod origins;
+mod probe;
 mod recovery;
 mod returns;
 mod rosters;

@@ -1,0 +1,67 @@
+# Charging for counted work
+
+The simulator gave no miss for `burst` on 4,000 servers, where real ones had 443 and 1,055. It charged for some kinds of
+work at prices found by hand, and nothing for hashing, sums, the gate, or an intake's signing of repairs and chunks. The
+next work is to make servers cheaper, so a charge must fall when the product does less, and for no other reason.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Multiply all charges by 1.6 to 2 | No. It shows the cliff, but a change that saves signatures or sums would show the wrong gain, or none |
+| Charge the simulator's own elapsed time | No. A seed would not replay |
+| Time each operation in a loop | Not tried. A signature check took 28 µs on a busy real thread and 67 µs on a nearly idle one, whose caches are cold. A loop would give less than either |
+| Fit all prices to threads' whole CPU | Only for what is left over. Frames, checks and hashes rise together, so a fit could put the cost of checks on frames, and removing checks would then gain nothing |
+| **Count at the operation, and time a sample in place** | Chosen |
+
+`larkspur_types::work` has a counter for each kind, for each thread. Signing, checking, hashing and summing count inside
+the function that does them, so a new caller cannot go uncharged, as the signing of repairs had. In the lab one
+operation in 31 is timed by the thread's CPU clock, less what the clock and any inner operation take. A deployed node
+only counts. I did not measure that cost. It is some 100,000 additions a second on a busy thread.
+
+Ten real runs, from 20 to 600,000 purges a second, give each thread's counts and times. Each timed operation's time is
+shared among its own counts, such as calls and bytes, by least squares with no negative price. So is the untimed rest,
+which is mostly the protocol's own code. Servers, intakes and bulk threads each have their own prices.
+
+| On a server | Before | Now |
+|---|---|---|
+| A turn | 51 µs | 74 µs, of which about 21 are the sleep and wake-up |
+| A signature check; a signing | 44; 10 µs | 33; 14 µs |
+| Receiving | 3.5 µs a datagram, 1 ns a byte | 2.6 µs a call, 2.8 a datagram, 4.1 ns a byte |
+| Sending | 8 µs a train, 1 a datagram, 1 ns a byte | 7.1 µs a call, 10.1 a train, 0.7 to seal, 2.3 ns a byte |
+| A frame | Nothing | 1.8 µs a copy, 4.3 to accept, 3.0 to apply |
+| A purge | Nothing | 37 ns |
+| A hash; a batch in a sum | Nothing | 0.76 µs and 0.24 ns a byte; 0.16 µs |
+| On an intake: a full ask; a short one | 3.4; 1.9 µs | 8.1 µs; 0.7, and 13.6 for each courier's tally |
+
+## What went wrong
+
+**The first runs were too large.** With 29 servers and 7 intakes on eight cores, threads waited for a core 55% of the time.
+A leaf then took 207 turns a second where the simulator's took 889, and got under half as many
+frames. A starved thread batches. The runs are now small, and the script prints how long threads waited.
+
+**Right prices were not enough.** Applied to the real counts of three held-out runs, the prices gave 0.95 to 1.03 of the
+real CPU, and 1.06 to 1.22 at 500,000 a second. Yet the simulator was up to 33% too dear at the lower rates, and 53% at the
+highest. It took up to half as many turns again, because its threads woke at once, and so took a parent's datagrams one at a time.
+Real ones take 0.1 ms to wake, at the median, and simulated ones now do too. The run at 500,000 a second had also been starved
+(44%), so it lost its three servers beside the intakes.
+
+## Result
+
+These came after both changes, on new seeds, and set no price. Each cell is the protocol thread's percent of a core: one
+real run, and the mean of eight simulated ones. Real threads waited 10, 18 and 16% of the time.
+
+| Purges a second | Leaf | Relay | Feeder | Intake |
+|---|---|---|---|---|
+| 3,000 | 12.0, 10.7 (-10%) | 18.8, 15.2 (-19%) | 24.6, 24.1 (-2%) | 29.0, 25.1 (-14%) |
+| 40,000 | 13.5, 12.4 (-8%) | 20.6, 15.7 (-24%) | 25.2, 25.4 (+1%) | 28.5, 25.6 (-10%) |
+| 500,000 | 31.2, 31.5 (+1%) | 40.2, 43.0 (+7%) | 51.9, 51.7 (0%) | 37.1, 40.4 (+9%) |
+
+## What to doubt
+
+- The other 24 cores of the machine were full. The same real runs, twelve minutes earlier, were 6 to 14% cheaper.
+- Relays are low. The emulator holds what a relay sends inside a city, which costs it a further turn, so `bench` is probably too high there.
+- One price serves all loads. For threads under 10% of a core it gave down to 0.68 of the real time.
+- The bulk thread's prices rest on one catch-up, and no held-out run checks them.
+- The runs have at most 53 servers. What an intake does for each of 4,000, beyond their asks, is not counted.
+- Within the untimed rest, the split between counts that rise together is loose. An intake's requests got no price of their own.
