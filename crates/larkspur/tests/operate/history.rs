@@ -1,6 +1,7 @@
 //! The history, as intakes die, leave and are replaced.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use larkspur_harness::Signal;
@@ -217,13 +218,17 @@ fn a_request_in_several_parts_has_a_record_though_its_sender_hangs_up() {
     let url = format!("http://{}:7402/v1/purges", site.ip(0));
     // Each has four readings.
     let urls = Vec::from_iter((0..10_000).map(|page| format!("news.example/{page}?a&b")));
+    fs::write(site.path().join("body.json"), json!({"urls": urls}).to_string()).unwrap();
     let unsaved = || site.status(0)["intake"]["unsaved_purges"].as_u64().unwrap();
     // An intake that has already noticed the pause takes nothing.
     eventually("its sender hangs up while a part is being saved", || {
         site.await_status(0, |status| status["ready"] == true);
         daemons[1..3].iter().for_each(|it| send_signal(it.0.id(), Signal::STOP));
-        let request = client().post(&url).bearer_auth(&token).json(&json!({"urls": urls}));
-        let has_hung_up = request.timeout(Duration::from_millis(500)).send().is_err() && unsaved() > 0;
+        // Only HTTP/2 ends a request's handler when its client hangs up.
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--noproxy", "*", "--http2-prior-knowledge", "--max-time", "0.5"]);
+        curl.args(["--oauth2-bearer", &token, "--data-binary", "@body.json", &url]).current_dir(site.path());
+        let has_hung_up = !curl.output().unwrap().status.success() && unsaved() > 0;
         daemons[1..3].iter().for_each(|it| send_signal(it.0.id(), Signal::CONT));
         has_hung_up
     });
@@ -531,7 +536,8 @@ fn a_former_publishers_purge_has_no_receipt_even_with_no_record() {
                 machines.site.path().join(format!("{name}/data/{name}/history/history.sqlite{suffix}"));
             assert!(!file.exists() || fs::remove_file(file).is_ok());
         }
-        fs::remove_dir_all(machines.site.path().join(format!("{name}/data/{name}/history/spool"))).unwrap();
+        let spool = machines.site.path().join(format!("{name}/data/{name}/history/spool"));
+        assert!(!spool.exists() || fs::remove_dir_all(spool).is_ok());
     }
     machines.restart(&[0, 1, 2]);
     let (url, mut status) = (format!("http://{}:7402/v1/purges/{id}", machines.site.ip(0)), 503);
