@@ -117,7 +117,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [keys-from-faulty-scripts](keys-from-faulty-scripts.md) | Purge the page that a mangled key still names, and refuse a key that has lost it. | |
 | [next-js](next-js.md) | Leave `_rsc` out of a URL's key, and judge older copies by today's keys. | |
 | [hosts-and-plugins](hosts-and-plugins.md) | Answer plugins' look-ups, and purge both names of a site. | |
-| [history](history.md) | Keep the text of purges at two intakes, outside the frames. | |
+| [history](history.md) | Keep the text of purges at two intakes, outside the frames. | **Partly**, by [witnesses](witnesses.md): the reply waits for a copy. |
+| [witnesses](witnesses.md) | Send each record to the two nearest intakes while its purge is being saved. | |
 | [intake-threads](intake-threads.md) | Give each HTTP thread its own listener and runtime. | **Partly**, by [intake-roofline](intake-roofline.md): the section on memory. |
 | [purging-again](purging-again.md) | A second purge as memos in the stream, timed by every intake. | |
 | [scopes-and-lines](scopes-and-lines.md) | Where a scope is checked, why lines are bounded, and what the history's size holds. | |

@@ -42,7 +42,7 @@ Real processes on eight cores of a machine that was busy with builds, so every r
 | With the push's field | 156 / 175, 157 / 190, 156 / 170 | 167 / 264, 172 / 566, 178 / 303, and none refused. A check failed in the last two |
 | The same, with one server in place of three | 155 / 188 | 163 / 236 |
 | Seven intakes, 40,000 a second | 154 / 169, 156 / 167, 155 / 226 | 163 / 223, 164 / 190 |
-@MORE@
+
 The busiest sender went from about 305 to 380 Mbit/s at 500,000 a second, and from 50 to 65 at 40,000.
 
 ## For a feed

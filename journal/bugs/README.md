@@ -518,6 +518,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [The lab's `saved` asked for too few disks](saved-counted-too-few-voters.md)
 - [The live page counted a joining intake as a voter](the-page-counted-a-joiner-as-a-voter.md)
 - [The live page guessed what readers get](the-page-guessed-what-readers-get.md)
+- [An intake's last records are lost with its disk](last-records-are-lost-with-a-disk.md)
 - [The loss of an intake cost the history half of a burst](history-lost-half-of-a-burst.md)
 - [The manual's line for ESI at children gave readers the raw template](the-manuals-line-for-esi-gave-raw-templates.md)
 - [The plugin broke a request that `s3_auth` had signed](the-plugin-broke-a-signed-request.md)
@@ -628,7 +629,6 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Refused requests shared an ID across restarts](refused-requests-shared-an-id.md)
 - [`explain` crashed an intake while another was added](explain-crashed-an-intake.md)
 - [A title was read as part of its URL, and a list of tags as a pattern](titles-passed-for-urls.md)
-- [An intake's last records are lost with its disk](last-records-are-lost-with-a-disk.md)
 - [A new network's first receipts take 10 s](first-receipts-are-slow.md)
 - [A restore loses the changes since its backup](a-restore-loses-later-changes.md)
 - [A burst is slower than in 0.5.0](a-burst-is-slower-than-in-0.5.0.md)
