@@ -45,6 +45,12 @@ Real processes on eight cores of a machine that was busy with builds, so every r
 
 The busiest sender went from about 305 to 380 Mbit/s at 500,000 a second, and from 50 to 65 at 40,000.
 
+The sustained rate was measured only at a load average of 400, with `benchmarks/intake/run.py --cases million --intakes 3 --seconds 4`. It went from 409, 555 and 590 thousand a second to
+411, 385 and 468 thousand, and the intake's processor time from 1.6 to 1.8 µs a purge to 2.2 to 2.7. The later build had the release's other changes too.
+
+**So the goal of no slower acknowledgements is missed:** the median is 8 to 21 ms later where the nearest intake is also the majority, and the tail is worse on a starved machine. No round trip is added.
+One likely cause is untried. Pieces go as patient datagrams, which wait for the receiver's beat, and frames do not.
+
 ## For a feed
 
 Every acknowledged record is in its intake's rows, or in a witness's spool and then its rows, under its own stream and position. A refusal that may have taken effect has its position too. Still to do:
