@@ -42,7 +42,7 @@ pub(crate) struct Node {
     pub is_outside: bool,
     seats: Seats,
     roster_proof: RosterProof,
-    rival: Option<roster::RivalRoster>,
+    rival: Option<RivalRoster>,
     /// What an earlier process of this edge could show, until this one is in a network.
     pub remembered: Option<(NetworkId, RosterProof)>,
     /// Present from when it has taken a roster until the edge or intake has followed: the indexes with new addresses.
@@ -52,6 +52,13 @@ pub(crate) struct Node {
     largest_digest_bytes: usize,
     was_confirmed: bool,
     last_housekeeping: Time,
+}
+
+struct RivalRoster {
+    proof: RosterProof,
+    network: NetworkId,
+    /// The intakes are told no more often, since each that is told tells the others.
+    next_told: Time,
 }
 
 /// A message, by where it came from.

@@ -5,18 +5,11 @@
 use std::net::SocketAddr;
 
 use larkspur_base::timing::HOUSEKEEPING_INTERVAL;
-use larkspur_base::{Event, Network, NetworkId, Roster, RosterProof, SignedRoster};
+use larkspur_base::{Event, Network, Roster, RosterProof, SignedRoster};
 use larkspur_types::Time;
 use larkspur_wire::{Body, Message};
 
-use super::Node;
-
-pub(super) struct RivalRoster {
-    proof: RosterProof,
-    network: NetworkId,
-    /// The intakes are told no more often, since each that is told tells the others.
-    next_told: Time,
-}
+use super::{Node, RivalRoster};
 
 impl Node {
     pub fn signed_roster(&self) -> Option<&SignedRoster> {
