@@ -54,6 +54,9 @@ def main() -> int:
         "PYTHONPATH": str(ROOT / "tests"),
         "NODE_PATH": str(ROOT / "target/clients/node_modules"),
     }
+    if names == checks.USUAL:
+        # Most whole runs begin from nothing, where incremental compilation only costs time and disk.
+        os.environ.setdefault("CARGO_INCREMENTAL", "0")
     (TARGET / "tests").mkdir(parents=True, exist_ok=True)
     folder = Path(tempfile.mkdtemp(prefix=time.strftime("%Y%m%d-%H%M%S-"), dir=TARGET / "tests"))
     cores = sorted(os.sched_getaffinity(0))

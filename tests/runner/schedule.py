@@ -17,6 +17,8 @@ TIMED_CORES = 4
 LIVE_SHARE = 2 / 3
 # Even a job that mostly waits starts processes, and syncs files.
 LEAST_WEIGHT = {Kind.BATCH: 1, Kind.LIVE: 0.25, Kind.TIMED: 1}
+# Some batch jobs use every core that is free. To wait until that many are free would leave them idle.
+MOST_BATCH_WEIGHT = 4
 
 
 class Queue:
@@ -40,7 +42,8 @@ class Queue:
 
     def weight(self, job: Job) -> float:
         wall_s, cpu_s = self.time_of(job)
-        return max(LEAST_WEIGHT[job.kind], cpu_s / max(1, wall_s))
+        weight = max(LEAST_WEIGHT[job.kind], cpu_s / max(1, wall_s))
+        return min(weight, MOST_BATCH_WEIGHT) if job.kind is Kind.BATCH else weight
 
     def load(self, kind: Kind) -> float:
         return sum(self.weight(job) for job in self.running if job.kind is kind)
@@ -82,7 +85,9 @@ class Queue:
             self.waiting.remove(job)
             self.running.append(job)
             log = self.logs / f"{next(self.numbers)}.log"
-            threading.Thread(target=self.execute, args=[job, cores[job.kind], log], daemon=True).start()
+            # Timed jobs wait for the build, so it may use their cores. Other steps that list tests are too light to matter.
+            own = self.cores if job.then else cores[job.kind]
+            threading.Thread(target=self.execute, args=[job, own, log], daemon=True).start()
 
     def execute(self, job: Job, cores: list[int], log: Path) -> None:
         start, status, cpu_s = self.now(), 1, 0.0

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use larkspur_scenario::{Args, Attempt, PUBLISHERS, Plan, SECOND};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::trial::{Run, Trial};
 
@@ -48,13 +49,13 @@ fn the_farthest_city_is_on_time_under_loss_in_every_seed() {
 /// Without the direct push about a third of all seeds miss, most of them on a single server.
 #[test]
 fn far_servers_are_on_time_when_purges_are_few_and_loss_comes_in_spells() {
-    for seed in 5..45 {
+    (5..45).into_par_iter().for_each(|seed| {
         let world = Some("tests/simulated/five-cities".into());
         let intakes = ["tokyo", "san-jose", "washington"].map(String::from).into();
         let (servers, seconds, settle) = (Some(400), Some(8.0), Some(1.0));
         let args = Args { seed, world, intakes, servers, seconds, settle, ..Args::scenario("sparse") };
         Run::of(Plan::new(&args).unwrap(), 1).passes(&["fast"]);
-    }
+    });
 }
 
 #[test]
