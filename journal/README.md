@@ -210,6 +210,7 @@ An entry's decision still stands unless the last column says otherwise.
 
 | Entry | Decision | Replaced |
 |---|---|---|
+| [one-queue-of-tests](one-queue-of-tests.md) | Run every test from one queue that is weighted by cores, with seeds from the tree. | |
 | [a-strangers-trial-of-the-manual](a-strangers-trial-of-the-manual.md) | Where a model tester stumbled with only the manual, and what was mended. | |
 | [a-strangers-reading-of-the-code](a-strangers-reading-of-the-code.md) | A model reader's account of a purge, from the code alone. | |
 | [a-review-of-changed-tests](a-review-of-changed-tests.md) | Which changed tests are as strict as before, and which are not. | |
