@@ -57,7 +57,7 @@ pub enum ApiError {
     #[error("{0}; try another intake")]
     Unavailable(#[from] Refusal),
     #[error(
-        "this intake may lack a revocation, and takes no token until the missing intakes return or the network's operator runs `larkspur intakes give-up`"
+        "this intake may lack a revocation, and takes no token until the missing intakes or servers return or the network's operator runs `larkspur intakes give-up`"
     )]
     LacksTable,
     #[error(

@@ -372,7 +372,7 @@ impl IntakeMachine {
 
     /// Logs each change of state, and repeats the reason for as long as purges are refused.
     fn log_state(&mut self, now: Time, status: &IntakeStatus) {
-        let state = (status.state, status.awaits_approval || status.is_table_frozen);
+        let state = (status.state, status.awaits_approval || status.is_table_frozen || status.awaits_servers);
         let is_news = self.logged_state.is_none_or(|(logged, at)| {
             logged != state || status.state != IntakeState::Accepting && now - at >= REMINDER_INTERVAL
         });
@@ -431,6 +431,9 @@ impl Machine for IntakeMachine {
                 self.intake.set_revoked(self.table.publishers.current().revoked_edges().ids());
                 self.intake.set_drains(Arc::clone(&self.table.publishers.current().drains));
                 self.intake.handle_table_installed(now, snapshot);
+                if self.table.publishers.current().awaits_approval() {
+                    self.intake.notice_approval_is_due();
+                }
                 self.intake.notice_graces(self.table.publishers.current().with_graces().next().is_some());
                 self.intake.notice_table(now, self.table.publishers.current().resumed_at());
                 self.done.notice_approval(&mut self.intake);
@@ -475,10 +478,10 @@ impl Machine for IntakeMachine {
             self.learn_clocks(now);
             *self.disk.spare.lock() = self.intake.spare_frames(now);
             let status = self.status(now);
-            self.table
-                .confirmation
-                .lacks_table
-                .store(status.state == IntakeState::LacksTable || status.is_table_frozen, Ordering::Relaxed);
+            self.table.confirmation.lacks_table.store(
+                status.state == IntakeState::LacksTable || status.is_table_frozen || status.awaits_servers,
+                Ordering::Relaxed,
+            );
             self.health.note(now, &status);
             if now - self.started >= START_GRACE {
                 self.log_state(now, &status);
@@ -592,6 +595,11 @@ fn explain(status: &IntakeStatus) {
     let silent: Vec<_> = silent.iter().map(|peer| peer.address).collect();
     let recovering: Vec<_> = heard.iter().filter(|peer| !peer.recovered).map(|peer| peer.address).collect();
     match status.state {
+        IntakeState::Accepting if status.awaits_servers => {
+            tracing::warn!(
+                "not accepting purges yet: only the servers can show whether the disks are old copies"
+            )
+        }
         IntakeState::Accepting if status.awaits_approval => {
             tracing::error!("not accepting purges: {APPROVAL_ADVICE}")
         }

@@ -85,6 +85,9 @@ pub struct IntakeStatus {
     /// A majority is at work, but the table takes no change until the missing intakes return.
     #[serde(default)]
     pub is_table_frozen: bool,
+    /// Every intake has rebooted, and too few servers have been heard to show that their disks are not old copies.
+    #[serde(default)]
+    pub awaits_servers: bool,
     /// The daemon sets it: its table may lack a revocation, so it takes no purge until an operator has approved that.
     #[serde(default)]
     pub awaits_approval: bool,

@@ -65,7 +65,7 @@ impl Publishers {
             .point
             .and_then(|point| point.ancestor)
             .is_some_and(|id| self.provenance.last_file.is_none_or(|(fingerprint, _)| fingerprint != id));
-        self.may_adopt() && is_backup
+        self.may_adopt() && (is_backup || self.provenance.has_met_earlier_table())
     }
 
     /// The change that takes what this table lacks of `copy`, which that network's intakes made. It may be empty.

@@ -118,6 +118,8 @@ pub struct Replication {
     voted_at: Option<Duration>,
     /// As last handed to the host.
     vote_record: Option<VoteRecord>,
+    /// The intake sets it. See [`larkspur_wire::Report::has_heard_servers`].
+    pub has_heard_servers: bool,
     /// The epoch that it last claimed by a skip, and the one before.
     skip: (u32, u32),
     /// As [`Stored::chunks`], with all that has been saved since.
@@ -191,6 +193,7 @@ impl Replication {
             // This start's claim pays for half a second of the next skip, even if the process never votes.
             voted_at: stored.marks.voted_at.map(|at| at + Duration::from_millis(500)),
             vote_record: None,
+            has_heard_servers: false,
             skip: (0, 0),
             chunks: std::array::from_fn(|stream| stored.chunks.get(stream).cloned().unwrap_or_default()),
             bequests: Bequests::new(&stored),
@@ -276,9 +279,15 @@ impl Replication {
     }
 
     /// Call it before anything is acknowledged or reported.
-    pub fn record_votes(&mut self, origin_writes: u64, store: impl FnOnce(Option<&VoteRecord>)) {
+    pub fn record_votes(
+        &mut self,
+        origin_writes: u64,
+        may_prove: bool,
+        store: impl FnOnce(Option<&VoteRecord>),
+    ) {
         let record =
             VoteRecord::of(&self.quorum, self.network, self.writer.mileages().of(self.index), origin_writes)
+                .map(|record| if may_prove { record } else { record.without_proof() })
                 .or_else(|| self.vote_record.clone().map(VoteRecord::without_proof));
         // A failed disk casts no more votes, so its record still holds.
         if record != self.vote_record && !self.has_failed() {

@@ -147,6 +147,7 @@ impl Replication {
                 settled: settled.clone(),
                 in_touch: in_touch.clone(),
                 circle,
+                has_heard_servers: self.has_heard_servers,
                 roster: cx.roster().version,
                 is_stuck: self.quorum.is_stuck,
                 greeting: self.birth.greeting(now, index),

@@ -38,6 +38,10 @@ impl CoreReport {
                 Some(_) => None,
             },
             Self::Intake(intake) => match intake.state {
+                IntakeState::Accepting if intake.awaits_servers => Some(
+                    "every intake has rebooted, and tokens wait for half the servers. If those are gone and no \
+                     intake's disk is an old copy, run `larkspur intakes give-up`",
+                ),
                 IntakeState::Accepting if intake.awaits_approval => {
                     Some("the publishers await `larkspur publisher approve`")
                 }

@@ -207,6 +207,7 @@ fn report(recovered: bool, is_held: bool) -> Body {
         settled: progress(40),
         in_touch: Some(progress(50)),
         circle: recovered.then_some(77),
+        has_heard_servers: recovered,
     }))
 }
 

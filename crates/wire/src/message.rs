@@ -162,6 +162,8 @@ pub struct Report {
     /// A hash of the sender's process and of those that it has answered, unless it may have forgotten some. Intakes
     /// with the same hash wait for the same processes, so each can work out the other's `settled`.
     pub circle: Option<u64>,
+    /// Since the last time that every intake rebooted, enough servers have had the chance to show a later table.
+    pub has_heard_servers: bool,
     /// The version of the sender's roster.
     pub roster: u64,
     /// Whether its disk takes no writes, so that it will cast no new vote.

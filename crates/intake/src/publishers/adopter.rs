@@ -23,7 +23,7 @@ use super::{EditError, TableEditor};
 use crate::peers::OtherIntakes;
 
 const INTERVAL: Duration = Duration::from_millis(500);
-/// Servers that are in reach have joined a restored network and told of their copies by then.
+/// Servers that are in reach have joined a restored network by then, or told of their copies once they have its table.
 const SERVERS_HEARD_WITHIN: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A server whose copy has not come in this time, or is false, is asked nothing for as long again.
@@ -51,7 +51,14 @@ impl Adopter {
         let mut expected_since = None;
         loop {
             let began = self.editor.clock.now();
-            expected_since = self.editor.table().expects_copies().then(|| expected_since.unwrap_or(began));
+            let table = self.editor.table();
+            // A server sets its copy aside only once it has fetched the new table, which takes long if that is large.
+            let version = table.resumed_at();
+            let has_spread = table.expects_copies()
+                && self.peers.protocol.call(move |it, now| it.core().has_spread(now, version)).await
+                    == Some(true);
+            expected_since = has_spread.then(|| expected_since.unwrap_or(began));
+            drop(table);
             if let Ok(holders) = self.take_copies().await {
                 let has_heard_all = match expected_since {
                     Some(since) => began - since >= SERVERS_HEARD_WITHIN,

@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
+
+use larkspur_harness::Signal;
 
 use crate::common::eventually;
 use crate::machines::{EDGE, Machines};
-use crate::site::NODES;
+use crate::site::{NODES, forget_votes};
 
 const NEW_ORIGIN: &str = "http://127.0.0.2:9";
 
@@ -155,4 +158,47 @@ fn a_copy_is_sealed_again_when_the_intake_key_is_replaced() {
     await_origin(&machines, NEW_ORIGIN);
     machines.approve();
     assert_nothing_is_lost(&machines, &token);
+}
+
+/// Every intake has rebooted on a folder from before the changes, and the edge is off. Returns the new token.
+fn reboot_on_old_folders() -> (Machines, String) {
+    let mut machines = Machines::start();
+    let (file, site) = (machines.file(0), machines.site.path().to_owned());
+    let data = |intake: usize, name| site.join(NODES[intake]).join(name);
+    for (intake, name) in NODES[..EDGE].iter().enumerate() {
+        let list = data(intake, "data").join(name).join("history/fleet");
+        eventually("it has listed the edge", || fs::read(&list).is_ok_and(|list| holds(&list, b"lima-1")));
+        machines.signal(intake, Signal::STOP);
+        let copy = Command::new("cp").arg("-a").args([data(intake, "data"), data(intake, "copy")]).status();
+        assert!(copy.unwrap().success());
+        machines.signal(intake, Signal::CONT);
+    }
+    let token = make_changes(&machines);
+    machines.daemons[EDGE] = None;
+    lose_the_intakes(&mut machines, &file);
+    (0..EDGE).for_each(|intake| fs::rename(data(intake, "copy"), data(intake, "data")).unwrap());
+    forget_votes(&site);
+    machines.start_intakes();
+    for intake in 0..EDGE {
+        machines.site.await_status(intake, |status| status["intake"]["awaits_servers"] == true);
+        assert_eq!(machines.site.purge(intake, &machines.tokens[0]), 503);
+    }
+    (machines, token)
+}
+
+#[test]
+fn intakes_that_have_rebooted_on_old_folders_wait_for_the_edge_and_take_its_changes() {
+    let (mut machines, token) = reboot_on_old_folders();
+    start_edge(&mut machines);
+    await_origin(&machines, NEW_ORIGIN);
+    machines.approve();
+    assert_nothing_is_lost(&machines, &token);
+}
+
+#[test]
+fn an_operators_word_ends_the_wait_for_servers() {
+    let (machines, _) = reboot_on_old_folders();
+    machines.run(0, "intakes give-up");
+    (0..EDGE)
+        .for_each(|it| eventually("it takes tokens", || machines.site.purge(it, &machines.tokens[1]) == 200));
 }

@@ -265,6 +265,9 @@ impl Intake {
 
     /// Takes the servers that the last process kept, `age` ago.
     pub fn remember_servers(&mut self, now: Time, kept: Vec<KeptServer>, age: std::time::Duration) {
+        if let Some(listed) = &mut self.server_wait.listed {
+            listed.extend(kept.iter().filter_map(KeptServer::if_listed));
+        }
         self.fleet.remember(now, kept, age, |edge| self.node.cx.revoked.contains(edge));
     }
 

@@ -16,6 +16,7 @@ mod leases;
 mod network;
 mod origins;
 mod places;
+mod reboots;
 mod receipts;
 mod roster;
 mod routes;
@@ -56,6 +57,7 @@ pub struct Intake {
     overlay: Overlay,
     replication: Replication,
     table: TableDuties,
+    server_wait: reboots::ServerWait,
     receipts: Receipts,
     /// From the last process that stopped cleanly here, until this one has recovered.
     succession: Option<Succession>,
@@ -112,6 +114,7 @@ impl Intake {
         node.is_outside = replication.is_outside();
         let mut intake = Self {
             capacity: PushCapacity::new(own.index, intakes),
+            server_wait: reboots::ServerWait::new(table.has_content(), own.trust_disks),
             replication,
             receipts,
             succession: None,
@@ -154,6 +157,7 @@ impl Intake {
         // This may begin another recovery, for which the word must still hold.
         self.defeat_rival();
         self.replication.trust_disks();
+        self.server_wait.waive();
         // Nobody waits for the answers, so the number need not be new.
         self.take_word(self.next_tick, 0, larkspur_wire::OperatorsWord::FilesAreCurrent);
     }
@@ -434,7 +438,10 @@ impl Intake {
             self.replication.announce(now, &mut self.node.cx.events);
             return now + TICK;
         }
-        self.replication.record_votes(self.origins.synced_writes(), |record| host.record_votes(record));
+        // A restart on this boot must not end the wait for servers.
+        let may_prove = !self.lacks_servers();
+        self.replication
+            .record_votes(self.origins.synced_writes(), may_prove, |record| host.record_votes(record));
         let seal_due = self.replication.seal(now);
         self.publish_sealed(now);
         let node_due = self.node.poll(now, |need, tries| self.overlay.repair_source(now, need, tries), host);
@@ -486,6 +493,7 @@ impl Intake {
             .into_iter()
             .for_each(|read| host.read(read));
         self.replication.inquire(now, &OverlayRoutes(&self.overlay), &mut self.node.cx, host);
+        self.review_server_wait(now);
         self.renew_leases(now, host);
         self.fleet.tick(now, self.replication.is_recovered() && self.replication.has_majority());
         self.table.steward.tick(
@@ -602,6 +610,7 @@ impl Intake {
             may_miss_servers: !self.fleet.hears_all(now),
             is_timing_out: false,
             is_table_frozen: self.replication.quorum().is_table_frozen(now),
+            awaits_servers: self.awaits_servers(now),
             awaits_approval: false,
             routes_done: self.routes_done(),
             misrouting: Vec::new(),

@@ -24,6 +24,11 @@ impl Intake {
         self.fleet.with_copies(now).collect()
     }
 
+    /// Whether at least half of the servers in touch have this version of the table in force.
+    pub fn has_spread(&self, now: Time, version: u64) -> bool {
+        self.fleet.has_spread(now, version)
+    }
+
     fn is_blank(&self) -> bool {
         self.replication.is_blank(&self.node.streams, self.table.has_content())
     }

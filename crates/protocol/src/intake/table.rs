@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use larkspur_base::Network;
-use larkspur_base::timing::{EDGES_HEARD_WITHIN, INTAKE_OVERDUE_AFTER};
+use larkspur_base::timing::INTAKE_OVERDUE_AFTER;
 use larkspur_credentials::IntakeKeys;
 use larkspur_delivery::{Overlay, send_to_intake};
 use larkspur_lease::{Steward, TokenLease};
@@ -35,9 +35,6 @@ pub(super) struct TableDuties {
     table_lease: TokenLease,
     /// It takes a majority of verified intakes, and a table that has passed every version that may be lost.
     token_lease: TokenLease,
-    /// If every intake has rebooted, only an edge can show that their disks are old copies. Tokens wait for that word
-    /// until this time, which is endless before the intake has recovered.
-    edges_heard_by: Time,
     /// Whether the voter has had input since it last ran, so that plain purges do not pay for it.
     has_news: bool,
 }
@@ -49,7 +46,6 @@ impl TableDuties {
         let keys = node.cx.intake_keys().expect("an intake has the intakes' keys").clone();
         Self {
             keys,
-            edges_heard_by: if voter.has_content() { Time::NEVER } else { Time::ZERO },
             voter,
             offers: Offers::default(),
             steward: Steward::default(),
@@ -226,21 +222,9 @@ impl TableDuties {
         let is_begun = replica.installed().max(quorum.synced_version()).max(demand.map_or(0, |it| it.1)) > 0;
         let once_held = if is_begun { self.rumoured().max(replication.version_once_held()) } else { 0 };
         let demand = demand.map(|(as_of, version)| (as_of, version.max(once_held)));
-        if !self.awaits_edges(now, replication) && self.token_lease.renew(now, demand, replica.installed()) {
+        if replication.has_heard_servers && self.token_lease.renew(now, demand, replica.installed()) {
             host.confirm_table(self.token_lease.as_of());
         }
-    }
-
-    fn awaits_edges(&mut self, now: Time, replication: &Replication) -> bool {
-        let quorum = replication.quorum();
-        let is_proven = !replication.is_recovered() && quorum.proof().is_some();
-        // A peer names its circle only once it has been at work for a whole lease.
-        if is_proven || quorum.in_touch(now).any(|peer| peer.disk.is_proven || peer.circle.is_some()) {
-            self.edges_heard_by = Time::ZERO;
-        } else if replication.is_recovered() {
-            self.edges_heard_by = self.edges_heard_by.min(now + EDGES_HEARD_WITHIN);
-        }
-        now < self.edges_heard_by
     }
 
     /// `done` is the newest version that is in force everywhere. Returns when to call again.

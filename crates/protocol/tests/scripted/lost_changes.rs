@@ -355,41 +355,117 @@ fn so_does_a_server_of_an_earlier_network_that_the_founders_hear() {
     assert_eq!(net.acknowledged_change(0, b"a"), REPORT);
 }
 
-/// Every intake reboots on a copy from before a change that an edge has. Returns whether any took tokens before the
-/// loss was reported.
-fn takes_tokens_on_rebooted_copies(to_edge_ms: Option<u64>) -> bool {
+#[test]
+fn a_version_has_not_spread_while_most_servers_are_still_installing_it() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let edges: [_; 3] = net.add_city("north");
+    edges.iter().for_each(|&edge| net[edge].host.table.is_held = true);
+    let version = net.acknowledged_change(0, b"a");
+    for (edge, has_spread) in edges.into_iter().zip([false, true]) {
+        net[edge].host.table.is_held = false;
+        net.run(secs(2));
+        assert_eq!(net.with_intake(0, |intake, now, _| intake.has_spread(now, version)), has_spread);
+    }
+}
+
+/// The servers that an intake's disk lists, in postcard.
+fn list_of_servers(net: &mut Net, intake: NodeId) -> Vec<u8> {
+    postcard::to_stdvec(&net.with_intake(intake, |it, now, _| it.kept_servers_after(now, None).0)).unwrap()
+}
+
+fn recall_list(net: &mut Net, intake: NodeId, list: &[u8]) {
+    net.with_intake(intake, |it, now, _| {
+        it.remember_servers(now, postcard::from_bytes(list).unwrap(), secs(60))
+    });
+}
+
+/// Every intake is off, on a copy from before the second version, which three edges have. Returns those, and their list.
+fn put_back_every_disk(to_edges_ms: u64) -> (Net, [NodeId; 3], Vec<u8>) {
+    let mut net = Net::new(3);
+    let edges = net.add_city("north");
     net.checks_promises = false;
-    (0..3).for_each(|intake| net.set_delay(intake, edge, ms(to_edge_ms.unwrap_or(1))));
+    (0..3).for_each(|intake| edges.iter().for_each(|&edge| net.set_delay(intake, edge, ms(to_edges_ms))));
     net.acknowledged_change(0, b"a");
     net.run(secs(2));
-    let copies = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
-    let lost = net.acknowledged_change(0, b"b");
+    let (copies, list) =
+        ([0, 1, 2].map(|intake| net[intake].host.disk.clone()), list_of_servers(&mut net, 0));
+    net.acknowledged_change(0, b"b");
     net.run(secs(2));
-    (0..3).for_each(|intake| net.crash(intake));
-    if to_edge_ms.is_none() {
-        net.isolate(&[edge]);
+    for (intake, copy) in copies.into_iter().enumerate() {
+        net.crash(intake);
+        net[intake].host.disk = copy;
     }
     net.run(secs(20));
-    for (intake, copy) in copies.into_iter().enumerate() {
-        net[intake].host.disk = copy;
+    (net, edges, list)
+}
+
+fn reboot(net: &mut Net, intakes: impl IntoIterator<Item = NodeId>, list: &[u8]) {
+    for intake in intakes {
         net.restart(intake);
+        recall_list(net, intake, list);
     }
-    (0..2000).any(|_| {
-        net.run(ms(5));
-        (0..3).any(|intake| net.takes_tokens(intake) && net.table(intake).version < lost)
-    })
+}
+
+fn takes_no_token_on_the_copies(net: &Net) -> bool {
+    (0..3).all(|intake| !net.takes_tokens(intake) || net.table(intake).version > 2)
 }
 
 #[test]
 fn intakes_that_have_all_rebooted_hear_the_edges_before_they_take_a_token() {
-    assert_eq!([1, 40, 150].map(|it| takes_tokens_on_rebooted_copies(Some(it))), [false; 3]);
+    for to_edges_ms in [1, 40, 150] {
+        let (mut net, _, list) = put_back_every_disk(to_edges_ms);
+        reboot(&mut net, 0..3, &list);
+        net.run_while(secs(10), takes_no_token_on_the_copies);
+        assert!((0..3).all(|intake| net.takes_tokens(intake)));
+    }
+}
+
+#[test]
+fn copies_on_rebooted_machines_take_no_token_with_no_edge_in_reach_even_after_a_restart_or_beside_an_empty_disk()
+ {
+    for is_one_empty in [false, true] {
+        let (mut net, edges, list) = put_back_every_disk(1);
+        net.isolate(&edges);
+        reboot(&mut net, 0..3, &list);
+        if is_one_empty {
+            net[2].host.disk = Disk::empty(3);
+            net.restart(2);
+        }
+        net.run_while(secs(30), takes_no_token_on_the_copies);
+        assert!((0..3).all(|intake| net.intake_status(intake).awaits_servers));
+        net.restart_process(0);
+        recall_list(&mut net, 0, &list);
+        net.run_while(secs(30), takes_no_token_on_the_copies);
+        net.heal();
+        net.run_while(secs(10), takes_no_token_on_the_copies);
+        assert!((0..3).all(|intake| net.takes_tokens(intake) && reports_loss(1, net.table(intake).version)));
+    }
+}
+
+#[test]
+fn after_a_power_cut_half_the_servers_or_an_operators_word_will_do_and_one_reboot_needs_neither() {
+    for (dead, rebooted, waits) in [(2, 3, false), (3, 3, true), (4, 2, false)] {
+        let mut net = Net::new(3);
+        let edges: [_; 4] = net.add_city("north");
+        net.acknowledged_change(0, b"a");
+        net.run(secs(2));
+        let list = list_of_servers(&mut net, 0);
+        edges[4 - dead..].iter().for_each(|&edge| net.crash(edge));
+        reboot(&mut net, 0..rebooted, &list);
+        net.run(secs(8));
+        assert_eq!([0, 1, 2].map(|intake| net.takes_tokens(intake)), [!waits; 3], "{dead} are dead");
+        net.with_intake(1, |intake, _, _| intake.trust_disks());
+        net.run_until(secs(2), |net| (0..3).all(|intake| net.takes_tokens(intake)));
+    }
 }
 
 /// The intakes hear and hold just what they would after a power cut.
 #[test]
-#[should_panic(expected = "a revoked token works")]
-fn known_issue_copies_on_rebooted_machines_take_a_revoked_token_with_no_edge_in_reach() {
-    assert!(!takes_tokens_on_rebooted_copies(None), "a revoked token works");
+fn servers_that_have_no_memory_of_a_change_cannot_show_that_the_disks_are_copies() {
+    let (mut net, edges, list) = put_back_every_disk(1);
+    edges.into_iter().for_each(|edge| net.crash(edge));
+    net.run(secs(1));
+    edges.into_iter().for_each(|edge| net.restart(edge));
+    reboot(&mut net, 0..3, &list);
+    net.run_until(secs(10), |net| !takes_no_token_on_the_copies(net));
 }

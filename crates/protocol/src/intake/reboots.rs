@@ -1,0 +1,70 @@
+//! If every intake has rebooted, only a server can show that their disks are old copies. So tokens wait until half of
+//! the servers that the disks list have been heard, and have had time to show a later table.
+
+use larkspur_base::timing::{EDGES_HEARD_WITHIN, SERVER_SILENT_AFTER};
+use larkspur_credentials::EdgeId;
+use larkspur_types::Time;
+
+use super::Intake;
+
+pub(super) struct ServerWait {
+    /// `None` if the disk had no table, and so cannot say which servers to wait for.
+    pub listed: Option<Vec<EdgeId>>,
+    is_waived: bool,
+    /// When it recovered, and when it had heard enough servers.
+    began: Time,
+    heard: Time,
+}
+
+impl ServerWait {
+    pub fn new(has_table: bool, is_waived: bool) -> Self {
+        Self { listed: has_table.then(Vec::new), is_waived, began: Time::NEVER, heard: Time::NEVER }
+    }
+
+    /// An operator has vouched for the disks.
+    pub fn waive(&mut self) {
+        self.is_waived = true;
+    }
+}
+
+impl Intake {
+    pub(super) fn review_server_wait(&mut self, now: Time) {
+        let (wait, replication) = (&mut self.server_wait, &mut self.replication);
+        if replication.has_heard_servers {
+            return;
+        }
+        let (quorum, is_recovered) = (replication.quorum(), replication.is_recovered());
+        if is_recovered {
+            wait.began = wait.began.min(now);
+            let hears_half = |listed: &Vec<_>| 2 * self.fleet.count_unheard(now, listed) <= listed.len();
+            if wait.is_waived || wait.listed.as_ref().is_some_and(hears_half) {
+                wait.heard = wait.heard.min(now);
+            }
+        }
+        replication.has_heard_servers = quorum.in_touch(now).any(|peer| peer.has_heard_servers)
+            || match is_recovered {
+                true => !self.table.has_content() || now - wait.heard >= EDGES_HEARD_WITHIN,
+                false => quorum.proof().is_some(),
+            };
+    }
+
+    /// The table awaits an approval, which stands in for the servers' word.
+    pub fn notice_approval_is_due(&mut self) {
+        self.replication.has_heard_servers = true;
+    }
+
+    /// Whether tokens wait for servers that have yet to be heard.
+    pub(super) fn lacks_servers(&self) -> bool {
+        let ServerWait { listed, heard, .. } = &self.server_wait;
+        !self.replication.has_heard_servers
+            && *heard == Time::NEVER
+            && listed.as_ref().is_none_or(|listed| !listed.is_empty())
+    }
+
+    /// Whether that has lasted for longer than after any power cut, and no intake is awaited too.
+    pub(super) fn awaits_servers(&self, now: Time) -> bool {
+        self.lacks_servers()
+            && !self.replication.quorum().is_table_frozen(now)
+            && now - self.server_wait.began >= SERVER_SILENT_AFTER
+    }
+}
