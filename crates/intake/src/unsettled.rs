@@ -2,19 +2,27 @@
 //!
 //! Invariant: a request is acknowledged only once a majority has saved its purges and a witness has synced its record.
 
-use larkspur_history::witness::{WitnessMessage, WitnessSender};
+use std::sync::mpsc;
+
+use larkspur_history::witness::{RecordBatch, WitnessMessage, WitnessSender};
 use larkspur_history::{Recorder, Spot};
 use larkspur_protocol::{Intake, Network, PurgeId, Refusal};
 use larkspur_types::Time;
 use rustc_hash::FxHashMap;
 
-use crate::history::WitnessQueues;
 use crate::outcomes::SaveTicket;
 use crate::receipt_times::ReceiptTimes;
 
 /// In a ticket's number, it marks each part of a request but the last. A stream is saved and applied in order, so the
 /// last part's ID speaks for all.
 pub const EARLIER_PART: u64 = 1 << 63;
+
+/// To the threads that send and spool records, which end when this is dropped.
+pub struct WitnessQueues {
+    /// The requests that wait for them bound its length.
+    pub batches: mpsc::Sender<RecordBatch>,
+    pub pieces: mpsc::SyncSender<Vec<u8>>,
+}
 
 struct Request {
     ticket: SaveTicket,

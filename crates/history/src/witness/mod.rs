@@ -4,7 +4,7 @@
 //! *witnesses*. It acknowledges the request once either has synced it. That happens while a majority saves the purge, and
 //! a majority is no nearer, so it adds no round trip.
 //!
-//! A witness keeps records in its [`Spool`] until their intake *releases* them, which it does once two histories hold
+//! A witness keeps records in its [`RecordSpool`] until their intake *releases* them, which it does once two histories hold
 //! them. If that intake fails first, the witness *adopts* them into its own history.
 
 mod pieces;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::pieces::{Assembler, Pieces};
 pub use self::sender::{BatchGuard, RecordBatch, WitnessSender};
-pub use self::spool::{Spool, SpooledBatch};
+pub use self::spool::{RecordSpool, SpooledBatch};
 
 /// The batches that one process sends, until its history next loses records. A release speaks for one series only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

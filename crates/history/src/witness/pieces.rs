@@ -18,14 +18,14 @@ const FORGET_AFTER: Duration = Duration::from_secs(3);
 const ANSWER_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// How a batch of some length is cut: into blocks that are coded apart, each of so many pieces.
-struct Layout {
+struct PieceLayout {
     blocks: usize,
     originals: usize,
     spares: usize,
     piece_bytes: usize,
 }
 
-impl Layout {
+impl PieceLayout {
     /// At 10% loss, the spares cover the mean loss and about three standard deviations.
     fn of(length: usize) -> Self {
         let pieces = length.div_ceil(PIECE_BYTES).max(1);
@@ -44,8 +44,8 @@ pub struct Pieces {
 
 impl Pieces {
     pub fn cut(batch: BatchName, mut bytes: Vec<u8>) -> Self {
-        let (length, Layout { blocks, originals, spares, piece_bytes }) =
-            (bytes.len() as u32, Layout::of(bytes.len()));
+        let (length, PieceLayout { blocks, originals, spares, piece_bytes }) =
+            (bytes.len() as u32, PieceLayout::of(bytes.len()));
         bytes.resize(blocks * originals * piece_bytes, 0);
         let mut messages = Vec::new();
         for (block, originals) in
@@ -61,7 +61,7 @@ impl Pieces {
     }
 }
 
-enum Arrival {
+enum BatchArrival {
     Partial(Vec<BTreeMap<u8, Vec<u8>>>),
     Whole,
     Answered { at: Instant, is_synced: bool },
@@ -70,7 +70,7 @@ enum Arrival {
 /// A witness's batches that are arriving, or have lately arrived.
 #[derive(Default)]
 pub struct Assembler {
-    batches: FxHashMap<BatchName, (Instant, Arrival)>,
+    batches: FxHashMap<BatchName, (Instant, BatchArrival)>,
     due: Vec<(BatchName, bool)>,
     last_pruned: Option<Instant>,
 }
@@ -83,10 +83,10 @@ impl Assembler {
             self.batches.retain(|_, (began, _)| now - *began < FORGET_AFTER);
             self.last_pruned = Some(now);
         }
-        let (_, arrival) = self.batches.entry(batch).or_insert((now, Arrival::Partial(Vec::new())));
+        let (_, arrival) = self.batches.entry(batch).or_insert((now, BatchArrival::Partial(Vec::new())));
         match arrival {
-            Arrival::Partial(blocks) => {
-                let Layout { blocks: count, originals, .. } = Layout::of(length as usize);
+            BatchArrival::Partial(blocks) => {
+                let PieceLayout { blocks: count, originals, .. } = PieceLayout::of(length as usize);
                 blocks.resize(count, BTreeMap::new());
                 let pieces = blocks.get_mut(usize::from(block)).filter(|pieces| pieces.len() < originals)?;
                 pieces.insert(index, bytes.into());
@@ -94,22 +94,22 @@ impl Assembler {
                     return None;
                 }
                 let mut whole = Vec::from_iter(blocks.drain(..).map(block::restore)).concat();
-                *arrival = Arrival::Whole;
+                *arrival = BatchArrival::Whole;
                 whole.truncate(length as usize);
                 Some((batch, whole))
             }
-            Arrival::Answered { at, is_synced } if now - *at > ANSWER_AGAIN_AFTER => {
+            BatchArrival::Answered { at, is_synced } if now - *at > ANSWER_AGAIN_AFTER => {
                 *at = now;
                 self.due.push((batch, *is_synced));
                 None
             }
-            Arrival::Whole | Arrival::Answered { .. } => None,
+            BatchArrival::Whole | BatchArrival::Answered { .. } => None,
         }
     }
 
     /// Takes how the write of a whole batch ended.
     pub fn answer(&mut self, now: Instant, batch: BatchName, is_synced: bool) {
-        self.batches.insert(batch, (now, Arrival::Answered { at: now, is_synced }));
+        self.batches.insert(batch, (now, BatchArrival::Answered { at: now, is_synced }));
         self.due.push((batch, is_synced));
     }
 

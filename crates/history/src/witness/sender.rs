@@ -39,7 +39,7 @@ const CONGESTED_AFTER: Duration = Duration::from_millis(100);
 const LONGEST_BACKLOG: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy)]
-struct Witness {
+struct WitnessPeer {
     index: u8,
     round_trip: Duration,
 }
@@ -62,21 +62,21 @@ impl RecordBatch {
 pub struct BatchGuard(Arc<()>);
 
 #[derive(Default)]
-struct OpenBatch {
+struct GatheredRecords {
     records: Vec<u8>,
     tickets: Vec<u64>,
     guard: BatchGuard,
 }
 
 #[derive(Default)]
-struct Flight {
+struct BatchInFlight {
     tickets: Vec<u64>,
     began: Time,
     /// Empty until the batch has been cut.
     pieces: Vec<Vec<u8>>,
     attempts: u32,
     /// Of the present attempt: its witnesses, how many pieces have yet to go, and when the last one went.
-    witnesses: Vec<Witness>,
+    witnesses: Vec<WitnessPeer>,
     unsent: usize,
     sent_at: Time,
     retry_at: Time,
@@ -86,18 +86,18 @@ struct Flight {
 
 pub struct WitnessSender {
     process: u64,
-    open: OpenBatch,
-    closed: Vec<OpenBatch>,
+    open: GatheredRecords,
+    closed: Vec<GatheredRecords>,
     next_close: Time,
     last_number: u64,
-    flights: BTreeMap<u64, Flight>,
+    flights: BTreeMap<u64, BatchInFlight>,
     /// When the flights next need a look.
     due: Time,
     /// The batches that may have a record which the intake's own history lacks.
     unrecorded: VecDeque<(u64, BatchGuard)>,
     outcomes: Vec<(u64, bool)>,
     /// The candidates at the last look, and since when each intake has owed an answer.
-    in_touch: Vec<Witness>,
+    in_touch: Vec<WitnessPeer>,
     owes_since: BTreeMap<u8, Time>,
     answer_time: Duration,
     pace: TokenBucket,
@@ -149,7 +149,7 @@ impl WitnessSender {
             self.closed.push(std::mem::take(&mut self.open));
         }
         let batch = match request.keys.bytes() > LARGE_BYTES {
-            true => self.closed.push_mut(OpenBatch::default()),
+            true => self.closed.push_mut(GatheredRecords::default()),
             false => &mut self.open,
         };
         // A tuple is encoded as a struct is.
@@ -164,9 +164,10 @@ impl WitnessSender {
             self.next_close = now + if self.open.records.len() > BUSY_BYTES { 2 * SPACING } else { SPACING };
             self.closed.insert(0, std::mem::take(&mut self.open));
         }
-        let launch = |OpenBatch { records, tickets, guard }| {
+        let launch = |GatheredRecords { records, tickets, guard }| {
             self.last_number += 1;
-            self.flights.insert(self.last_number, Flight { tickets, began: now, ..Flight::default() });
+            self.flights
+                .insert(self.last_number, BatchInFlight { tickets, began: now, ..BatchInFlight::default() });
             self.unrecorded.push_back((self.last_number, guard));
             self.due = self.due.min(now + TIMEOUT);
             RecordBatch { name: BatchName { series, epoch, number: self.last_number }, records }
@@ -230,11 +231,11 @@ impl WitnessSender {
         }
         self.rank(
             now,
-            in_touch.into_iter().map(|(index, round_trip)| Witness { index, round_trip }).collect(),
+            in_touch.into_iter().map(|(index, round_trip)| WitnessPeer { index, round_trip }).collect(),
         );
         self.begin_attempts(now);
         self.send_pieces(now, send);
-        let due = |flight: &Flight| match flight.unsent {
+        let due = |flight: &BatchInFlight| match flight.unsent {
             _ if flight.pieces.is_empty() => flight.began + TIMEOUT,
             0 => flight.retry_at.min(flight.began + TIMEOUT),
             _ => self.pace.ready_at(),
@@ -242,7 +243,7 @@ impl WitnessSender {
         self.due = self.flights.values().map(due).min().unwrap_or(Time::NEVER);
     }
 
-    fn rank(&mut self, now: Time, mut in_touch: Vec<Witness>) {
+    fn rank(&mut self, now: Time, mut in_touch: Vec<WitnessPeer>) {
         self.owes_since.retain(|_, since| now - *since < SHUNNED.end);
         let is_shunned =
             |index| self.owes_since.get(&index).is_some_and(|&since| now - since >= SHUNNED.start);
@@ -252,7 +253,7 @@ impl WitnessSender {
 
     /// Both witnesses may have just failed, so a retry goes to another too. That of a short batch goes to all.
     fn begin_attempts(&mut self, now: Time) {
-        let is_due = |it: &&mut Flight| !it.pieces.is_empty() && it.unsent == 0 && it.retry_at <= now;
+        let is_due = |it: &&mut BatchInFlight| !it.pieces.is_empty() && it.unsent == 0 && it.retry_at <= now;
         for flight in self.flights.values_mut().filter(is_due) {
             if flight.attempts > 0 && flight.pieces.len() >= TELLING_PIECES && self.pace_stands_until <= now {
                 // A stalled machine fails batches too, so the pace stays above what the link has just carried.

@@ -42,7 +42,7 @@ struct SpoolFile {
 }
 
 /// Each method may wait for the disk.
-pub struct Spool {
+pub struct RecordSpool {
     folder: PathBuf,
     /// Oldest first.
     files: Vec<SpoolFile>,
@@ -53,7 +53,7 @@ pub struct Spool {
     released: FxHashMap<Series, u64>,
 }
 
-impl Spool {
+impl RecordSpool {
     pub fn new(folder: PathBuf) -> Self {
         Self { folder, files: Vec::new(), open: None, has_listed: false, released: FxHashMap::default() }
     }

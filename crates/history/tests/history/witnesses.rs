@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Instant;
 
 use larkspur_history::witness::{
-    Assembler, BatchName, Pieces, Series, Spool, SpooledBatch, WitnessMessage, WitnessSender,
+    Assembler, BatchName, Pieces, RecordSpool, Series, SpooledBatch, WitnessMessage, WitnessSender,
 };
 use larkspur_types::Time;
 
@@ -152,7 +152,7 @@ fn spooled(number: u64, request: &RecordedRequest) -> SpooledBatch {
 }
 
 /// Their positions. It takes them all for adopted.
-fn orphans(spool: &mut Spool, most_bytes: u64, has_ended: bool) -> Vec<u64> {
+fn orphans(spool: &mut RecordSpool, most_bytes: u64, has_ended: bool) -> Vec<u64> {
     let taken = std::iter::from_fn(|| spool.take_orphans(0, most_bytes, |_, _| has_ended).unwrap());
     taken.flat_map(|(_, orphans)| orphans).map(|it| it.spot.id().position.0).collect()
 }
@@ -161,7 +161,7 @@ fn orphans(spool: &mut Spool, most_bytes: u64, has_ended: bool) -> Vec<u64> {
 fn a_spool_gives_up_what_is_not_released_once_its_intake_has_failed_or_it_is_full() {
     for (most_bytes, has_ended) in [(u64::MAX, true), (0, false)] {
         let folder = tempfile::tempdir().unwrap();
-        let mut spool = Spool::new(folder.path().join("spool"));
+        let mut spool = RecordSpool::new(folder.path().join("spool"));
         spool.append(&[1, 3, 2].map(|number| spooled(number, &noise("p0", 32)))).unwrap();
         spool.release(SERIES, 1);
         assert!(orphans(&mut spool, u64::MAX, false).is_empty());
@@ -174,10 +174,10 @@ fn a_spool_gives_up_what_is_not_released_once_its_intake_has_failed_or_it_is_ful
 fn a_spool_outlasts_a_restart_and_a_write_that_was_cut_short() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("spool");
-    Spool::new(path.clone()).append(&[1, 2].map(|number| spooled(number, &noise("p0", 32)))).unwrap();
+    RecordSpool::new(path.clone()).append(&[1, 2].map(|number| spooled(number, &noise("p0", 32)))).unwrap();
     let file = fs::File::options().write(true).open(path.join("0")).unwrap();
     file.set_len(file.metadata().unwrap().len() - 1).unwrap();
-    let mut spool = Spool::new(path);
+    let mut spool = RecordSpool::new(path);
     spool.append(&[spooled(3, &noise("p0", 32))]).unwrap();
     assert_eq!(orphans(&mut spool, u64::MAX, true), [1, 3]);
 }

@@ -14,7 +14,7 @@ mod witnessing;
 
 pub(crate) use asking::History;
 pub(crate) use listing::timestamp;
-pub(crate) use witnessing::{WitnessQueues, Witnessing};
+pub(crate) use witnessing::Witnessing;
 
 impl History {
     pub fn peers(&self) -> &crate::peers::OtherIntakes {

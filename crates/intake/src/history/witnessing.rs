@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use larkspur_history::witness::{
-    Assembler, Pieces, RecordBatch, Series, Spool, SpooledBatch, WitnessMessage,
+    Assembler, Pieces, RecordBatch, RecordSpool, Series, SpooledBatch, WitnessMessage,
 };
 use larkspur_history::{PurgeRecord, Recorder};
 use larkspur_protocol::PurgeId;
@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use super::keeping::HistoryKeeper;
 use crate::machine::IntakeCommand;
 use crate::peers::OtherIntakes;
+use crate::unsettled::WitnessQueues;
 
 const PURPOSE: &str = "records";
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -29,18 +30,11 @@ const SPOOL_BYTES: u64 = 256 << 20;
 /// The spool takes nothing more once it is this far over, since adoption then cannot keep up.
 const SPOOL_SLACK_BYTES: u64 = 64 << 20;
 
-/// To the threads, which end when this is dropped.
-pub struct WitnessQueues {
-    /// The requests that wait for them bound its length.
-    pub batches: mpsc::Sender<RecordBatch>,
-    pub pieces: mpsc::SyncSender<Vec<u8>>,
-}
-
 pub struct Witnessing {
     recorder: Recorder,
     keeping: Arc<HistoryKeeper>,
     peers: OtherIntakes,
-    spool: Mutex<Spool>,
+    spool: Mutex<RecordSpool>,
     adopting: tokio::sync::Mutex<()>,
 }
 
@@ -51,7 +45,7 @@ impl Witnessing {
         keeping: Arc<HistoryKeeper>,
         peers: OtherIntakes,
     ) -> Result<(Arc<Self>, WitnessQueues)> {
-        let (spool, adopting) = (Spool::new(folder).into(), ().into());
+        let (spool, adopting) = (RecordSpool::new(folder).into(), ().into());
         let this = Arc::new(Self { recorder, keeping, peers, spool, adopting });
         let ((batches, to_cut), (pieces, to_spool)) =
             (mpsc::channel(), mpsc::sync_channel(MAX_QUEUED_PIECES));
