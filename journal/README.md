@@ -133,6 +133,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [table-format](table-format.md) | Store the table in a format that can grow, and fit a million publishers on every node. | |
 | [a-million-publishers](a-million-publishers.md) | Compress large tables, and index them cheaply. | |
 | [restores](restores.md) | Take no purge after a restore until an operator approves it. | |
+| [servers-are-the-backup](servers-are-the-backup.md) | Keep sealed copies of the table on servers, and take lost changes back from them. | |
 | [changes-made-at-once](changes-made-at-once.md) | Let changes that are made at once share a version. | |
 | [a-thousand-publishers-a-second](a-thousand-publishers-a-second.md) | Shared versions, pushed in slices, with a million in the table. | |
 

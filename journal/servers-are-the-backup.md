@@ -35,7 +35,8 @@ Its first counterexample was my property's fault. A table that is lost while it 
 
 An approval ends adoption, so it waits for the copies that servers have shown. I gave servers 3 s to show them, and the small tests passed: an edge did so in 0.3 s.
 With a million publishers on a busy machine, the edges took 40 s to fetch and install the restored table, the approval overtook them, and the change was lost.
-The 3 s now begin once half of the servers in touch have that table.
+The 3 s now begin once half of the servers in touch have that table. A run with 400,000 still lost the change. The approval had come while the intakes
+were still reading the backup, and counted a check of the empty table as its own. It now waits for a later one.
 
 ## After every intake has rebooted
 

@@ -644,3 +644,4 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A cache group reached other hosts and spellings](a-cache-group-reached-too-far.md)
 - [A sender who hung up lost its purge](a-sender-who-hung-up-lost-its-purge.md)
 - [nginx acted on an old reply that it passed over](nginx-acted-on-a-reply-that-it-passed-over.md)
+- [Two 404s after every disk was lost](two-404s-after-every-disk-was-lost.md)

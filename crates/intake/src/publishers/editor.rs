@@ -111,9 +111,11 @@ impl TableEditor {
     pub async fn make(&self, request: Arc<ChangeRequest>, came: Time) -> Edited {
         // An edit or an approval ends adoption, and so must not overtake it.
         if self.table().may_adopt() && request.operations.iter().any(Operation::is_reversible) {
+            // A check since the request came may have been of a table that had yet to be restored.
+            let asked = self.clock.now();
             self.awaits_copies.notify_one();
             let mut taken = self.copies_taken_as_of.subscribe();
-            let has_passed = taken.wait_for(|&as_of| as_of >= came);
+            let has_passed = taken.wait_for(|&as_of| as_of >= asked);
             timeout(ADOPTION_PATIENCE, has_passed).await.map(drop).map_err(|_| EditError::Adopting)?;
         }
         let (outcome, settled) = oneshot::channel();
