@@ -37,4 +37,6 @@ The simulator's intakes now have a census too, and the lab's checks demand an er
 An edge writes its memory file after each change to the publishers, at most twice a second, and an intake [its mark](backup-over-an-unmarked-change.md). An intake whose folder was moved to another disk counts towards no era in its first start there.
 
 **Tests.** `an_edge_that_has_had_a_lost_change_holds_up_an_era_through_any_intake_and_after_a_restart`, `a_copied_folder_founds_no_era_that_would_undo_a_revocation`, the two of
-`..._returns_with_a_change_that_an_era_passed_over_...`, and for a snapshot `a_snapshot_undoes_no_change_while_most_of_the_fleet_is_out_of_reach`, the three after it, and `known_issue_a_copied_disk_can_undo_a_change_while_no_edge_is_in_reach`.
+`..._returns_with_a_change_that_an_era_passed_over_...`, and for a snapshot `a_snapshot_undoes_no_change_while_most_of_the_fleet_is_out_of_reach`, the three after it, and `a_copied_disk_can_undo_a_change_while_no_edge_is_in_reach` (a former expected failure).
+
+**Since then.** That expected failure went with the design that it tested: see [coming back without a wipe](../coming-back-without-a-wipe.md).

@@ -15,4 +15,6 @@
 | The edge asks no origin without a lease until it has been confirmed for 3 s | Built, and it passed the tester's script. But an edge that started just before a split answered 503 throughout, though the intakes had its name. Two tests of ordinary faults failed so, and it was undone |
 | Grant no lease until the name is on disk | Not built. A hung disk under the history would keep new edges out |
 
-**Tests.** `each_process_of_an_edge_is_one_arrival`, and `known_issue_intakes_that_crash_before_they_have_written_an_edges_name_do_not_wait_for_it`. No test times the write, as none could on a loaded machine.
+**Tests.** `each_process_of_an_edge_is_one_arrival`, and `intakes_that_crash_before_they_have_written_an_edges_name_do_not_wait_for_it` (a former expected failure). No test times the write, as none could on a loaded machine.
+
+**Since then.** That expected failure went with the design that it tested: see [origin leases](../origin-leases.md).

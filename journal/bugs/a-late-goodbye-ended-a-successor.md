@@ -28,4 +28,6 @@ A fix needs more in the ask, such as a count of starts that the edge keeps on di
 **A repeated goodbye.** An edge says goodbye several times, and each raised its process's rank. The intakes' registers then differed, and were sent again for nothing. Only the first counts now.
 
 **Tests.** `nor_does_one_that_comes_with_its_last_asks_and_so_looks_fresh` and `a_repeated_goodbye_changes_nothing`, in `census/register.rs`.
-What is left has `known_issue_the_late_goodbye_of_a_process_that_the_register_lacks_…` and `known_issue_a_late_ask_revives_a_killed_process`.
+What is left has `the_late_goodbye_of_a_process_that_the_register_lacks_…` (a former expected failure) and `a_late_ask_revives_a_killed_process` (a former expected failure).
+
+**Since then.** Those expected failures went with the design that they tested: see [origin leases](../origin-leases.md).

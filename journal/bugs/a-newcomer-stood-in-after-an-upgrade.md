@@ -1,6 +1,6 @@
 # After an upgrade, a newcomer stands in for an edge that is cut off
 
-**Open. Found** by a model tester of upgrades, in [the register of servers](counts-stood-in-for-servers.md). An edge was cut off across the upgrade from 0.3.0, and another joined its city.
+**Found** by a model tester of upgrades, in [the register of servers](counts-stood-in-for-servers.md). An edge was cut off across the upgrade from 0.3.0, and another joined its city.
 A change of origin was `done` while the first served the former origin's page.
 
 **Cause.** The census of 0.3.0 has no names, and its count is a maximum. The newcomer adds a name and leaves the count as it was.
@@ -24,5 +24,7 @@ But an edge of 0.2.0 or 0.3.0 seldom leaves such a file. Another model tester sh
 | Intakes that got the new release on empty disks took their registers for whole, as a model tester of the operator's tools showed | A peer's empty answer marks the register as begun late |
 | An answer that could not be read counted as an empty register, as a model tester read in the code | It counts as none |
 
-**Tests.** `known_issue_a_newcomer_stands_in_for_a_server_that_only_the_census_knows_of` and `an_empty_intake_beside_an_earlier_release_waits_for_the_servers_in_its_census`, in `crates/intake`.
+**Tests.** `a_newcomer_stands_in_for_a_server_that_only_the_census_knows_of` (a former expected failure) and `an_empty_intake_beside_an_earlier_release_waits_for_the_servers_in_its_census`, in `crates/intake`.
 On real processes, `an_edge_that_was_retired_before_an_upgrade_is_waited_for_until_it_is_forgotten` and `an_upgraded_edge_that_remembers_nothing_is_the_one_that_the_census_counted`.
+
+**Since then.** That expected failure went with the design that it tested: see [origin leases](../origin-leases.md).

@@ -16,4 +16,6 @@ Take two fleets that differ by one edge, which joined after the backup and is cu
 The edge hears the same as in any split, so it asks its origin in both or refuses in every long split. Only the operator can know of it, and the manual says to copy the list after adding edges.
 
 **Tests.** `the_guides_restore_keeps_the_wait_for_an_edge_that_is_cut_off`, `the_guides_restore_keeps_the_wait_of_a_change_of_origin_that_was_waiting_at_the_backup`, the one in `census/waits.rs`,
-and `known_issue_a_restore_forgets_a_cut_off_edge_that_the_backup_does_not_list`.
+and `a_restore_forgets_a_cut_off_edge_that_the_backup_does_not_list` (a former expected failure).
+
+**Since then.** That expected failure went with the design that it tested: see [origin leases](../origin-leases.md).

@@ -18,4 +18,6 @@ incomplete would be true, but would make `larkspur history` and `explain` exit 1
 
 **Test.** `a_search_of_the_time_before_a_restore_without_the_history_is_not_complete` in `crates/larkspur/tests/operate/history.rs`.
 `an_edge_shows_a_restore_from_a_file_that_was_never_pulled`, and those in `crates/publishers/tests/table/restores.rs`.
-`known_issue_a_restore_from_a_file_that_was_never_pulled_…` is expected to fail.
+`a_restore_from_a_file_that_was_never_pulled_…` was expected to fail.
+
+**Since then.** That expected failure went with the design that it tested: see [the publishers file](../publishers-file.md).

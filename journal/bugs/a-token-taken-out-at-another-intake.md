@@ -14,4 +14,6 @@
 
 **Changed.** The report said only that the file lacks edits of a publisher. It now names the tokens that still work, and the command that revokes them. That is no fix.
 
-**Tests.** `a_token_that_a_file_lacks_is_named_if_it_may_have_been_taken_out` shows that the bytes are the same. `known_issue_an_edit_by_hand_does_not_take_out_a_token_that_another_intakes_copy_added` is expected to fail.
+**Tests.** `a_token_that_a_file_lacks_is_named_if_it_may_have_been_taken_out` shows that the bytes are the same. `an_edit_by_hand_does_not_take_out_a_token_that_another_intakes_copy_added` was expected to fail.
+
+**Since then.** That expected failure went with the design that it tested: see [the publishers file](../publishers-file.md).

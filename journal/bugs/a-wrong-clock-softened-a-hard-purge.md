@@ -31,5 +31,7 @@ The tests are `a_clock_that_errs_in_a_split_in_which_the_intake_stops_softens_no
 ## What is left
 
 If a clock gains before the purge and loses as much after it, both readings are right. The edge hears just what it would with true clocks and an earlier purge, and must then spare the bodies in between.
-So no rule keeps both promises, and `known_issue_a_clock_that_gains_and_then_loses_in_one_split_softens_a_purge` shows it.
+So no rule keeps both promises, and `a_clock_that_gains_and_then_loses_in_one_split_softens_a_purge` (a former expected failure) shows it.
 Those bodies are still checked with the origin, so an old one is served only after a wrong 304.
+
+**Since then.** The test is now `known_issue_a_clock_that_gains_and_then_loses_softens_a_purge`.

@@ -1,6 +1,6 @@
 # An empty register made a majority
 
-**Open.** A model tester of the core saw a replaced intake on a detour count 6 of 8 servers. These were then shown on real processes, with three intakes.
+A model tester of the core saw a replaced intake on a detour count 6 of 8 servers. These were then shown on real processes, with three intakes.
 
 | Faults | Outcome |
 |---|---|
@@ -22,4 +22,6 @@
 The manual never advised deleting `history/`, but did not warn of it. It now does. The holds of unguarded caches are in that folder too; their loss was not tried.
 In the second case `larkspur status` for C exits 1.
 
-**Tests.** `known_issue_an_empty_intake_and_one_that_missed_an_edge_do_not_wait_for_it` in `census/routes.rs`, and `known_issue_intakes_that_have_all_lost_their_history_folders_…` in `reroutes.rs`. None checks the first case's counts.
+**Tests.** `an_empty_intake_and_one_that_missed_an_edge_do_not_wait_for_it` (a former expected failure) in `census/routes.rs`, and `intakes_that_have_all_lost_their_history_folders_…` (a former expected failure) in `reroutes.rs`. None checks the first case's counts.
+
+**Since then.** Those expected failures went with the design that they tested: see [origin leases](../origin-leases.md).

@@ -9,4 +9,6 @@
 **No fix is possible** that does not trust wall clocks. Take an edge that remembers network B, and hears only network A, whose identity is earlier. In one history B is lost, and A was restored after it. In the other A is cut off and still at work, and B was restored after it, on clocks that were ahead.
 The edge and A hold and hear the same in both. In the second, B's receipts would say `done` while the edge served on A's leases. Having A draw a later identity is worse, since B's intakes would then stop for good at the heal.
 
-**Test.** `known_issue_an_edge_that_is_off_when_a_network_is_born_on_clocks_that_went_back_stays_out`.
+**Test.** `an_edge_that_is_off_when_a_network_is_born_on_clocks_that_went_back_stays_out` (a former expected failure).
+
+**Since then.** That expected failure went with the design that it tested: see [coming back without a wipe](../coming-back-without-a-wipe.md). What is left has `known_issue_a_restore_on_clocks_that_went_back_…`.

@@ -20,4 +20,6 @@ Making them wait for the fleet as well was not tried. It would keep intakes from
 
 **Cost.** 20 s without purges at such a heal.
 
-**Tests.** `an_era_of_former_voters_does_not_stand_in_for_the_present_voters_purges`, `snapshots_of_former_voters_form_no_network_out_of_reach_of_most_of_the_fleet`, and `known_issue_copies_of_former_voters_form_a_second_network_while_they_are_cut_off`.
+**Tests.** `an_era_of_former_voters_does_not_stand_in_for_the_present_voters_purges`, `snapshots_of_former_voters_form_no_network_out_of_reach_of_most_of_the_fleet`, and `copies_of_former_voters_form_a_second_network_while_they_are_cut_off` (a former expected failure).
+
+**Since then.** That expected failure went with the design that it tested: see [coming back without a wipe](../coming-back-without-a-wipe.md).

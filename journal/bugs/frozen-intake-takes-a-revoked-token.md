@@ -27,4 +27,6 @@ Take two runs in which an edge is cut off just after a grant, and a read comes 1
 and a purge was acknowledged meanwhile. The edge's memory and inputs are the same in both, so it does the same in both. The second run forbids a hit. So it could never give one without first asking another machine, and that
 is no cache. An intake would likewise have to ask a majority before each push, which costs more than the 150 ms allow.
 
-`known_issue_an_edge_that_wakes_cut_off_serves_old_copies` is that second run. With a real-time clock, what is left is the time until its next read.
+`an_edge_that_wakes_cut_off_serves_old_copies` (a former expected failure) is that second run. With a real-time clock, what is left is the time until its next read.
+
+**Since then.** The test is now `an_edge_that_wakes_with_no_sign_serves_old_copies_…`, which bounds the harm.

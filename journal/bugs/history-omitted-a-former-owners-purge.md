@@ -14,4 +14,6 @@ A model tester of that fix found the same for its tags, with `--url` and `--tag`
 
 **Weighed for the rest, and not built.** Doubting every other publisher's purge of everything would make nearly all searches incomplete. A record could carry its publisher's hosts, but not what others hold under its wildcards. It could carry the table's version, but the table cannot be rebuilt beyond 4,096 changes. A whole fix keeps each host's owners for as long as the history does, which is a new stored format.
 
-**Tests.** `an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not`, `a_search_owns_up_to_the_tags_…`, and `known_issue_a_restore_forgets_a_hosts_former_owner_…`, which is expected to fail.
+**Tests.** `an_answer_by_id_or_for_a_moved_host_is_whole_or_says_that_it_is_not`, `a_search_owns_up_to_the_tags_…`, and `a_restore_forgets_a_hosts_former_owner_…`, which was expected to fail.
+
+**Since then.** What that expected failure showed has been mended, and the test is `a_restore_keeps_a_hosts_former_owner_and_so_its_purge_of_everything`.

@@ -28,4 +28,6 @@ The wait is not on disk, so an intake that is restarted within it skips the rest
 
 **Test.** `a_revocation_outlasts_a_restore_from_an_older_backup_with_every_edge_restarted` and `an_edge_that_returns_after_the_restored_table_has_passed_its_version_still_brings_the_revocation`.
 `a_token_that_was_revoked_after_the_backup_never_works_after_a_restore`, and the two beside it.
-`known_issue_a_restore_from_an_older_backup_revives_a_token_until_an_edge_is_reached` shows what is left.
+`a_restore_from_an_older_backup_revives_a_token_until_an_edge_is_reached` (a former expected failure) shows what is left.
+
+**Since then.** What that expected failure showed has been mended, and the test is `a_token_that_was_revoked_after_the_backup_never_works_though_no_edge_is_left`.

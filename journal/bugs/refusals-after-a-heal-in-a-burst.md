@@ -1,6 +1,6 @@
 # An intake refuses purges after a heal in a burst
 
-**Open. Found** by a model tester of [the fix for refused purges](a-refused-purge-can-be-undone-at-a-child.md), which caused it. An intake was cut off for 10 s at 40,000 keys a second, 120 ms away and under 10% loss.
+**Found** by a model tester of [the fix for refused purges](a-refused-purge-can-be-undone-at-a-child.md), which caused it. An intake was cut off for 10 s at 40,000 keys a second, 120 ms away and under 10% loss.
 After the heal 16 to 52 requests got 503, in four runs of four, and 85 after a split of 65 s. That fix stays, since an old page is worse.
 
 **Cause.** The intake takes about a second of the burst before it misses its majority. Those 500 frames are no longer written off, so a majority must copy them before the next purge is saved.
@@ -18,4 +18,6 @@ They are too few for catch-up to begin at once, and pulls take many round trips.
 The refused frames are in every edge's demand as soon as they are saved. With the attempt, edges were far slower to get them while the burst went on, and the reason was not found.
 A fleet that revalidates through a burst is worse than two seconds of refusals at one intake, so it was not kept. 120 seeds of `chaos` did not show that harm.
 
-**Test.** `known_issue_an_intake_is_slow_to_acknowledge_after_a_split_in_a_burst_under_loss`, in `lab/sim`.
+**Test.** `an_intake_is_slow_to_acknowledge_after_a_split_in_a_burst_under_loss` (a former expected failure), in `lab/sim`.
+
+**Since then.** What that expected failure showed has been mended, and the test is `a_far_intake_acknowledges_in_time_after_a_split_in_a_burst_under_loss`.

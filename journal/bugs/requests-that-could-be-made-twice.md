@@ -9,4 +9,6 @@ At first that held for every config, and a tester's network without TLS could th
 The test is `an_operators_token_needs_tls_from_another_machine_unless_the_config_allows_it`.
 
 **A restore. This is open, and no fix was tried.** A model tester of records repeated a `PATCH` after a restore, and undid a later change that the backup had. A backup lacks the keys of requests.
-`known_issue_a_backup_lacks_the_keys_of_requests` shows that.
+`a_backup_lacks_the_keys_of_requests` (a former expected failure) shows that.
+
+**Since then.** What that expected failure showed has been mended, and the test is `a_backup_has_the_keys_of_requests`.

@@ -14,6 +14,8 @@
 
 | Gap | Now |
 |---|---|
-| The lab skips a new network's first 9 s | A scenario with `may_be_restored` starts as a deployed network does. Its receipts keep the common bound, and `known_issue_a_new_networks_first_receipts_outlast_a_short_bound` shows that they miss one of 2 s. It is not the default, since that one miss would hide all others in each run with short bounds |
+| The lab skips a new network's first 9 s | A scenario with `may_be_restored` starts as a deployed network does. Its receipts keep the common bound, and `a_new_networks_first_receipts_outlast_a_short_bound` (a former expected failure) shows that they miss one of 2 s. It is not the default, since that one miss would hide all others in each run with short bounds |
 | Two wrong clocks in one split, and an edge revoked during faults | The outside checker's lane `trust` already had both, on real processes |
 | A lying edge | The simulator's `liars.rs` puts it before the lab's checker. No real process can be made to lie, so the outside checker still sees none |
+
+**Since then.** The test is now `a_new_networks_first_receipts_are_true_under_a_short_bound`.

@@ -15,6 +15,8 @@ A kept table that is still at version 1 escapes this rule.
 **What stays assumed.** Take two histories with the same backup. In one nothing changed afterwards. In the other an origin changed, an edge was cut off, and the origin changed back.
 The restored intakes and every server in reach can be the same in both. Only holding every publisher's receipts for 80 minutes after each restore would cover that, and it was not done.
 So the approval still vouches that lost changes have been repeated. The harm ends with the edge's origin lease, as `an_edge_that_is_cut_off_asks_the_origin_for_its_lease_and_then_refuses` shows.
-`known_issue_a_restore_waits_for_no_origin_that_came_and_went_after_its_backup` plays the second history.
+`a_restore_waits_for_no_origin_that_came_and_went_after_its_backup` (a former expected failure) plays the second history.
 
 **Tests.** `no_change_of_origin_stays_done_on_the_way_back_from_a_mistaken_start`, `empty_intakes_that_are_handed_a_kept_table_take_it_for_no_first_networks` and `a_backup_tells_every_later_restore_what_servers_may_still_go_by`. The model breaks without `NewNetworkReleasesAnew`.
+
+**Since then.** What that expected failure showed has been mended, and the test is `a_restore_waits_for_an_origin_that_came_and_went_after_its_backup`.
