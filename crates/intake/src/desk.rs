@@ -38,6 +38,8 @@ pub struct OperatorDesk {
     pub secrets: PathBuf,
     /// Lists read the whole table, and so take one core at most.
     pub listing: tokio::sync::Mutex<()>,
+    /// A version of the table, and a time by which every confirmed server had installed it.
+    pub installed_by: Mutex<(u64, Time)>,
     local_token: TokenHash,
     own_address: IpAddr,
     plain_operators: bool,
@@ -73,6 +75,7 @@ impl OperatorDesk {
             city: config.city.clone(),
             secrets: config.secrets.clone(),
             listing: ().into(),
+            installed_by: Mutex::default(),
             local_token,
             own_address: config.role.listen.ip(),
             plain_operators: config.role.plain_operators,

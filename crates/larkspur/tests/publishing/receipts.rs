@@ -112,3 +112,24 @@ fn an_intake_on_a_detour_finishes_receipts_after_a_change_of_origin() {
     let (code, receipt) = site.send(site.client.get(url));
     assert_eq!((code, &receipt["done"]), (202, &json!(false)), "{receipt}");
 }
+
+#[test]
+fn a_soft_purge_gets_its_grace_on_every_server_as_soon_as_serve_stale_is_set() {
+    let site = Site::start();
+    for round in 0..3 {
+        let page = page(&format!("/{round}")).with("x-reply-cache-control", "stale-while-revalidate=3600");
+        site.read(&page);
+        site.set("p0 --serve-stale-s 3600");
+        let purge = json!({"urls": [format!("p0.example{}", page.path)], "soft": true});
+        assert_eq!(site.post("wait=connected", &purge).0, 200);
+        for edge in site.manifest.edges() {
+            let mut status = String::new();
+            eventually("the purge applies", || {
+                status = site.get(&edge.http, &page).headers()["cache-status"].to_str().unwrap().into();
+                !status.contains("hit") || status.contains("soft-purged")
+            });
+            assert!(status.contains("soft-purged-stale-while-revalidate"), "{}: {status}", edge.name);
+        }
+        site.set("p0 --serve-stale-s 0");
+    }
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_protocol::IntakeStatus;
 use larkspur_publishers::{FormerGrace, FormerTerms, Operation, Publishers};
 use larkspur_runtime::{CoreReport, Machine};
-use larkspur_types::{STALENESS_BOUND, grace_wait, lease_wait};
+use larkspur_types::{LEAST_STALENESS_BOUND, STALENESS_BOUND, Time, grace_wait, lease_wait};
 use tokio::time::timeout;
 
 use crate::publishers::messages::Changed;
@@ -31,6 +31,8 @@ pub struct Awaited {
     graces_if_revoked: Vec<FormerGrace>,
     /// It sets an origin or a grace, and a restored table cannot tell what that replaces.
     sets_terms: bool,
+    /// The last version that changed the terms of a publisher which it concerns, and which serves stale.
+    grace_given_at: Option<u64>,
 }
 
 impl Awaited {
@@ -43,8 +45,14 @@ impl Awaited {
         let sets_terms = operations.iter().any(|it| {
             matches!(it, Operation::Set { fields, .. } if fields.origin.is_some() || fields.serve_stale_s.is_some())
         });
+        let with_new_terms = operations.iter().filter_map(|operation| match operation {
+            Operation::Add(publisher) | Operation::Put(publisher) => Some(&publisher.id),
+            Operation::Set { id, .. } => Some(id),
+            _ => None,
+        });
         Self {
             sets_terms,
+            grace_given_at: grace_given_at(table, with_new_terms),
             ..Self::new(table, table.former_terms_of(operations, routes_done), bars_edges.then_some(0))
         }
     }
@@ -52,18 +60,29 @@ impl Awaited {
     /// A file that changed nothing may have been pushed before under another key, so it waits for all that is saved.
     pub fn of_file(table: &Publishers, request: u64) -> Self {
         match table.version_made_by(request) {
-            Some(version) => Self::new(table, table.former_terms_ended_by(version), Some(version)),
+            Some(version) => Self {
+                grace_given_at: grace_given_at(table, table.with_graces()).filter(|&it| it >= version),
+                ..Self::new(table, table.former_terms_ended_by(version), Some(version))
+            },
             None => Self::all(table),
         }
     }
 
     fn all(table: &Publishers) -> Self {
-        Self::new(table, table.all_former_terms(), Some(0))
+        let grace_given_at = grace_given_at(table, table.with_graces());
+        Self { grace_given_at, ..Self::new(table, table.all_former_terms(), Some(0)) }
     }
 
     fn new(table: &Publishers, terms: FormerTerms, revoked_since: Option<u64>) -> Self {
         let graces_if_revoked = revoked_since.map(|_| table.all_graces()).unwrap_or_default();
-        Self { version: table.version(), terms, revoked_since, graces_if_revoked, sets_terms: false }
+        Self {
+            version: table.version(),
+            terms,
+            revoked_since,
+            graces_if_revoked,
+            sets_terms: false,
+            grace_given_at: None,
+        }
     }
 
     pub async fn follow(self, service: &Service, patience: Duration) -> Result<Changed, EditError> {
@@ -73,6 +92,7 @@ impl Awaited {
             revoked_since,
             graces_if_revoked,
             sets_terms,
+            grace_given_at,
         } = self;
         let Service { clock, confirmation, protocol, shutdown, .. } = service;
         let (saved_at, mut progress) = (clock.now(), confirmation.in_force.subscribe());
@@ -93,7 +113,10 @@ impl Awaited {
             let (grace_s, now) = (longest_open(service, graces).await, clock.now());
             // A revoked edge is granted no lease that it asked for after the save.
             let has_leases = revocation.is_some_and(|it| now < it.saved_by + lease_wait(STALENESS_BOUND));
-            if table_done >= version && routes_done >= rerouted_at && !has_leases && grace_s.is_none() {
+            let has_grace_begun =
+                grace_given_at.is_none_or(|it| has_grace_begun(service, it, table_done, now));
+            let are_terms_in_force = routes_done >= rerouted_at && grace_s.is_none() && has_grace_begun;
+            if table_done >= version && are_terms_in_force && !has_leases {
                 let message = (now - saved_at > ABSENT_AFTER && revocation.is_none()).then_some(ABSENT);
                 let message = restore_awaits
                     .filter(|_| !knows_leases)
@@ -119,6 +142,22 @@ impl Awaited {
             _ = timeout(POLL_INTERVAL, progress.changed()).await;
         }
     }
+}
+
+fn grace_given_at<'a>(table: &Publishers, ids: impl Iterator<Item = &'a String>) -> Option<u64> {
+    let serving_stale =
+        ids.filter_map(|id| table.entry(id)).filter(|it| it.publisher.serve_stale_s > Some(0));
+    serving_stale.map(|entry| entry.since).max()
+}
+
+/// A new grace covers only the purges that come after a server's next confirmation. Until then the server goes by the least
+/// staleness bound, so once a lease under that bound has run out, it has had the confirmation or is out of touch.
+fn has_grace_begun(service: &Service, given_at: u64, table_done: u64, now: Time) -> bool {
+    let mut installed_by = service.desk.installed_by.lock();
+    if installed_by.0 < given_at {
+        *installed_by = (table_done, now);
+    }
+    now >= installed_by.1 + lease_wait(LEAST_STALENESS_BOUND)
 }
 
 /// The longest of these graces that a cache may still go by. If the protocol is too busy to say, that is any of them.
