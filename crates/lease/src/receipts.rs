@@ -56,6 +56,8 @@ pub struct Receipts {
     askers: Leaseholders<u64>,
     /// The progress that each of them has itself reported.
     reported: FxHashMap<u64, Progress>,
+    /// The index of each, unless only an earlier process heard it.
+    indexes: FxHashMap<u64, u8>,
     incarnation: u64,
     /// When this process took over from an earlier one, on whose answers leases may still rest.
     took_over: Option<Time>,
@@ -85,6 +87,7 @@ impl Receipts {
         Self {
             askers: Leaseholders::new(intakes),
             reported: FxHashMap::default(),
+            indexes: FxHashMap::default(),
             incarnation,
             took_over: Some(Time::NEVER),
             first_wait: lease_wait(STALENESS_BOUND),
@@ -151,6 +154,7 @@ impl Receipts {
     pub fn hear(&mut self, now: Time, report: &Report, answered: bool) {
         if answered {
             self.askers.enrol(report.nonce.incarnation, now, report.nonce.sent);
+            self.indexes.insert(report.nonce.incarnation, report.index);
             self.reported
                 .entry(report.nonce.incarnation)
                 .or_insert_with(|| report.progress.clone())
@@ -185,6 +189,12 @@ impl Receipts {
         circle_of(self.reported.keys().copied().chain([self.incarnation]))
     }
 
+    /// The other intakes' processes whose leaseholders may lack this purge, each with its index.
+    pub fn awaited(&self, id: PurgeId) -> impl Iterator<Item = (u64, u8)> {
+        let lacking = self.reported.iter().filter(move |(_, reported)| !id.is_within(&reported.positions));
+        lacking.filter_map(|(&incarnation, _)| Some((incarnation, *self.indexes.get(&incarnation)?)))
+    }
+
     pub fn done(&self) -> &Progress {
         &self.done
     }
@@ -194,6 +204,7 @@ impl Receipts {
         let horizon = clocks.horizon(now, lease_wait(STALENESS_BOUND));
         self.askers.expire(horizon);
         self.reported.retain(|incarnation, _| self.askers.holds(incarnation));
+        self.indexes.retain(|incarnation, _| self.askers.holds(incarnation));
         let known_since = clocks.horizon(now, self.first_wait);
         let has_run_out =
             |at| at < known_since || self.starts_alone && now - at > lease_wait(STALENESS_BOUND);

@@ -424,6 +424,16 @@ impl Fleet {
         self.homes.get(&edge).map(String::as_str)
     }
 
+    /// On the list or off it.
+    pub fn last_city_of(&self, edge: EdgeId) -> Option<&str> {
+        self.last_process(edge).map(|server| server.about.city.name.as_str())
+    }
+
+    /// Whether an open [receipt](Self::receipt) counts that server.
+    pub fn is_counted(&self, edge: EdgeId) -> bool {
+        self.homes.contains_key(&edge) || self.absent.get(&edge).is_some_and(|it| it.0 == Absence::Remembered)
+    }
+
     pub fn address_of(&self, edge: EdgeId) -> Option<SocketAddr> {
         self.server(edge).map(|server| server.about.address)
     }

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use larkspur_base::timing::ABOUT_INTERVAL;
+use larkspur_credentials::EdgeId;
 use larkspur_lease::{EARLIER_RELEASE, OriginLeases};
 use larkspur_types::Time;
+use larkspur_wire::OriginHolder;
 
 use crate::fleet::Fleet;
 
@@ -17,10 +19,14 @@ fn name(address: SocketAddr) -> String {
     if address == EARLIER_RELEASE { "an edge of an earlier release".into() } else { address.to_string() }
 }
 
-/// A place is a city, or the address of an edge that this process has not heard.
+/// Each with the least version that a holder there has.
 #[derive(Default)]
 pub(super) struct Places {
-    least_versions: BTreeMap<String, u64>,
+    cities: BTreeMap<String, u64>,
+    /// Of the edges whose cities this process has not heard. They are for operators only.
+    addresses: BTreeMap<String, u64>,
+    /// How many edges have each version, of those that the list of servers leaves out of receipts.
+    uncounted: BTreeMap<u64, u32>,
     next_count: Time,
 }
 
@@ -29,17 +35,41 @@ impl Places {
         if now < self.next_count {
             return;
         }
-        self.next_count = now + ABOUT_INTERVAL;
-        self.least_versions.clear();
-        for holder in origins.lacking(newest) {
-            let place = fleet.city_of(holder.id.0).map_or_else(|| name(holder.address), String::from);
-            let least = self.least_versions.entry(place).or_insert(holder.table);
-            *least = holder.table.min(*least);
+        *self = Self { next_count: now + ABOUT_INTERVAL, ..Self::default() };
+        let mut uncounted = BTreeMap::<EdgeId, u64>::new();
+        for OriginHolder { id: (edge, _), address, table, .. } in origins.lacking(newest) {
+            match fleet.last_city_of(edge) {
+                Some(city) => note_least(&mut self.cities, city.into(), table),
+                None => note_least(&mut self.addresses, name(address), table),
+            }
+            if !fleet.is_counted(edge) {
+                note_least(&mut uncounted, edge, table);
+            }
         }
+        uncounted.into_values().for_each(|version| *self.uncounted.entry(version).or_default() += 1);
     }
 
     pub fn lacking(&self, version: u64) -> Vec<String> {
-        let lacking = self.least_versions.iter().filter(|(_, least)| **least < version);
-        lacking.take(MAX_PLACES).map(|(place, _)| place.clone()).collect()
+        self.cities_lacking(version)
+            .chain(below(&self.addresses, version))
+            .take(MAX_PLACES)
+            .cloned()
+            .collect()
     }
+
+    pub fn cities_lacking(&self, version: u64) -> impl Iterator<Item = &String> {
+        below(&self.cities, version).take(MAX_PLACES)
+    }
+
+    pub fn uncounted_lacking(&self, version: u64) -> u32 {
+        self.uncounted.range(..version).map(|(_, count)| count).sum()
+    }
+}
+
+fn note_least<K: Ord>(least_versions: &mut BTreeMap<K, u64>, key: K, version: u64) {
+    least_versions.entry(key).and_modify(|least| *least = version.min(*least)).or_insert(version);
+}
+
+fn below(least_versions: &BTreeMap<String, u64>, version: u64) -> impl Iterator<Item = &String> {
+    least_versions.iter().filter(move |(_, least)| **least < version).map(|(place, _)| place)
 }

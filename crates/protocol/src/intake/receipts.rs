@@ -1,5 +1,7 @@
 //! Renews the intake's own lease from a majority's answers, and turns the progress that edges report into receipts.
 
+use std::collections::BTreeSet;
+
 use larkspur_base::timing::{FROZEN_AFTER, OUT_OF_TOUCH_AFTER, next_beat};
 use larkspur_lease::{Succession, Terms};
 use larkspur_replication::PurgeId;
@@ -78,10 +80,29 @@ impl Intake {
         (receipt.done, receipt.connected) = (is_done, is_done || is_connected);
         let repeat = self.replication.repeats.bound(id, self.replication.quorum().synced());
         receipt.is_repeated = is_done && repeat.is_some_and(|bound| done.covers(bound));
-        let misrouting = self.misrouting(rerouted_at);
-        receipt.lagging.retain(|city| !misrouting.contains(city));
-        receipt.lagging.extend(misrouting);
+        let mut awaited = BTreeSet::new();
+        if rerouted_at > self.routes_done() {
+            receipt.pending += self.places.uncounted_lacking(rerouted_at);
+            awaited.extend(self.places.cities_lacking(rerouted_at));
+        }
+        if !is_done && !id.is_within(self.done()) {
+            awaited.extend(self.cities_of_awaited_intakes(now, id));
+        }
+        receipt.lagging.retain(|city| !awaited.contains(city));
+        receipt.lagging.extend(awaited.into_iter().cloned());
         receipt
+    }
+
+    /// Where a process has fallen silent or been replaced, so that the leases which it granted must run out.
+    fn cities_of_awaited_intakes(&self, now: Time, id: PurgeId) -> impl Iterator<Item = &String> {
+        let is_gone = move |&(incarnation, index): &(u64, u8)| {
+            self.replication.quorum().latest(index).is_none_or(|(report, heard)| {
+                report.nonce.incarnation != incarnation || now - *heard > OUT_OF_TOUCH_AFTER
+            })
+        };
+        let others = self.receipts.awaited(id).filter(is_gone).map(|(_, index)| index);
+        let own = self.receipts.circle().is_none().then(|| self.replication.index());
+        others.chain(own).filter_map(|index| Some(&self.roster().members.get(usize::from(index))?.city))
     }
 
     /// What its reports call settled. Whatever is done is that too, so a new process need not time the same leases again.

@@ -299,3 +299,26 @@ fn the_status_counts_no_server_as_confirmed_that_a_receipt_counts_as_barred() {
     net.run_until(secs(11), |net| net[0].intake().unwrap().receipt(net[0].now(), id, None, 0).barred == 1);
     assert_eq!(net.intake_status(0).cities[0].confirmed, 0);
 }
+
+#[test]
+fn a_receipt_names_the_city_of_a_dead_intake_while_it_waits_for_that_ones_leases() {
+    for is_restarted in [false, true] {
+        let mut net = Net::new(3);
+        net.add_city::<2>("north");
+        net.run(secs(10));
+        let city = net.intake_status(0).intakes[2].city.clone();
+        net.crash(2);
+        if is_restarted {
+            net.restart(2);
+        }
+        let id = purge(&mut net, 0);
+        net.run(secs(3));
+        for intake in 0..2 + NodeId::from(is_restarted) {
+            let Receipt { done, pending, lagging, .. } = receipt(&mut net, intake, id);
+            assert_eq!((done, pending, lagging), (false, 0, vec![city.clone()]), "at {intake}");
+        }
+        net.run(secs(8));
+        let Receipt { done, lagging, .. } = receipt(&mut net, 0, id);
+        assert!(done && lagging.is_empty(), "{lagging:?}");
+    }
+}

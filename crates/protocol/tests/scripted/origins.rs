@@ -610,3 +610,28 @@ fn empty_intakes_that_are_handed_a_kept_table_take_it_for_no_first_networks() {
     let next = net.acknowledged_change(0, b"c");
     net.run_while(secs(20), |net| net.routes_done() < next);
 }
+
+#[test]
+fn a_receipt_counts_an_awaited_edge_that_has_left_the_list_and_shows_no_address() {
+    let (mut net, [dead, _]) = network(3);
+    let neighbours = net.add_city::<1>("north");
+    net.run_until(secs(5), |net| net.has_origin_lease(neighbours[0]));
+    net.crash(dead);
+    net.step = ms(20);
+    let version = net.acknowledged_change(0, b"b");
+    let ticket = net.acknowledged_purge(0);
+    let id = net.outcome(ticket).unwrap().unwrap();
+    let awaited = |net: &mut Net| {
+        let receipt = net.with_intake(0, |intake, now, _| intake.receipt(now, id, None, version));
+        (receipt.done, receipt.pending, receipt.lagging)
+    };
+    net.run(11 * MINUTE);
+    assert_eq!(net.intake_status(0).missing.len(), 1, "the script has missed its aim");
+    assert_eq!(awaited(&mut net), (false, 1, vec!["north".into()]));
+
+    // A new process has only the address, from its file.
+    net.restart(0);
+    net.run(secs(20));
+    assert_eq!(net[0].intake().unwrap().misrouting(version), [address(dead).to_string()]);
+    assert_eq!(awaited(&mut net), (false, 1, Vec::new()));
+}
