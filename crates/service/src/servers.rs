@@ -20,7 +20,7 @@ pub fn page_size(limit: Option<usize>) -> Result<usize, String> {
 pub struct ServerQuery {
     pub limit: Option<usize>,
     pub cursor: Option<String>,
-    /// Any part of it.
+    /// Any part of it, or the server's whole address.
     pub name: Option<String>,
     pub city: Option<String>,
     pub state: Option<ServerState>,
@@ -45,7 +45,9 @@ impl ServerQuery {
                 && self.version.as_ref().is_none_or(|version| *version == server.version)
                 && self.draining.is_none_or(|draining| draining == server.draining)
                 && city.as_ref().is_none_or(|city| server.city.to_lowercase() == *city)
-                && name.as_ref().is_none_or(|part| server.name.to_lowercase().contains(part))
+                && name.as_ref().is_none_or(|it| {
+                    server.name.to_lowercase().contains(it) || server.address.to_string() == *it
+                })
         };
         let (mut servers, mut last_city) = (Vec::new(), None::<String>);
         loop {

@@ -194,3 +194,15 @@ fn a_drained_server_takes_a_new_name_only_once_that_is_drained_too() {
     site.await_status(EDGE, |status| status["enrolled_as"] == "lima-2");
     assert_eq!(site.status(EDGE)["draining"], true);
 }
+
+#[test]
+fn giving_up_the_unlisted_fails_while_a_listed_server_holds_receipts() {
+    let mut machines = start_intakes();
+    start_edge(&mut machines);
+    stop_edge(&mut machines, Signal::KILL);
+    assert_reroute_waits(&machines);
+    let said = machines.site.refused(&machines.on(0, "node give-up --unlisted"));
+    assert!(said.contains("receipts still wait for listed ones, such as lima-1"), "{said}");
+    run_until_done(&machines, &machines.on(0, "node give-up lima-1"));
+    assert_reroute_is_done(&machines);
+}

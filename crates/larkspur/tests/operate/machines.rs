@@ -79,8 +79,10 @@ impl Machines {
     /// The guide's last steps.
     pub fn approve(&self) {
         self.approve_publishers();
-        eventually("no other server is awaited", || {
-            self.site.run(&self.on(0, "node give-up --unlisted")).status.success()
+        eventually("no unlisted server is awaited", || {
+            let said = self.site.run(&self.on(0, "node give-up --unlisted"));
+            said.status.success()
+                || String::from_utf8_lossy(&said.stderr).contains("still wait for listed ones")
         });
     }
 

@@ -98,6 +98,11 @@ fn an_edge_that_is_cut_off_holds_one_publishers_receipts_whoever_joins_or_comes_
     assert_eq!((&listed()["done"], &listed()["done_at"]), (&false.into(), &Value::Null), "in the history");
     let findings = client().get(format!("http://{}:7401/readyz", machines.site.ip(0))).send().unwrap();
     assert!(findings.text().unwrap().contains("former_origin: in lima"));
+    let status = machines.site.ok(&format!("status {}", machines.site.admin(0)));
+    assert!(
+        status.contains("every confirmed server has version") && !status.contains("in force"),
+        "{status}"
+    );
 
     machines.signal(EDGE, Signal::CONT);
     eventually("it is done once the edge has heard", || {

@@ -132,3 +132,15 @@ fn an_intake_does_not_bring_back_a_server_that_was_given_up_while_it_was_off() {
         intake["may_miss_servers"] == false && intake["cities"] == json!([]) && intake["missing"] == json!([])
     });
 }
+
+#[test]
+fn an_intakes_admin_port_lists_the_servers_with_no_token() {
+    let machines = Machines::start();
+    let site = &machines.site;
+    await_state(&machines, 1, "serving");
+    let address = listed(&machines, 1, "")[0]["address"].take();
+    let list = |filter: &str| site.ok(&format!("status --servers {} {filter}", site.admin(1)));
+    assert!(list(&format!("--name {}", address.as_str().unwrap())).contains("lima-1"));
+    assert!(!list("--city oslo").contains("lima-1"));
+    assert!(site.refused(&format!("status --servers {}", site.admin(EDGE))).contains("only an intake"));
+}

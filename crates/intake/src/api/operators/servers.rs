@@ -2,8 +2,11 @@
 
 use anyhow::anyhow;
 use http::{Method, StatusCode};
-use larkspur_protocol::{EdgeId, GIVE_UP_WAIT, IDS_IN_A_MESSAGE, OperatorsWord, ServerName, Standing};
+use larkspur_protocol::{
+    EdgeId, GIVE_UP_WAIT, IDS_IN_A_MESSAGE, OperatorsWord, ServerName, ServerState, ServerStatus, Standing,
+};
 use larkspur_publishers::{AuditAction, Operation, OperatorRole, check_edge_name};
+use larkspur_runtime::{CoreReport, Machine};
 use larkspur_service::servers::{ServerPage, ServerQuery, page_size};
 use larkspur_service::{IntakeEntry, Secrets, random_u64};
 use larkspur_types::{Drain, DrainKind, Time};
@@ -20,6 +23,7 @@ use crate::publishers::messages::{JoinedServer, NewServer};
 use crate::roster;
 
 const MAX_PREFIX_BYTES: usize = 64;
+const NAMES_IN_AN_ERROR: usize = 10;
 
 pub async fn list(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     visit.require(OperatorRole::ReadOnly)?;
@@ -112,8 +116,28 @@ pub async fn give_up(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Res
         // Only now has this intake read the others' leases.
         let ids = intakes::ask(visit, |machine, _| Some(Ok(machine.core().unlisted_holders()))).await?;
         tell_intakes(visit, are_off(&ids), deadline).await?;
+        refuse_if_listed_are_awaited(visit).await?;
     }
     Ok(json_reply(StatusCode::OK, &json!({})))
+}
+
+async fn in_state(visit: &OperatorRequest<'_>, state: ServerState) -> Result<Vec<ServerStatus>, ApiError> {
+    Ok(find(visit, &ServerQuery { state: Some(state), ..ServerQuery::default() }, usize::MAX).await?.servers)
+}
+
+async fn refuse_if_listed_are_awaited(visit: &OperatorRequest<'_>) -> Result<(), ApiError> {
+    let report = visit.service.protocol.call(|machine, now| machine.report(now)).await;
+    let Some(CoreReport::Intake(status)) = report else { return Err(ApiError::BUSY) };
+    let mut awaited = in_state(visit, ServerState::Down).await?;
+    awaited.retain(|server| status.misrouting.contains(&server.city));
+    if awaited.is_empty() {
+        return Ok(());
+    }
+    let names = Vec::from_iter(awaited.iter().take(NAMES_IN_AN_ERROR).map(|it| it.name.as_str())).join(", ");
+    Err(intakes::conflict(anyhow!(
+        "the unlisted servers are given up, but receipts still wait for listed ones, such as {names}. \
+         See `larkspur status --servers --state down`, and give up by name those that are off"
+    )))
 }
 
 async fn pause_until(visit: &OperatorRequest<'_>, time: Time, deadline: Time) -> Result<(), ApiError> {
@@ -144,6 +168,15 @@ async fn tell_intakes(
 }
 
 async fn words_for(visit: &OperatorRequest<'_>, name: &str) -> Result<Vec<OperatorsWord>, ApiError> {
+    let is_named = |it: &&ServerStatus| it.name == name || it.address.to_string() == name;
+    if let Some(ServerStatus { name, .. }) =
+        in_state(visit, ServerState::CacheUnguarded).await?.iter().find(is_named)
+    {
+        return Err(intakes::conflict(anyhow!(
+            "its cache ignored purges, so it holds every receipt even if it is given up. Mend the cache, or if the \
+             server is gone for good, run `larkspur node revoke {name}`"
+        )));
+    }
     let name = name.parse().map_or_else(|_| ServerName::Enrolled(EdgeId::named(name)), ServerName::Address);
     match intakes::ask(visit, move |machine, now| Some(Ok(machine.core().lease_holders(now, name)))).await? {
         (silent, _) if !silent.is_empty() => Ok(are_off(&silent)),

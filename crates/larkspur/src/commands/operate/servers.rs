@@ -19,7 +19,7 @@ use super::token::parse;
 #[derive(clap::Args)]
 #[group(requires = "servers")]
 pub struct ServerFilter {
-    /// Only servers whose names have this in them
+    /// Only servers whose names have this in them, or that have this address
     #[arg(long)]
     name: Option<String>,
     /// Only the servers of this city
@@ -30,11 +30,15 @@ pub struct ServerFilter {
     state: Option<ServerState>,
 }
 
-pub fn list(ServerFilter { name, city, state }: ServerFilter, operator: &Operator) -> Result<()> {
-    let (intakes, mut servers) = (operator.intakes()?, Vec::new());
+pub fn list(
+    ServerFilter { name, city, state }: ServerFilter,
+    operator: &Operator,
+    ask: impl Fn(&ServerQuery) -> Result<ServerPage>,
+) -> Result<()> {
+    let mut servers = Vec::new();
     let mut query = ServerQuery { limit: Some(MAX_LISTED), name, city, state, ..ServerQuery::default() };
     loop {
-        let page: ServerPage = intakes.get("/v1/servers", &query)?.with_context(|| operator.no_intake())?;
+        let page = ask(&query)?;
         servers.extend(page.servers);
         let Some(next) = page.next else { break };
         query.cursor = Some(next);

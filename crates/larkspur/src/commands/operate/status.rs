@@ -3,7 +3,7 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use larkspur_intake::IntakeSettings;
 use larkspur_intake::history::messages::ROWS_TO_REFILL;
 use larkspur_intake::publishers::APPROVAL_ADVICE;
@@ -27,9 +27,9 @@ const CONFIG_FOLDERS: [&str; 2] = ["/etc/larkspur", "."];
 pub struct StatusArgs {
     /// Admin ports to try in turn [default: 127.0.0.1:7401, and then 127.0.0.1:7411 unless /etc/larkspur or this
     /// folder has the config of an intake on this machine]
-    #[arg(value_name = "ADMIN", conflicts_with_all = ["dir", "servers"])]
+    #[arg(value_name = "ADMIN", conflicts_with = "dir")]
     admins: Vec<String>,
-    /// List the servers instead, through the operators' API. --intake and --admin imply it
+    /// List the servers instead, from an intake's ADMIN port or else through the operators' API. --intake and --admin imply it
     #[arg(long)]
     servers: bool,
     #[command(flatten)]
@@ -65,7 +65,7 @@ fn default_admins(config_folders: &[&Path]) -> Vec<String> {
 
 pub fn run(args: StatusArgs) -> Result<ExitCode> {
     if args.servers || args.operator.names_intakes() {
-        return servers::list(args.filter, &args.operator).map(|()| ExitCode::SUCCESS);
+        return list_servers(args).map(|()| ExitCode::SUCCESS);
     }
     let (mut admin, mut status) = ask_first(&args.admins()?)?;
     // An intake that has just started needs a moment to learn what the others hold.
@@ -96,6 +96,23 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+fn list_servers(StatusArgs { admins, filter, operator, .. }: StatusArgs) -> Result<()> {
+    if admins.is_empty() {
+        let intakes = operator.intakes()?;
+        let page = |query: &_| intakes.get("/v1/servers", query)?.with_context(|| operator.no_intake());
+        return servers::list(filter, &operator, page);
+    }
+    let ((admin, status), client) = (ask_first(&admins)?, admin_client()?);
+    ensure!(
+        matches!(status.report, CoreReport::Intake(_)),
+        "{admin} is an edge's, and only an intake lists servers"
+    );
+    servers::list(filter, &operator, |query| {
+        let url = format!("{admin}/servers?{}", serde_urlencoded::to_string(query)?);
+        Ok(client.get(url).send()?.error_for_status()?.json()?)
+    })
+}
+
 fn is_frozen(status: &Status) -> bool {
     matches!(&status.report, CoreReport::Intake(intake) if intake.is_table_frozen)
 }
@@ -113,11 +130,13 @@ fn refilling(status: &Status) -> Option<String> {
     Some(format!("history_refilling: {left}; replace no other intake until it has them"))
 }
 
-fn ask_first(admins: &[String]) -> Result<(String, Status)> {
+fn admin_client() -> Result<reqwest::blocking::Client> {
     // Admin ports have no TLS, and a minimal machine has no authorities to load.
-    let client =
-        reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy().timeout(PATIENCE).build()?;
-    let mut failures = Vec::new();
+    Ok(reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy().timeout(PATIENCE).build()?)
+}
+
+fn ask_first(admins: &[String]) -> Result<(String, Status)> {
+    let (client, mut failures) = (admin_client()?, Vec::new());
     for admin in admins {
         let admin = admin_url(admin);
         let ask = || -> Result<Status> {
@@ -144,11 +163,12 @@ fn print_node(status: &Status) {
     if let Some(name) = &status.enrolled_as {
         println!("enrolled as {name}");
     }
-    let everywhere = match &status.report {
-        CoreReport::Intake(intake) => format!("; version {} is in force everywhere", intake.table_done),
+    // That version need not be in force, since a server that is cut off may still go by a former origin or grace.
+    let spread = match &status.report {
+        CoreReport::Intake(intake) => format!("; every confirmed server has version {}", intake.table_done),
         CoreReport::Edge(_) => String::new(),
     };
-    println!("publishers {publishers}, at version {}{everywhere}", node.table_version);
+    println!("publishers {publishers}, at version {}{spread}", node.table_version);
     if let Some(age_ms) = node.confirmation_age_ms {
         println!("confirmed as of {}{}", ago(age_ms), if node.catching_up { ", catching up" } else { "" });
     }
