@@ -4,6 +4,7 @@ import json
 import re
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from urllib.request import Request
 
@@ -173,6 +174,44 @@ def check_the_loss_of_the_majority(page: Page, cluster: Cluster, origin: Origin)
 
     holds_for(page, 5, claims_no_hits)
     until("reads go to the origin", lambda: origin.requests < (read(cluster, "london-0"), origin.requests)[1])
+
+
+def check_a_starting_edge(page: Page, cluster: Cluster) -> None:
+    """With no intake in reach, it holds reads for as long as it ever does."""
+    cluster.fault("partition", 8, sides=[["sydney"], ["rest"]])
+    cluster.fault("wipe", 0.2, where="sydney-0")
+    statuses = []
+
+    def is_starting() -> bool:
+        with suppress(OSError, ValueError):
+            statuses.append(json.loads(fetch(f"{cluster.admin('sydney-0')}/status")[1]))
+        return bool(statuses) and statuses[-1]["edge"]["confirmation_age_ms"] is None
+
+    until("the edge has started again", is_starting)
+    cluster.await_port("sydney-0")
+    page.route("**/status", lambda route: route.fulfill(json=statuses[-1]))
+    page.goto(cluster.admin("sydney-0"))
+    expect(page.locator("#findings li")).to_have_text([re.compile("This edge is starting. Reads wait")])
+    picture(page, "starting")
+    page.unroute_all(behavior="wait")
+
+
+def check_slow_links(page: Page, cluster: Cluster) -> None:
+    cluster.fault("delay", FOR_GOOD, where="all", ms=1200, jitter_ms=0)
+    expect(
+        finding(page, "bad", "Purges are refused here, since a round trip.*may refuse them too")
+    ).to_be_visible()
+    assert [purge(cluster, intake)[0] for intake in reversed(INTAKES)] == [503] * 3
+    expect(total(page, "Intakes accepting")).to_have_text(re.compile("not known|^0 /"))
+    assert not re.search("disk|another intake|are accepted", page.locator("#findings").inner_text())
+    picture(page, "slow-links")
+
+
+def check_waits(page: Page, larkspur: str, folder: Path) -> None:
+    with in_cities(larkspur, folder, SERVERS, "--intakes=london,chicago,tokyo") as cluster:
+        check_a_starting_edge(page, cluster)
+        await_all_well(page, cluster)
+        check_slow_links(page, cluster)
 
 
 def check_reads(page: Page, larkspur: str, folder: Path) -> None:

@@ -13,7 +13,7 @@ from locators import finding, row, total
 from monitoring import check_monitoring
 from pictures import DESKTOP, PHONE, picture
 from playwright.sync_api import Locator, Page, ViewportSize, expect, sync_playwright
-from reads import check_reads
+from reads import check_reads, check_waits
 from report import check_report
 from troubles import check_troubles, holds_for, purge
 
@@ -45,6 +45,11 @@ def check_table(page: Page) -> None:
     assert cell.evaluate("cell => cell.isConnected"), "a refresh rebuilt the table"
     page.get_by_role("searchbox").fill("São Paulo")
     expect(page.locator("tbody th")).to_have_text(["sao-paulo"])
+    page.get_by_role("searchbox").fill("tokyo-3")
+    expect(page.locator("tbody th")).to_have_text(["tokyo"])
+    page.get_by_role("searchbox").fill("tokyo-9")
+    expect(page.locator("#no-match")).to_be_visible()
+    picture(page, "no-match")
     page.get_by_role("searchbox").fill("")
     page.get_by_role("button", name="State").click()
 
@@ -182,6 +187,30 @@ def check_only_voters_count(page: Page) -> None:
     page.unroute_all(behavior="wait")
 
 
+def check_an_overload(page: Page) -> None:
+    """The other intakes say that they lack a majority, and Tokyo's servers fall silent one after another."""
+    age_ms = 100
+
+    def change(route: Any) -> None:
+        status = route.fetch().json()
+        for intake in status["intake"]["intakes"]:
+            intake["lacks_majority"] = intake["address"] != status["address"]
+        status["intake"]["node"]["confirmation_age_ms"] = age_ms
+        tokyo = next(city for city in status["intake"]["cities"] if city["name"] == "tokyo")
+        silent = {"tokyo-1": 6000, "tokyo-2": 4000, "tokyo-3": 3500}
+        tokyo.update(silent_ms=2000, live=4, confirmed=2, silent=silent)
+        route.fulfill(json=status)
+
+    page.route("**/status", change)
+    expect(finding(page, "bad", "Purges are accepted here, but 6 of 7 .* refuse them")).to_be_visible()
+    expect(finding(page, "bad", r"Down .*: 3 servers \(tokyo-1, tokyo-2 and tokyo-3\)")).to_be_visible()
+    picture(page, "overload")
+    age_ms = 2400
+    expect(finding(page, "bad", "Purges are refused here, since a round trip")).to_be_visible()
+    expect(total(page, "Intakes accepting")).to_have_text("0 / 7")
+    page.unroute_all(behavior="wait")
+
+
 def check_a_cut_off_intake(page: Page, cluster: Cluster) -> None:
     page.goto(cluster.admin("frankfurt-intake"))
     cluster.fault("partition", 25, sides=[["eu"], ["rest"]])
@@ -242,6 +271,7 @@ def browse(page: Page, larkspur: str, folder: Path) -> None:
         page.goto(cluster.admin("london-intake"))
         check_healthy(page)
         check_only_voters_count(page)
+        check_an_overload(page)
         check_table(page)
         check_servers(page, cluster)
         check_loss_is_no_outage(page, cluster)
@@ -274,6 +304,9 @@ class Pages(unittest.TestCase):
 
     def test_reads(self) -> None:
         check_reads(self.new_page(), self.larkspur, self.folder)
+
+    def test_waits(self) -> None:
+        check_waits(self.new_page(), self.larkspur, self.folder)
 
     def test_the_live_page_follows_faults(self) -> None:
         browse(self.new_page(), self.larkspur, self.folder)

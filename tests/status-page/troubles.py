@@ -99,6 +99,9 @@ def check_unguarded_cache(page: Page, cluster: Cluster) -> None:
     status, text = purge(cluster, WATCHER)
     receipt = json.loads(text)
     assert (status, receipt["done"], receipt["servers"]["pending"]) == (202, False, 1), receipt
+    give_up = [cluster.larkspur, "node", "give-up", edge["name"], "--dir", str(cluster.folder)]
+    said = subprocess.run(give_up, capture_output=True, text=True, check=False)
+    assert said.returncode != 0 and f"node revoke {edge['name']}" in said.stderr, said
     subprocess.check_output([*varnishadm, "vcl.use", "boot"])
     check_all_well(page, cluster)
     assert purge(cluster, WATCHER)[0] == 200
@@ -109,6 +112,9 @@ def check_missed_bound(page: Page, cluster: Cluster, city: str) -> None:
     subprocess.run([*set_bound, "--staleness-bound-s", "2"], check=True)
     cluster.fault("delay", 14, where=city, ms=700, jitter_ms=0)
     check_shown(page, cluster, city, "bound_missed", "tight bound missed", 6)
+    said = finding(page, "warn", "missed lately: .*last 15 s").inner_text()
+    page.locator("#filter").fill(re.findall(r"[\d.]+:\d+", said)[0])
+    expect(page.locator("tbody th")).to_have_text([city])
     check_shown_on_edge(page, cluster.admin(f"{city}-0"), "bound_missed", "Tight bound missed", 200)
     subprocess.run([*set_bound, "--staleness-bound-s", "10"], check=True)
     check_all_well(page, cluster)

@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use larkspur_agent::Agent;
 use larkspur_runtime::Seams;
-use larkspur_service::{Admin, NodeConfig, TlsFiles, workers};
+use larkspur_service::{Admin, NodeConfig, REFUSES_READS, TlsFiles, workers};
 use tokio::runtime::Handle;
 
 use crate::disk::DiskCache;
@@ -46,10 +47,20 @@ async fn serve(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
     let seen = Arc::clone(&proxy);
     agent.explain_with(move |page| seen.look(page));
     crate::memory::govern(Arc::clone(&proxy), workers).context("cannot measure this process's memory")?;
-    let reported = Arc::clone(&proxy);
-    let admin = Admin { details: Box::new(move || reported.status()), ..Admin::default() };
+    let holds_reads = Arc::new(AtomicBool::new(true));
+    let (reported, is_holding) = (Arc::clone(&proxy), Arc::clone(&holds_reads));
+    let details = move || {
+        let mut details = reported.status();
+        // Until the listeners are served, connections wait in their queues.
+        if is_holding.load(Ordering::Relaxed) {
+            (details["holds_reads"], details[REFUSES_READS]) = (true.into(), false.into());
+        }
+        details
+    };
+    let admin = Admin { details: Box::new(details), ..Admin::default() };
     let shutdown = agent.shutdown();
     let agent = agent.run(admin).await?;
+    holds_reads.store(false, Ordering::Relaxed);
 
     let mut serving = Vec::new();
     for (listeners, tls) in ports {

@@ -66,7 +66,9 @@ impl Symptom {
                 "no cache with the module has opened the gate yet (if one runs, its /readyz says whether it lacks permission)"
             }
             Self::CacheSuspect => "the cache is stopping or starting, or has lost its module",
-            Self::BoundMissed => "a publisher's own bound is being missed, so its reads go to the origin",
+            Self::BoundMissed => {
+                "a publisher's own bound was missed in the last 15 s, and its reads went to the origin meanwhile"
+            }
             Self::GateShort => "the gate is short of memory, so old copies are fetched again",
         }
     }

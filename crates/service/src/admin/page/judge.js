@@ -8,6 +8,8 @@ export const LAGGING_MS = 1500;
 export const SILENT_MS = 3000;
 // Under heavy loss a city is silent for seconds at a time. After this long it serves nothing from cache, whatever the cause.
 const CUT_OFF_MS = 10_000;
+// An intake refuses a purge that a majority has not saved by then.
+const SAVE_TIMEOUT_MS = 2000;
 const LOSSY_PERCENT = 5;
 const BAD_SHARE_OUT = 0.25;
 
@@ -48,9 +50,9 @@ const SYMPTOMS = {
     effect: "The cache is stopping or starting, or has lost its module",
   },
   bound_missed: {
-    state: "tight bound missed",
+    state: "tight bound missed lately",
     tone: "warn",
-    effect: "Confirmations come too late for some publisher's own bound, so its reads go to the origin",
+    effect: "Within the last 15 s, confirmations came too late for some publisher's own bound. Its reads go to the origin only while that lasts",
   },
   gate_short: {
     state: "gate short of memory",
@@ -94,7 +96,9 @@ function withMissing({ cities, missing }) {
       city.silent[name] = silent_ms;
     }
   }
-  return [...all.values()];
+  // In a city that is heard, the servers that count as down are the ones that are named.
+  const withLive = (city) => (city.silent_ms < SILENT_MS ? { ...city, live: city.servers - Object.keys(city.silent).length } : city);
+  return [...all.values()].map(withLive);
 }
 
 function judgeCity(city, intake) {
@@ -151,12 +155,18 @@ function judgeIntake(peer, isRefusing) {
   return peer.recovered ? { tone: "good", state: "up" } : { tone: "warn", state: "recovering" };
 }
 
+/** Its confirmation is as old as a round trip to a majority, which every purge needs too. */
+const hasSlowLinks = (intake) => intake.state === "accepting" && intake.node.confirmation_age_ms >= SAVE_TIMEOUT_MS;
+
+/** Purges time out here although the other intakes answer. Whether they do there too, only those can tell. */
+export const isSlow = (intake) => hasSlowLinks(intake) || (intake.state === "accepting" && intake.is_timing_out);
+
 /** An intake that is out of the majority cannot tell whether those that it does not hear are accepting purges. */
 export function judgeIntakes({ intake, address, ready }) {
   return intake.intakes.filter((peer) => peer.standing !== "removed").map((peer) => {
     const [isOwn, isSilent] = [peer.address === address, (peer.silent_ms ?? Infinity) >= SILENT_MS];
     const isUnknown = intake.state !== "accepting" && isSilent && !isOwn && !peer.disk_failed && peer.standing === "voting";
-    return { ...peer, ...(isUnknown ? { tone: "unknown", state: NOT_HEARD } : judgeIntake(peer, isOwn && !ready)) };
+    return { ...peer, ...(isUnknown ? { tone: "unknown", state: NOT_HEARD } : judgeIntake(peer, isOwn && (!ready || isSlow(intake)))) };
   });
 }
 
@@ -229,8 +239,9 @@ function* readerFindings(status, cities, draining) {
 export const voters = (intakes) => intakes.filter((intake) => intake.standing === "voting");
 
 function publisherFinding(status, intakes) {
+  const isRefusing = status.trouble || isSlow(status.intake);
   // When this one refuses, those that refuse with it are not the cause.
-  const out = intakes.filter((intake) => intake.tone !== "good" && !(status.trouble && intake.state === REFUSING));
+  const out = intakes.filter((intake) => intake.tone !== "good" && !(isRefusing && intake.state === REFUSING));
   const spare = intakes.length - out.length - (Math.floor(intakes.length / 2) + 1);
   const missing = `${out.length} of ${counted(intakes.length, "intake")} (${names(out.map((intake) => intake.city))})`;
   if (status.intake.state === "disk_failed") {
@@ -239,12 +250,21 @@ function publisherFinding(status, intakes) {
   if (status.intake.is_table_frozen) {
     return ["bad", `Purges are refused, since a revocation may be known only to ${missing}. Start those, or run larkspur intakes give-up.`];
   }
-  if (status.trouble && spare >= 0) return ["bad", `Purges are refused here: ${status.trouble}. Publishers must use another intake.`];
-  if (status.trouble || (spare < 0 && out.every((intake) => intake.state !== REFUSING))) {
+  if (isSlow(status.intake) && spare >= 0) {
+    const cause = hasSlowLinks(status.intake) ? "a round trip to a majority of intakes takes over 2 s" : "links or disks are too slow to save them on a majority in 2 s";
+    return ["bad", `Purges are refused here, since ${cause}. The other intakes may refuse them too: see their pages.`];
+  }
+  if (status.trouble && spare >= 0) {
+    const advice = intakes.some((intake) => intake.tone === "good") ? "Publishers must use another intake." : "The other intakes refuse them too.";
+    return ["bad", `Purges are refused here: ${status.trouble}. ${advice}`];
+  }
+  if (isRefusing || (spare < 0 && out.every((intake) => intake.state !== REFUSING))) {
     return ["bad", `Purges are refused here, for want of ${missing}. Unless this intake is the one cut off, they are refused everywhere.`];
   }
   if (out.length === 0) return ["good", "Purges are accepted."];
-  return spare <= 0
+  // An intake that refuses purges of its own still saves those of others.
+  if (spare < 0) return ["bad", `Purges are accepted here, but ${missing} refuse them or are not heard.`];
+  return spare === 0
     ? ["bad", `Purges are accepted without ${missing}. If one more fails, all are refused and every read goes to the origin.`]
     : ["warn", `Purges are accepted without ${missing}. ${spare} more may fail.`];
 }
@@ -286,7 +306,9 @@ export function edgeFindings(status) {
     readers.push({ tone: "bad", text: `${capital(status.details.cache_fault ?? "it has just been mended")}.` });
   }
   if (status.draining) readers.push({ tone: "note", text: "This edge is draining. It asks the load balancer for no readers, and is still purged." });
-  if (status.trouble && status.trouble !== "draining" && !symptoms.some((symptom) => symptom.isOut)) {
+  if (status.details.holds_reads) {
+    readers.push({ tone: "warn", text: "This edge is starting. Reads wait for its first lease, for about 2 s at most." });
+  } else if (status.trouble && status.trouble !== "draining" && !symptoms.some((symptom) => symptom.isOut)) {
     const effect = status.details.refuses_reads ? "Every read gets 503." : `Every read goes to the origin. ${ifOriginFails(status)}`;
     readers.push(status.details.gate_serving
       ? { tone: "note", text: `This edge is serving from cache, but asks for no readers: ${status.trouble}.` }

@@ -1,6 +1,6 @@
 // Polls /status and shows it.
 import { element, find, setText, showRows } from "./dom.js";
-import { LAGGING_MS, NOT_HEARD, edgeFindings, judgeCities, judgeIntakes, networkFindings, voters } from "./judge.js";
+import { LAGGING_MS, NOT_HEARD, edgeFindings, isSlow, judgeCities, judgeIntakes, networkFindings, voters } from "./judge.js";
 import { createMap } from "./map.js";
 import { createTable, lag, summary } from "./table.js";
 import { count, counted, duration } from "./text.js";
@@ -8,10 +8,11 @@ import { count, counted, duration } from "./text.js";
 const POLL_MS = 1000;
 const PATIENCE_MS = 4000;
 const SERVERS_SHOWN = 200;
+const MOST_SERVERS_LISTED = 10_000;
 const NOT_KNOWN = ["not known", "unknown"];
 
 const drawMap = createMap(find("#map"));
-const showTable = createTable();
+const showTable = createTable(citiesWithServer);
 let previous;
 let answeredAt;
 
@@ -55,7 +56,7 @@ function showNetwork(status) {
   showTotals([
     ["Serving from cache", ...(unknown < servers ? [`${count(confirmed)} / ${count(servers - unknown)}`, confirmed < servers && cities[0].tone] : NOT_KNOWN)],
     ...(unknown ? [["Servers not known here", count(unknown), "unknown"]] : []),
-    ["Intakes accepting", ...(voting.some((intake) => intake.tone === "unknown") ? NOT_KNOWN : accepting)],
+    ["Intakes accepting", ...((isSlow(status.intake) && up > 0) || voting.some((intake) => intake.tone === "unknown") ? NOT_KNOWN : accepting)],
     ["Purges a second", purgeRate(node)],
     ["Worst lag of those heard", ...(lags.length ? [lag(Math.max(...lags)), Math.max(...lags) >= LAGGING_MS && "warn"] : NOT_KNOWN)],
     ["Publishers' version", String(node.table_version)],
@@ -83,6 +84,12 @@ function show(status) {
 }
 
 const ask = (path) => fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) }).then((reply) => reply.json()).catch(() => null);
+
+/** The status names only servers that are in trouble, so the rest must be asked for. */
+async function citiesWithServer(name) {
+  const page = await ask(`servers?${new URLSearchParams({ limit: MOST_SERVERS_LISTED, name })}`);
+  return page?.servers.map((server) => server.city) ?? [];
+}
 
 async function showServers() {
   const query = new URLSearchParams({ limit: SERVERS_SHOWN, name: find("#servers input").value.trim() });

@@ -29,13 +29,15 @@ export const summary = (city) => COLUMNS.map(([heading, text]) => `${heading}: $
 const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").replace(/[-_\s]+/g, " ").trim().toLowerCase();
 
 /** Returns a function that shows the cities. */
-export function createTable() {
-  let [cities, sortColumn] = [[], COLUMNS[1]];
+export function createTable(citiesWithServer) {
+  let [cities, sortColumn, homes] = [[], COLUMNS[1], new Set()];
   const emptyRow = () => element("tr", {}, ...COLUMNS.map((_, index) => element(index ? "td" : "th", {})));
   const show = (newCities = cities) => {
     cities = newCities;
     const wanted = plain(find("#filter").value);
-    const shown = cities.filter((city) => plain(`${city.name} ${city.state} ${Object.keys(city.silent).join(" ")}`).includes(wanted)).sort(sortColumn[2]);
+    const matches = (city) => homes?.has(city.name) || plain(`${city.name} ${city.state} ${Object.keys(city.silent).join(" ")}`).includes(wanted);
+    const shown = cities.filter(matches).sort(sortColumn[2]);
+    find("#no-match").hidden = shown.length > 0 || !wanted || !homes;
     showRows(find("tbody"), shown.map((city) => [city.name, city.tone, ...COLUMNS.map(([, text]) => text(city))]), emptyRow);
     COLUMNS.forEach((column, index) => {
       find("thead tr").children[index].ariaSort = column === sortColumn ? "other" : null;
@@ -48,6 +50,14 @@ export function createTable() {
     };
     find("thead tr").append(element("th", {}, element("button", { onclick }, column[0])));
   }
-  find("#filter").oninput = () => show();
+  find("#filter").oninput = async ({ target }) => {
+    const typed = target.value;
+    homes = null;
+    show();
+    const found = typed.trim() ? await citiesWithServer(typed.trim()) : [];
+    if (target.value !== typed) return;
+    homes = new Set(found);
+    show();
+  };
   return show;
 }
