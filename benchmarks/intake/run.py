@@ -107,8 +107,12 @@ class Network:
             time.sleep(0.1)
             assert all(process.poll() is None for process in self.processes), "an intake has exited"
             try:
-                if all(status["ready"] for status in self.statuses()):
+                statuses = self.statuses()
+                if all(status["ready"] for status in statuses):
                     return
+                if any(status["publishers_await_approval"] for status in statuses):
+                    approval = ["publisher", "approve", "--new", f"--file={self.folder}/publishers.jsonl"]
+                    subprocess.run([self.options.larkspur, *approval], capture_output=True, check=False)
             except OSError:
                 pass
         raise TimeoutError("the intakes did not become ready")

@@ -91,6 +91,7 @@ def measure(network: Network, publishers: int, seed: int) -> None:
     remote = ["--admin", network.admin("intake-london"), "--timeout-s=300"]
     timed("push", network.command, "publisher", "push", "--force", "--file=large.jsonl", *remote)
     remote.append("--file=none.jsonl")
+    network.command("publisher", "approve", "--new", *remote)
     for number in range(3):
         timed(
             "change", network.command, "publisher", "set", last["id"], f"--host=new{number}.example", *remote

@@ -123,9 +123,14 @@ class Site(unittest.TestCase):
             config.write(self.folder / "cache", self.folder / "run" / "gate", self.port)
         subprocess.run([LARKSPUR, "node", "enrol", "agent"], cwd=self.folder, check=True, capture_output=True)
         self.start_intake()
+        approval = [str(LARKSPUR), "publisher", "approve", "--new", "--no-wait"]
+        eventually(
+            "the first file is approved",
+            lambda: subprocess.run(approval, cwd=self.folder, capture_output=True, check=False).returncode == 0,
+        )
         self.uptime_s = 1_000_000
         self.boot()
-        eventually("the hosts are known", lambda: "larkspur_publishers_version 1.0" in self.metrics())
+        eventually("the hosts are known", lambda: "larkspur_publishers_version 2.0" in self.metrics())
 
     def start(self, name: str, *command: str | Path) -> None:
         with (self.folder / f"{name}.log").open("a") as log:

@@ -80,7 +80,7 @@ class Reboots(Site):
         self.await_checkpoint()
         saved = self.checkpoint.read_bytes()
         self.add_publisher("brief", "brief.example")
-        eventually("the agent has it", lambda: "larkspur_publishers_version 2.0" in self.metrics())
+        eventually("the agent has it", lambda: "larkspur_publishers_version 3.0" in self.metrics())
         self.read(paths, "brief.example")
         self.publisher("remove", "brief")
         self.shut_down()

@@ -31,4 +31,6 @@ intakes = [{ city = "here", address = "127.0.0.1:7500" }]'
     $'[intake]\none_disk_trial = true\nlisten = "127.0.0.1:7402"' >"$folder/intake.toml"
   printf '%s\naddress = "127.0.0.1:7400"\nadmin = "127.0.0.1:7401"\n%s\n' "$shared" \
     $'secrets = "edge.secrets.toml"\n[edge]\nlisten = "127.0.0.1:8080"' >"$folder/edge.toml"
+  # The caller starts the intake later. This loop ends with the namespace, if it never does.
+  (until "$larkspur" publisher approve --new --no-wait --file "$folder/publishers.jsonl"; do sleep 0.5; done &>/dev/null &)
 }

@@ -91,6 +91,10 @@ def start(args: argparse.Namespace, node: Node, nodes: list[Node]) -> None:
         ]
         subprocess.run(enrol, check=True, stdout=subprocess.DEVNULL)
     launch(args, name, args.binary, role, "--config", site.larkspur(role, secrets, args.released))
+    if role == "intake" and not args.released and "index" not in node:
+        # It waits for the other machines' intakes, and never approves a restore.
+        approval = 'for _ in $(seq 600); do "$0" publisher approve --new --file "$1" && exit; sleep 1; done'
+        launch(args, f"{name}-approval", "sh", "-c", approval, args.binary, site.run / "publishers.jsonl")
     if node["cache"] and not args.agents:
         site.await_gate()
         launch(args, f"{name}-cache", *(site.varnish() if node["cache"] == "varnish" else site.nginx()))

@@ -90,8 +90,6 @@ pub struct IntakeConfig {
     pub wall_time: Duration,
     /// Set only by the lab, which knows that no earlier network had these keys. No edge can then hold an old lease.
     pub has_fresh_keys: bool,
-    /// An earlier network may have had these keys. So if one begins now, its first table may lack revocations.
-    pub may_be_restore: bool,
     /// How long an edge that is cut off may go on asking origins.
     pub origin_lease: Duration,
 }
@@ -105,7 +103,6 @@ impl IntakeConfig {
             trust_disks: false,
             wall_time: Duration::ZERO,
             has_fresh_keys: false,
-            may_be_restore: false,
             origin_lease: Self::ORIGIN_LEASE,
         }
     }

@@ -14,7 +14,7 @@ use larkspur_log::{Folder, Log, LogOptions, LogReader, Storage, TableStore, Vote
 use larkspur_protocol::{Intake, IntakeConfig, Stored, StoredTable};
 use larkspur_runtime::{Protocol, Seams};
 use larkspur_service::{
-    Admin, BoundNode, CancellationToken, Installer, NodeConfig, NodeKeys, Secrets, TlsFiles, http, workers,
+    Admin, BoundNode, CancellationToken, Installer, NodeConfig, NodeKeys, TlsFiles, http, workers,
 };
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
@@ -107,16 +107,11 @@ impl Daemon {
         let config = &index::with_recorded(config, &stored_table);
         let settings = &config.role;
         let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let owner::FirstStart { may_be_restore, first_file } = match stored_table.version() {
-            0 => owner::FirstStart::judge(&config.publishers, &Secrets::load(&config.secrets)?, wall_time),
-            _ => owner::FirstStart::default(),
-        };
         let intake_config = IntakeConfig {
             index: config.intake_index().context("[[intakes]] does not list this intake")?,
             trust_disks,
             wall_time,
             has_fresh_keys: config.lab.is_some(),
-            may_be_restore,
             origin_lease: Duration::from_secs(settings.origin_lease_s.into()),
         };
         let tls = settings.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
@@ -229,8 +224,7 @@ impl Daemon {
         if let Some(record) = last_votes {
             intake.recall_votes(record);
         }
-        let marks = [owner::used_mark_path(&config.publishers), owner::mark_path(&settings.data)];
-        let claim = owner::claim_once_recovered(protocol.clone(), marks, node.fingerprint_key);
+        let claim = owner::claim_once_recovered(protocol.clone(), owner::mark_path(&settings.data), node.fingerprint_key);
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(claim));
         tokio::spawn(sample_metrics(Arc::clone(service), reader.clone()));
         let (roster, live_roster) = tokio::sync::watch::channel(intake.roster().clone());
@@ -262,7 +256,6 @@ impl Daemon {
                 table,
                 Services {
                     one_disk_trial: settings.one_disk_trial,
-                    first_file,
                     recorder: recorder.clone(),
                     bulk: node.bulk.clone(),
                     health,

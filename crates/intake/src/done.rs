@@ -18,19 +18,14 @@ pub struct DoneTracker {
     /// The cached result of [`Self::exceptions`], keyed by the table's version, `routes_done` and the current second.
     exceptions: ([u64; 3], Exceptions),
     revoked: (RevokedEdges, Option<EdgeRevocation>),
-    first_file: Option<u64>,
-    /// The last table's `resumed_at`, if it was just that file.
-    unedited_since: Option<u64>,
 }
 
 impl DoneTracker {
-    pub fn new(publishers: LivePublishers, first_file: Option<u64>) -> Self {
+    pub fn new(publishers: LivePublishers) -> Self {
         Self {
             publishers,
             exceptions: Default::default(),
             revoked: Default::default(),
-            first_file,
-            unedited_since: None,
         }
     }
 
@@ -44,17 +39,6 @@ impl DoneTracker {
             let revocation = EdgeRevocation { version: table.version(), saved_by: now };
             self.revoked = (table.revoked_edges().clone(), Some(revocation));
         }
-    }
-
-    /// Call it once the intake has noticed each table. A first file that is approved with no change repeated is taken for
-    /// a new network's, as it is in a folder that can be marked.
-    pub fn notice_approval(&mut self, intake: &mut Intake) {
-        let table = self.publishers.current();
-        if self.unedited_since == Some(table.resumed_at()) && !table.awaits_approval() {
-            intake.notice_first_approval();
-        }
-        self.unedited_since =
-            self.first_file.filter(|&it| table.is_first_file(it)).map(|_| table.resumed_at());
     }
 
     pub fn table_progress(&self, intake: &Intake) -> TableProgress {

@@ -21,7 +21,7 @@ impl Publishers {
 
     /// Whether it stands in for an earlier network's table.
     pub fn is_restored(&self) -> bool {
-        self.provenance.descent != Descent::New
+        self.provenance.is_restored()
     }
 
     /// The first version after the latest restore or loss of changes, or else 0. A server without it may go by origins and
@@ -31,11 +31,9 @@ impl Publishers {
         self.provenance.resumed_at.max(self.is_restored().into())
     }
 
-    /// Whether it began with the file that has this fingerprint, has had no edit or approval, and no server has shown an earlier table.
-    pub fn is_first_file(&self, fingerprint: u64) -> bool {
-        !self.provenance.is_edited
-            && !self.provenance.has_met_earlier_table()
-            && self.version_made_by_file(fingerprint).is_some()
+    /// Whether it awaits the approval of a first file, with no edit since and no sign of an earlier table.
+    pub(crate) fn is_first_file(&self) -> bool {
+        self.provenance.descent == Descent::FirstFile
     }
 
     /// Whether it may lack a revocation, so that no purge may be taken until [`crate::Operation::Approve`].
@@ -43,7 +41,7 @@ impl Publishers {
     pub fn awaits_approval(&self) -> bool {
         match self.provenance.descent {
             Descent::New | Descent::Declared => self.provenance.lost_after.is_some(),
-            Descent::Backup => true,
+            Descent::Backup | Descent::FirstFile => true,
             Descent::Restored => false,
         }
     }

@@ -58,6 +58,8 @@ pub enum Operation {
     Drain(Drain),
     /// An operator's word that the table lacks no revocation. See [`crate::Publishers::awaits_approval`].
     Approve {},
+    /// An operator's word that the network is new. It approves only a first file, and may be repeated.
+    ApproveNew {},
     /// Puts on record what was done outside the table.
     #[serde(skip)]
     Note(AuditAction, String),
@@ -157,6 +159,8 @@ pub(crate) enum Descent {
     Restored,
     /// Only an operator's approval says that it stands in for another, and that may have been given by mistake.
     Declared,
+    /// It is just a first file, which lets someone in. Only an operator can tell whether that has served before.
+    FirstFile,
 }
 
 /// The step from one version to the next. It is valid only on the version that it was planned on.

@@ -25,6 +25,9 @@ impl Publishers {
             carryover: self.is_unused().then(|| file.carryover()),
             ..self.plan_replacement(request, wanted)?
         };
+        if self.is_unused() && !self.is_restored() && wanted.lets_anyone_in() {
+            change.descent = Some(Descent::FirstFile);
+        }
         let revived = wanted
             .tokens()
             .chain(wanted.operators.keys())
@@ -68,6 +71,10 @@ impl Publishers {
             warning += ". The operators' tokens that it lacks STILL WORK until `larkspur operator revoke`";
         }
         bail!("{cause}{warning}")
+    }
+
+    fn lets_anyone_in(&self) -> bool {
+        !self.operators.is_empty() || self.iter().any(|it| !it.tokens.is_empty() || !it.purge_from.is_empty())
     }
 
     /// Adds the former origins and graces that only the file knows of, since this table may have lost those changes.

@@ -54,13 +54,22 @@ impl TableProvenance {
         // Earlier releases marked each change that was no edit as a file's, whatever the table had.
         self.is_edited |= change.file.is_none() || !(was_unused || change.is_legacy);
         self.last_file = change.file.filter(|_| !change.is_legacy).map(|it| (it, version)).or(self.last_file);
-        if self.descent == Descent::New && change.descent.is_some_and(|it| it != Descent::New) {
+        let was_restored = self.is_restored();
+        self.descent = match change.descent.unwrap_or(self.descent) {
+            // An edit before the approval may repeat a change of an earlier network.
+            Descent::FirstFile if self.is_edited => Descent::Backup,
+            descent => descent,
+        };
+        if self.is_restored() && !was_restored {
             self.resumed_at = version;
         }
-        self.descent = change.descent.unwrap_or(self.descent);
         if change.is_approval {
             self.lost_after = None;
         }
+    }
+
+    pub fn is_restored(&self) -> bool {
+        !matches!(self.descent, Descent::New | Descent::FirstFile)
     }
 
     /// Whether it has every request that was made after this version.
@@ -75,7 +84,7 @@ impl TableProvenance {
             self.lost_after.get_or_insert(from);
             self.ancestry.note_loss();
             self.descent = match self.descent {
-                Descent::New if !self.is_edited => Descent::Backup,
+                Descent::New | Descent::FirstFile if !self.is_edited => Descent::Backup,
                 Descent::Restored if reports_own_loss(from, to) => Descent::Backup,
                 descent => descent,
             };
@@ -85,16 +94,11 @@ impl TableProvenance {
         }
     }
 
-    /// Whether the loss that awaits approval was last reported for a table that this one replaced.
-    pub fn has_met_earlier_table(&self) -> bool {
-        self.lost_after.is_some_and(|after| !reports_own_loss(after, self.resumed_at))
-    }
-
-    /// A file that was never pulled does not show that it is a backup. So an approval that settles no loss says so.
+    /// A first file that is approved as it stands is a new network's. An approval that nothing asked for declares a restore.
     pub fn approving(&self, change: Change) -> Change {
         let is_loss = self.lost_after.is_some();
         let descent = match (self.descent, is_loss) {
-            (Descent::New, true) => Descent::New,
+            (Descent::New, true) | (Descent::FirstFile, _) => Descent::New,
             (Descent::New | Descent::Declared, false) => Descent::Declared,
             _ => Descent::Restored,
         };

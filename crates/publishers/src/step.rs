@@ -151,6 +151,14 @@ impl Planner<'_> {
             }
             Operation::Drain(drain) => self.drain(drain)?,
             Operation::Approve {} => self.change.is_approval = true,
+            Operation::ApproveNew {} => {
+                let table = self.draft.table;
+                Conflict.unless(table.is_first_file() || !table.awaits_approval(), || {
+                    "this is more than a first file, so the network may not be new. Repeat any lost changes, and \
+                     approve them without --new"
+                })?;
+                self.change.is_approval |= table.is_first_file();
+            }
             Operation::Note(action, detail) => self.notes.push((*action, None, detail.clone())),
         }
         Ok(())

@@ -28,8 +28,6 @@ pub(super) struct Birth {
     /// The network of the table that it started with, unless that was empty.
     table: Option<NetworkId>,
     latest: NetworkId,
-    /// Whether it had heard of an earlier network when it entered this one.
-    pub has_met_earlier: bool,
     peers: [Option<(Blank, Time)>; MAX_INTAKES],
     /// Since when each has said so without a break.
     blank_since: [Time; MAX_INTAKES],
@@ -51,7 +49,6 @@ impl Birth {
             not_before: now + BIRTH_WAIT,
             table,
             latest: table.unwrap_or_default(),
-            has_met_earlier: false,
             peers: [None; _],
             blank_since: [now; _],
             outsiders: [None; _],
@@ -108,11 +105,7 @@ impl Birth {
         self.table.is_some()
     }
 
-    /// Whether this machine, or a node that it has heard of, may have been in a network before that one.
-    pub fn may_know_earlier(&self, network: NetworkId) -> bool {
-        self.own.may_be_restore || self.knows_earlier(network)
-    }
-
+    /// Whether this intake, or a node that it has heard of, has been in a network before that one.
     pub fn knows_earlier(&self, network: NetworkId) -> bool {
         let was_shown = self.latest.is_named() && self.latest < network;
         was_shown || self.table.is_some_and(|table| table != network)

@@ -57,18 +57,13 @@ impl Replication {
                 && report.fences.get(usize::from(self.index)).is_some_and(|fence| fence.epoch == 0)
                 && report.synced.iter().all(|&position| position == Position(0))
         });
-        self.birth.has_met_earlier |= self.birth.knows_earlier(network);
-        if is_founder && self.birth.may_know_earlier(network) {
+        if is_founder && self.birth.knows_earlier(network) {
             self.presume_loss();
         }
         self.birth.stage = BirthStage::Joining;
         self.network = network;
         self.quorum.enter_network();
         self.claimer = Default::default();
-    }
-
-    pub fn has_met_earlier_network(&self) -> bool {
-        self.birth.has_met_earlier
     }
 
     /// The identity of a new network, if this intake should begin one now.

@@ -61,8 +61,9 @@ pub struct Secrets {
     /// While the key is being replaced, one of these is accepted too.
     pub next_intake_key: Option<SecretKey>,
     pub former_intake_key: Option<SecretKey>,
-    /// When `larkspur init` made the network, in seconds since 1970. Releases up to 0.5.0 wrote none.
-    pub created: Option<u64>,
+    /// Release 0.5.1 wrote it, and nothing reads it.
+    #[serde(skip_serializing)]
+    created: Option<u64>,
 }
 
 /// The file that one edge holds.
@@ -100,7 +101,7 @@ impl Secrets {
     /// The next of three steps: a new intake key is accepted, then used, and then alone. Nodes that are one step apart
     /// hear each other.
     pub fn next_step(&self) -> Self {
-        let with = |key| Self { created: self.created, ..Self::new(self.fingerprint_key, key) };
+        let with = |key| Self::new(self.fingerprint_key, key);
         match (self.former_intake_key, self.next_intake_key) {
             (None, None) => Self { next_intake_key: Some(SecretKey::generate()), ..with(self.intake_key) },
             (_, Some(next)) => Self { former_intake_key: Some(self.intake_key), ..with(next) },
@@ -113,10 +114,9 @@ impl Secrets {
         #[derive(Deserialize)]
         struct Lasting {
             fingerprint_key: SecretKey,
-            created: Option<u64>,
         }
-        let Lasting { fingerprint_key, created } = SecretsFile::read(old)?.parse("`fingerprint_key`")?;
-        Ok(Self { created, ..Self::new(fingerprint_key, SecretKey::generate()) })
+        let Lasting { fingerprint_key } = SecretsFile::read(old)?.parse("`fingerprint_key`")?;
+        Ok(Self::new(fingerprint_key, SecretKey::generate()))
     }
 
     pub fn load(path: &Path) -> Result<Self> {

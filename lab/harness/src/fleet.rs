@@ -1,7 +1,6 @@
 //! The nodes that run on this machine: starting them, striking them and stopping them.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -113,7 +112,7 @@ impl Fleet {
         for (&node, _) in chosen() {
             let deadline = Instant::now() + STALL_TIME;
             loop {
-                let Err(error) = check_started(&client, self.blueprint.addresses[node].admin).await else {
+                let Err(error) = check_started(&client, &self.blueprint, node).await else {
                     break;
                 };
                 if let Some(failure) = self.failures().first() {
@@ -236,11 +235,14 @@ impl Victim {
     }
 }
 
-async fn check_started(client: &Client, admin: SocketAddr) -> Result<()> {
-    let patience = Duration::from_secs(5);
+async fn check_started(client: &Client, blueprint: &Blueprint, node: usize) -> Result<()> {
+    let (admin, patience) = (blueprint.addresses[node].admin, Duration::from_secs(5));
+    let status: serde_json::Value = client.json(client::get(admin, "/status"), patience).await?;
+    if status["publishers_await_approval"] == true {
+        crate::publishers::approve_new(blueprint.files(node).config).await?;
+    }
     let reply = client.send(client::get(admin, "/readyz"), Bytes::new(), patience).await?;
     ensure!(reply.status().is_success(), "{}", String::from_utf8_lossy(reply.body()).trim());
-    let status: serde_json::Value = client.json(client::get(admin, "/status"), patience).await?;
     ensure!(status["edge"]["awaits_origin_lease"] != true, "it has no origin lease");
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Gives a cluster the publishers that this run asks for, on top of those that an earlier run saved.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +20,15 @@ pub async fn bring_up_to_date(fleet: &Arc<Fleet>) -> Result<()> {
     tokio::task::spawn_blocking(move || update(&fleet.blueprint))
         .await?
         .context("cannot set up the publishers")
+}
+
+/// Tells the intake with this config that its network is new.
+pub async fn approve_new(config: PathBuf) -> Result<()> {
+    let approve = move || {
+        let intake = Intakes::local([NodeConfig::<IntakeSettings>::load(&config)?.role])?;
+        intake.change(vec![Operation::ApproveNew {}], 0).map(drop)
+    };
+    tokio::task::spawn_blocking(approve).await?
 }
 
 /// For commands to these intakes.

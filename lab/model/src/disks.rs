@@ -38,8 +38,8 @@ pub enum Rule {
     RecordIsKept,
     /// An intake has one record, whichever folder it runs on.
     RecordFollowsIntake,
-    /// A mark beside the first file tells a later start on empty folders from the first.
-    FirstStartIsMarked,
+    /// Every start on empty folders from a file with a token waits for an approval.
+    FirstFileAwaitsApproval,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -204,7 +204,7 @@ impl Bounds {
             Fault::Snapshot => old.rebooted_on(FIRST_DISK),
             Fault::GiveUp => world.given_up.replace(index).is_none().then_some(old)?,
             Fault::Refound => {
-                let used = if self.has(Rule::FirstStartIsMarked) { last_before_leap(1) } else { 0 };
+                let used = if self.has(Rule::FirstFileAwaitsApproval) { last_before_leap(1) } else { 0 };
                 let disk = Disk { table: skip(Table::default(), used)?, has_purge: true, ..FIRST_DISK };
                 (world.intakes, world.is_spoilt) = ([Intake { disk, ..RUNNING }; _], [true; _]);
                 world.intakes[index]

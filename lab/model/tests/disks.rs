@@ -26,7 +26,7 @@ fn each_rule_is_needed() {
         (Rule::OutdatedMajoritySweeps, vec![Wipe], PURGE_IS_KEPT),
         (Rule::RecordIsKept, vec![PutBack], TOKEN_STAYS_REVOKED),
         (Rule::RecordFollowsIntake, vec![MoveBack], PURGE_IS_KEPT),
-        (Rule::FirstStartIsMarked, vec![Refound], TOKEN_STAYS_REVOKED),
+        (Rule::FirstFileAwaitsApproval, vec![Refound], TOKEN_STAYS_REVOKED),
     ] {
         let checker = Bounds { faults, most_faults: 4, without: Some(rule) }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyOf([invariant].into())).spawn_bfs().join();

@@ -38,8 +38,15 @@ impl Fixture {
 
     pub fn with_limits(limits: IntakeLimits) -> Self {
         let fixture = Self::launch(IntakeSettings { limits, ..IntakeSettings::default() }, 1, false);
-        eventually("the intake is ready", || fixture.admin("/readyz").status == 200);
+        fixture.approve();
         fixture
+    }
+
+    /// Approves the first file, and waits until the intake is ready.
+    pub fn approve(&self) {
+        let approval = vec![larkspur_publishers::Operation::ApproveNew {}];
+        eventually("it is approved", || self.commands().change(approval.clone(), 0).is_ok());
+        eventually("the intake is ready", || self.admin("/readyz").status == 200);
     }
 
     /// Starts only the first of `intakes`.

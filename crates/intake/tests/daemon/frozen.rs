@@ -42,6 +42,7 @@ fn no_token_is_taken_between_a_sign_of_a_freeze_and_the_next_confirmation() {
     let dials = Arc::new(Dials { stops_at_ns: u64::MAX.into(), wall_offset_ns: 0.into() });
     let seams = Seams { clock: Clock::new(Clocks(Arc::clone(&dials))), ..Seams::default() };
     let intake = Fixture::launch_with(IntakeSettings::default(), 1, false, seams);
+    intake.approve();
     // An intake that takes the token looks for the purge.
     let status = || intake.call("GET /v1/purges/none", &[&intake.bearer(0)], "").status;
     eventually("the token is taken", || status() == 404);

@@ -44,7 +44,7 @@ fn a_command_that_has_waited_a_minute_is_dropped() {
     let seams = Seams { clock: Clock::new(Ahead(Arc::clone(&ahead))), ..Seams::default() };
     let intake = Fixture::launch_with(IntakeSettings::default(), 1, false, seams);
     let await_ready = || eventually("it is ready", || intake.admin("/readyz").status == 200);
-    await_ready();
+    intake.approve();
     let path = &intake.config.publishers;
     let pipe = path.with_extension("pipe");
     assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());

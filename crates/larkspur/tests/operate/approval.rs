@@ -5,11 +5,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use larkspur_harness::Signal;
-use larkspur_service::Secrets;
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
-use crate::site::{Daemon, NODES};
+use crate::site::NODES;
 
 /// Revokes the first token, and leaves every intake stopped, with an empty disk and this file.
 fn lose_a_revocation(machines: &mut Machines, backup: &str) {
@@ -18,13 +17,6 @@ fn lose_a_revocation(machines: &mut Machines, backup: &str) {
     for (intake, name) in NODES[..EDGE].iter().enumerate() {
         fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
         machines.put_file(intake, backup);
-    }
-}
-
-/// As on new machines, which know nothing of the lost network.
-fn remove_the_marks(machines: &Machines) {
-    for name in &NODES[..EDGE] {
-        fs::remove_file(machines.site.path().join(name).join("publishers.jsonl.used")).unwrap();
     }
 }
 
@@ -71,7 +63,6 @@ fn a_token_that_was_revoked_after_the_backup_never_works_though_no_edge_is_left(
     let backup = machines.file(0);
     lose_a_revocation(&mut machines, &backup);
     machines.daemons[EDGE] = None;
-    remove_the_marks(&machines);
     machines.start_intakes();
     try_the_revoked_token_until_it_is_held(&machines);
     await_the_alarm(&machines, "RESTORED");
@@ -91,20 +82,10 @@ fn a_file_that_was_never_pulled_is_held_once_an_edge_has_shown_the_loss() {
     let mut machines = Machines::start();
     let first = machines.file(0);
     lose_a_revocation(&mut machines, &first);
-    remove_the_marks(&machines);
     machines.start_intakes();
     await_the_alarm(&machines, "CHANGES LOST");
     repeat_the_revocation_and_approve(&machines);
     assert!(machines.site.status(1)["publishers_lost_after"].is_null());
-}
-
-/// As if `init` had run two days ago.
-fn age_the_keys(machines: &Machines) {
-    for name in &NODES[..EDGE] {
-        let path = machines.site.path().join(name).join("secrets.toml");
-        let secrets = Secrets::load(&path).unwrap();
-        Secrets { created: Some(secrets.created.unwrap() - 2 * 24 * 3600), ..secrets }.write(&path).unwrap();
-    }
 }
 
 /// Leaves new machines with the file that the lost ones were installed with, and no edge in reach.
@@ -113,14 +94,12 @@ fn lose_every_machine() -> Machines {
     let first = machines.file(0);
     lose_a_revocation(&mut machines, &first);
     machines.daemons[EDGE] = None;
-    remove_the_marks(&machines);
     machines
 }
 
 #[test]
-fn a_file_that_was_never_pulled_is_held_on_new_machines_once_the_keys_are_a_day_old() {
+fn a_file_that_was_never_pulled_is_held_on_new_machines_even_on_the_first_day() {
     let mut machines = lose_every_machine();
-    age_the_keys(&machines);
     machines.start_intakes();
     try_the_revoked_token_until_it_is_held(&machines);
     await_the_alarm(&machines, "RESTORED");
@@ -128,19 +107,19 @@ fn a_file_that_was_never_pulled_is_held_on_new_machines_once_the_keys_are_a_day_
 }
 
 #[test]
-fn a_new_network_whose_keys_are_a_day_old_waits_for_nothing_but_its_approval() {
+fn a_new_network_waits_for_nothing_but_its_approval() {
     let mut machines = Machines::prepare();
-    age_the_keys(&machines);
     machines.start_intakes();
     await_the_alarm(&machines, "RESTORED");
     machines.approve_publishers();
+    // A script that sets machines up may run again.
+    machines.run(1, "publisher approve --new");
     (0..EDGE).for_each(|intake| _ = machines.purge(intake, &machines.tokens[0], "a.example"));
 }
 
 #[test]
 fn an_approval_ends_no_wait_for_lost_leases_once_an_edge_has_shown_an_earlier_table() {
     let mut machines = lose_every_machine();
-    age_the_keys(&machines);
     machines.start_intakes();
     await_the_alarm(&machines, "RESTORED");
     let held = machines.site.status(0)["intake"]["node"]["table_version"].as_u64().unwrap();
@@ -158,31 +137,6 @@ fn an_approval_ends_no_wait_for_lost_leases_once_an_edge_has_shown_an_earlier_ta
         assert_ne!(status, 200, "it is done, though an unknown edge may still have its lease");
         status == 202
     });
-}
-
-#[test]
-#[should_panic(expected = "the revoked token works again")]
-fn known_issue_a_restore_on_the_first_day_can_pass_for_a_new_network() {
-    let mut machines = lose_every_machine();
-    machines.restart(&[0, 1, 2]);
-    for _ in 0..40 {
-        let status = machines.site.purge(0, &machines.tokens[0]);
-        assert!(!matches!(status, 200 | 202), "the revoked token works again");
-        std::thread::sleep(Duration::from_millis(500));
-    }
-}
-
-/// On the first day nothing tells this from a network's first start, so the guide has the operator revoke in the file first.
-#[test]
-fn on_new_machines_with_no_edge_such_a_file_passes_for_a_new_networks_and_its_own_revocations_hold() {
-    let mut machines = Machines::start();
-    machines.site.ok(&format!("token revoke {} --file-only", machines.tokens[0]));
-    let first = fs::read_to_string(machines.site.path().join("publishers.jsonl")).unwrap();
-    lose_a_revocation(&mut machines, &first);
-    machines.daemons[EDGE] = None;
-    remove_the_marks(&machines);
-    machines.restart(&[0, 1, 2]);
-    assert_eq!(machines.tokens.each_ref().map(|token| machines.site.purge(0, token)), [401, 200]);
 }
 
 /// The intakes are stopped, and their folders are copies from before a revocation.
@@ -215,18 +169,6 @@ fn folders_that_are_all_put_back_from_copies_are_held_once_an_edge_has_shown_the
     let mut machines = with_every_folder_put_back();
     machines.start_intakes();
     await_the_alarm(&machines, "CHANGES LOST");
-    repeat_the_revocation_and_approve(&machines);
-}
-
-#[test]
-fn the_file_that_intakes_were_installed_with_is_held_when_they_take_it_again() {
-    let mut machines = Machines::start();
-    let first = machines.file(0);
-    lose_a_revocation(&mut machines, &first);
-    machines.daemons[EDGE] = None;
-    machines.start_intakes();
-    try_the_revoked_token_until_it_is_held(&machines);
-    await_the_alarm(&machines, "RESTORED");
     repeat_the_revocation_and_approve(&machines);
 }
 
@@ -311,32 +253,13 @@ fn tables_that_outlive_their_logs_are_held_even_in_a_network_that_was_once_resto
     try_the_revoked_token_until_it_is_held(&machines);
 }
 
-/// As with the packages, no intake can write beside its publishers file.
-fn start_in_read_only_folders() -> Machines {
-    const SCRIPT: &str = r#"mkdir "$0/data" && mount --bind "$0" "$0" && mount --bind "$0/data" "$0/data" &&
-        mount -o remount,bind,ro "$0" && exec "$1" intake --config "$0/$0.toml""#;
+#[test]
+fn a_first_file_is_a_backup_if_changes_are_repeated_before_its_approval() {
     let mut machines = Machines::prepare();
-    for (intake, name) in NODES[..EDGE].iter().enumerate() {
-        let mut command = Command::new("unshare");
-        command.args(["-rm", "sh", "-c", SCRIPT, name, env!("CARGO_BIN_EXE_larkspur")]);
-        command.current_dir(machines.site.path()).env("LARKSPUR_LOG", "off");
-        machines.daemons[intake] = Some(Daemon(command.spawn().unwrap()));
-    }
+    machines.start_intakes();
     await_the_alarm(&machines, "RESTORED");
-    machines
-}
-
-#[test]
-fn a_new_network_in_read_only_folders_waits_for_nothing_but_its_approval() {
-    let machines = start_in_read_only_folders();
-    machines.approve_publishers();
-    (0..EDGE).for_each(|intake| _ = machines.purge(intake, &machines.tokens[0], "a.example"));
-}
-
-#[test]
-fn a_first_file_in_read_only_folders_is_a_backup_if_changes_are_repeated_before_its_approval() {
-    let machines = start_in_read_only_folders();
     machines.run(0, &format!("token revoke {}", machines.tokens[0]));
+    assert!(machines.site.refused(&machines.on(0, "publisher approve --new")).contains("may not be new"));
     machines.approve_publishers();
     machines.run(0, "token add b");
     assert_eq!(machines.site.status(0)["intake"]["awaits_lost_leases"], true);

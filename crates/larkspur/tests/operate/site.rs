@@ -1,7 +1,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::atomic::Ordering::Relaxed;
 
 use larkspur_log::VoteFile;
@@ -18,6 +18,7 @@ pub struct Site {
     folder: TempDir,
     logs: TempDir,
     subnet: usize,
+    is_new: AtomicBool,
 }
 
 pub struct Daemon(pub Child);
@@ -77,7 +78,7 @@ impl Site {
     pub fn empty() -> Self {
         static SITES: AtomicUsize = AtomicUsize::new(0);
         let [folder, logs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        Self { folder, logs, subnet: SITES.fetch_add(1, Relaxed) }
+        Self { folder, logs, subnet: SITES.fetch_add(1, Relaxed), is_new: true.into() }
     }
 
     pub fn init_command(&self) -> String {
@@ -161,11 +162,17 @@ impl Site {
             .unwrap_or_default()
     }
 
+    /// If the site's first network is waiting for the approval of its first file, this gives it. No later one gets that.
     #[track_caller]
     pub fn await_status(&self, machine: usize, wanted: impl Fn(&Value) -> bool) {
         eventually("the node has the status wanted", || {
             let status = self.status(machine);
-            !status.is_null() && wanted(&status)
+            let is_met = !status.is_null() && wanted(&status);
+            if !is_met && status["publishers_await_approval"] == true && self.is_new.load(Relaxed) {
+                let approval = self.run(&format!("publisher approve --new --no-wait --admin {}", self.admin(machine)));
+                self.is_new.store(!approval.status.success(), Relaxed);
+            }
+            is_met
         });
     }
 

@@ -280,7 +280,7 @@ impl OriginLeases {
     }
 
     /// No lease can be in use but those that it knows of.
-    pub fn know_all(&mut self) {
+    fn know_all(&mut self) {
         if !self.knows_all() {
             (self.knowledge, self.copying, self.has_news_for_disk) =
                 (self.knowledge.whole(self.voters), None, true);

@@ -54,13 +54,6 @@ impl Intake {
         self.origins.notice_loss(now, resumed_at);
     }
 
-    /// An operator has approved a first file as it stands, and nothing on this machine shows an earlier network.
-    pub fn notice_first_approval(&mut self) {
-        if self.is_founder() && !self.replication.has_met_earlier_network() {
-            self.origins.know_all();
-        }
-    }
-
     pub fn knows_all_origin_leases(&self) -> bool {
         self.origins.knows_all()
     }

@@ -66,16 +66,43 @@ fn so_does_one_that_comes_after_the_intakes_began_with_no_file() {
 }
 
 #[test]
-fn a_first_file_needs_no_approval_until_an_edge_shows_an_earlier_table() {
-    let mut network = Network::founded_on(&first_file());
-    assert!(!network.intake.awaits_approval() && !network.intake.is_restored());
-    network.skip_versions();
-    assert!(network.intake.awaits_approval() && network.intake.is_restored());
+fn a_first_file_waits_for_an_approval_if_it_lets_anyone_in_whenever_it_comes() {
+    let line = r#"{"id": "a", "hosts": ["a.example"], "origin": "http://192.0.2.1""#;
+    let hash = "ab".repeat(32);
+    for (text, waits) in [
+        (format!("{line}}}"), false),
+        (format!(r#"{line}, "tokens": ["{hash}"]}}"#), true),
+        (format!(r#"{line}, "purge_from": ["192.0.2.0/24"]}}"#), true),
+        (format!(r#"{{"operator_token": "{hash}", "role": "manager"}}"#), true),
+    ] {
+        let file = PublishersFile::parse(text.as_bytes()).unwrap();
+        let mut late = Network::founded_on(&PublishersFile::default());
+        late.push(&file, false).unwrap();
+        for mut network in [Network::founded_on(&file), late] {
+            network.reload();
+            assert_eq!(network.intake.awaits_approval(), waits, "{text}");
+            (0..2).for_each(|_| network.run(&[Operation::ApproveNew {}]).unwrap());
+            assert!(!network.intake.awaits_approval() && network.intake.resumed_at() == 0);
+        }
+    }
 }
 
 #[test]
-fn an_approval_says_that_a_file_which_was_never_pulled_was_a_backup() {
+fn a_first_file_is_a_backup_once_it_is_edited_or_an_edge_shows_an_earlier_table() {
+    let [mut edited, mut shown] = [(); 2].map(|()| Network::founded_on(&first_file()));
+    edited.run(&[revoke("a")]).unwrap();
+    shown.skip_versions();
+    for mut network in [edited, shown, Network::founded_on(&Network::with(&["a"]).pull())] {
+        assert!(network.run(&[Operation::ApproveNew {}]).unwrap_err().contains("may not be new"));
+        assert!(network.intake.awaits_approval() && network.intake.resumed_at() > 0);
+    }
+}
+
+#[test]
+fn an_approval_that_nothing_asked_for_declares_a_restore() {
     let mut network = Network::founded_on(&first_file());
+    network.run(&[Operation::Approve {}]).unwrap();
+    assert!(!network.intake.awaits_approval() && !network.intake.is_restored());
     network.run(&[Operation::Approve {}]).unwrap();
     assert!(network.intake.is_restored());
     // One that was given by mistake must not stand for a later loss.

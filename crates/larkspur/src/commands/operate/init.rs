@@ -85,8 +85,7 @@ pub fn secrets_file_name(edge: &str) -> String {
 }
 
 pub fn run(args: InitArgs) -> Result<()> {
-    let created = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let secrets = Secrets { created: Some(created), ..Secrets::generate() };
+    let secrets = Secrets::generate();
     let configs = args.configs()?;
     let edges: Vec<_> = args.edge_names().iter().map(|name| secrets.enrol(name)).collect::<Result<_>>()?;
     let dir = &args.dir;

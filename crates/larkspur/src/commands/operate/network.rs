@@ -94,7 +94,8 @@ impl EditOptions {
         let file = publishers_file::read(&path);
         match &saved {
             None => lock.and_then(|_lock| self.edit_file(&file?, operation))?,
-            Some(_) if !path.exists() => {}
+            // A new network's table is as its first file has it, and a generator may own that.
+            Some(_) if !path.exists() || matches!(operation, Operation::ApproveNew {}) => {}
             Some(saved) => {
                 self.refresh_file(&intakes, file, |file| self.copy_of(saved).replacing(file), watch)
             }
@@ -112,7 +113,7 @@ impl EditOptions {
 
     /// Once a network has a table, a file's edit may be refused. So it must not pass for a command's success.
     fn edit_file(&self, file: &PublishersFile, operation: Operation) -> Result<()> {
-        ensure!(!matches!(operation, Operation::Approve {}), self.no_intake());
+        ensure!(!matches!(operation, Operation::Approve {} | Operation::ApproveNew {}), self.no_intake());
         let has_table = file.revision.is_some_and(|revision| revision.version > 0)
             || self.operator.watchers().any(|config| config.role.data.join("table").exists());
         ensure!(

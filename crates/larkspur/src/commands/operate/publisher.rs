@@ -42,8 +42,12 @@ pub enum PublisherAction {
         #[arg(long)]
         dry_run: bool,
     },
-    /// After a restore or a loss of disks, say that every revocation has been repeated. Purges wait for this
-    Approve,
+    /// Say that a first file, or a table after a restore or a loss of disks, lacks no revocation. Purges wait for this
+    Approve {
+        /// Approve only a new network's first file, and do nothing if no approval is due
+        #[arg(long)]
+        new: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -93,7 +97,8 @@ impl PublisherAction {
             Self::Remove { id } => network.change(Operation::Remove { id }),
             Self::Push { dry_run: true, .. } => network.compare().map(|()| ExitCode::SUCCESS),
             Self::Push { force, .. } => network.push(force),
-            Self::Approve => network.change(Operation::Approve {}),
+            Self::Approve { new: true } => network.change(Operation::ApproveNew {}),
+            Self::Approve { new: false } => network.change(Operation::Approve {}),
             Self::Pull => network.pull().map(|()| ExitCode::SUCCESS),
             Self::List => list(network).map(|()| ExitCode::SUCCESS),
         }

@@ -205,7 +205,7 @@ fn print_node(status: &Status) {
     } else if let Some(version) = status.publishers_lost_after {
         println!("CHANGES LOST after version {version}: {APPROVAL_ADVICE}");
     } else if status.publishers_await_approval {
-        println!("RESTORED: {APPROVAL_ADVICE}");
+        println!("NEW OR RESTORED: {APPROVAL_ADVICE}");
     }
     for error in &status.reload_errors {
         println!("NOT RELOADED: {error}");
