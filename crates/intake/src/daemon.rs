@@ -34,7 +34,7 @@ use crate::metrics::IntakeMetrics;
 use crate::origin_file::OriginFile;
 use crate::outcomes::SaveOutcomes;
 use crate::peers::OtherIntakes;
-use crate::publishers::{Adopter, TableEditor, TableFreshness};
+use crate::publishers::{Adopter, TableEditor, TableFreshness, backups};
 use crate::receipt_times::ReceiptTimes;
 use crate::service::Service;
 use crate::succession::SuccessionFile;
@@ -49,6 +49,7 @@ const THREAD_DESCRIPTORS: usize = 8;
 /// Inside the data folder.
 const TABLE_FOLDER: &str = "table";
 const HISTORY_FOLDER: &str = "history";
+const BACKUPS_FOLDER: &str = "backups";
 const SPOOL_FOLDER: &str = "spool";
 const ORIGIN_LEASES_FILE: &str = "origin-leases";
 const HOLDS_FILE: &str = "holds.json";
@@ -224,7 +225,11 @@ impl Daemon {
         if let Some(record) = last_votes {
             intake.recall_votes(record);
         }
-        let claim = owner::claim_once_recovered(protocol.clone(), owner::mark_path(&settings.data), node.fingerprint_key);
+        let claim = owner::claim_once_recovered(
+            protocol.clone(),
+            owner::mark_path(&settings.data),
+            node.fingerprint_key,
+        );
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(claim));
         tokio::spawn(sample_metrics(Arc::clone(service), reader.clone()));
         let (roster, live_roster) = tokio::sync::watch::channel(intake.roster().clone());
@@ -244,6 +249,9 @@ impl Daemon {
         let adopter =
             Adopter::new(Arc::clone(&desk.editor), peers, service.keys.clone(), config.city.clone());
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(adopter.run()));
+        let backups =
+            backups::keep(settings.data.join(BACKUPS_FOLDER), node.publishers.clone(), intake_config.index);
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(backups));
         let stop = index::stop_when_shown(protocol.clone(), shutdown.clone());
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(stop));
         let admin = Admin { details, file_error: Box::new(move || desk.watcher.error()) };

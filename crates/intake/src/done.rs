@@ -22,11 +22,7 @@ pub struct DoneTracker {
 
 impl DoneTracker {
     pub fn new(publishers: LivePublishers) -> Self {
-        Self {
-            publishers,
-            exceptions: Default::default(),
-            revoked: Default::default(),
-        }
+        Self { publishers, exceptions: Default::default(), revoked: Default::default() }
     }
 
     /// Call it for each table that is installed.

@@ -49,7 +49,11 @@ pub fn check(data: &Path, fingerprint_key: &[u8; 32]) -> Result<()> {
 }
 
 /// Leaves the mark once the intake accepts purges, which shows that its secrets are the right ones.
-pub async fn claim_once_recovered(protocol: Protocol<IntakeMachine>, mark: PathBuf, fingerprint_key: [u8; 32]) {
+pub async fn claim_once_recovered(
+    protocol: Protocol<IntakeMachine>,
+    mark: PathBuf,
+    fingerprint_key: [u8; 32],
+) {
     while protocol.call(|machine, _| machine.core().state()).await != Some(IntakeState::Accepting) {
         tokio::time::sleep(POLL).await;
     }

@@ -12,6 +12,7 @@ use url::Url;
 
 use crate::checksum::checksum;
 use crate::former::{FormerGrace, FormerHost, FormerPublisher};
+use crate::integrity::{FileIntegrity, LineChecksum};
 use crate::items::RECENT_ORIGINS;
 use crate::revoked_edges::check_revoked_name;
 use crate::{FileRevision, MAX_SERVE_STALE_S, Operation, OperatorToken, Publisher, Publishers, TokenHash};
@@ -37,8 +38,7 @@ pub struct PublishersFile {
     /// Publishers that have had another origin. Only a restore reads it. Even a change that was done counts, since a
     /// mistaken start from an older file leases the former origin out again.
     pub rerouted: Vec<String>,
-    /// The checksum of the publishers as a command left them that edited only the file, and added to `rerouted`.
-    pub rerouted_as_of: Option<u64>,
+    pub integrity: FileIntegrity,
     /// The table's latest requests, oldest first, so that a repeat of one undoes nothing after a restore.
     pub requests: Vec<u64>,
     /// The revision ID of the table's last edit, which shows whether a server's copy descends from this backup.
@@ -86,6 +86,7 @@ impl PublishersFile {
         Self {
             revision: Some(FileRevision::of(table)),
             rerouted,
+            integrity: FileIntegrity::Intact,
             requests: table.provenance.requests.iter().map(|made| made.0).collect(),
             last_edit: table.provenance.ancestry.last_edit,
             ..Self::new(table.clone())
@@ -102,22 +103,18 @@ impl PublishersFile {
         Ok(Self {
             revision: self.revision.or(Some(FileRevision::default())),
             rerouted: publishers.rerouted_after(0).filter(|_| is_backup).cloned().collect(),
-            rerouted_as_of: self.lists_every_reroute().then(|| publishers.checksum()),
+            integrity: self.integrity,
             publishers,
             requests: self.requests.clone(),
             last_edit: None,
         })
     }
 
-    fn lists_every_reroute(&self) -> bool {
-        self.is_unedited() || self.rerouted_as_of == Some(self.publishers.checksum())
-    }
-
     /// The publishers for which an edge of the lost network may ask another origin than this file's. That may be any of
     /// them after an edit by hand, or if an earlier release wrote it.
     pub(crate) fn rerouted_for_restore(&self) -> Vec<String> {
         let everyone = || self.publishers.iter().map(|publisher| publisher.id.clone()).collect();
-        if self.lists_every_reroute() { self.rerouted.clone() } else { everyone() }
+        if self.integrity == FileIntegrity::Intact { self.rerouted.clone() } else { everyone() }
     }
 
     /// Whether it is still the copy of a version that a command wrote.
@@ -137,7 +134,7 @@ impl PublishersFile {
         };
         let revokes_more = self.publishers.revoked_tokens().iter().any(|it| !table.publishers.is_revoked(it))
             || !self.publishers.revoked_edges.without(&table.publishers.revoked_edges).is_empty();
-        self.is_unedited() && (is_passed_over || revokes_more)
+        is_passed_over || revokes_more
     }
 
     /// The same for two files with the same revision, publishers and revocations, however they are spelled.
@@ -148,7 +145,14 @@ impl PublishersFile {
     pub fn parse(bytes: &[u8]) -> Result<Self> {
         ensure!(!bytes.contains(&0), "it holds zero bytes, as UTF-16 does: save it as UTF-8");
         let file = Self::new(Publishers::new([])?);
-        let mut parser = Parser { file, origins: FxHashSet::default(), has_end: false };
+        let mut parser = Parser {
+            file,
+            origins: FxHashSet::default(),
+            has_end: false,
+            lines: LineChecksum::new(),
+            checksum: None,
+            rerouted_as_of: None,
+        };
         for (index, line) in bytes.split(|&byte| byte == b'\n').enumerate() {
             parser.line(line).with_context(|| format!("line {}", index + 1))?;
         }
@@ -157,13 +161,22 @@ impl PublishersFile {
             "it is cut short: it has a `revision` that ends in {CONTINUES:?}, and lacks the last line, which repeats \
              that. Copy it again"
         );
-        Ok(parser.file)
+        let Parser { file, lines, checksum, rerouted_as_of, .. } = parser;
+        let integrity = match checksum {
+            Some(checksum) if checksum == lines.finish() => FileIntegrity::Intact,
+            Some(_) => FileIntegrity::Altered,
+            None if file.is_unedited()
+                || rerouted_as_of.is_some_and(|it| it == file.publishers.checksum()) =>
+            {
+                FileIntegrity::Intact
+            }
+            None => FileIntegrity::Unknown,
+        };
+        Ok(Self { integrity, ..file })
     }
 
     pub fn to_text(&self) -> String {
         let (table, mut text) = (&self.publishers, Vec::new());
-        let revision =
-            |ending| self.revision.map(|revision| json!({"revision": format!("{revision}{ending}")}));
         let removed = table.former_publishers.sorted().into_iter().map(|former| RemovedLine {
             removed_publisher: former.id.clone(),
             reused_at_ms: Some(former.reused_at_ms).filter(|&ms| ms > 0),
@@ -180,7 +193,7 @@ impl PublishersFile {
             former_serve_stale_s: graces.iter().map(|grace| grace.seconds).max().unwrap_or(0),
             publisher: id.clone(),
         });
-        write(&mut text, revision(CONTINUES));
+        write(&mut text, self.revision.map(|it| json!({"revision": format!("{it}{CONTINUES}")})));
         write(&mut text, table.iter());
         write(&mut text, table.operators());
         write(&mut text, table.revoked_edges.names().iter().map(|name| json!({"revoked_edge": name})));
@@ -193,16 +206,27 @@ impl PublishersFile {
             table.former_origin_lease_s.map(|seconds| json!({"former_origin_lease_s": seconds})),
         );
         write(&mut text, self.rerouted.iter().map(|id| json!({"rerouted_publisher": id})));
-        write(
-            &mut text,
-            self.rerouted_as_of.map(|checksum| json!({"rerouted_as_of": format!("{checksum:016x}")})),
-        );
         let keys = hex::encode(Vec::from_iter(self.requests.iter().flat_map(|key| key.to_be_bytes())));
         write(&mut text, (!keys.is_empty()).then(|| json!({"request_keys": keys})));
         write(&mut text, self.last_edit.map(|id| json!({"last_edit": format!("{id:016x}")})));
-        write(&mut text, revision(""));
+        let last_line = self.revision.map(|it| self.last_line(it, &text));
+        write(&mut text, last_line);
         // A blank line tells a file that is empty on purpose from one that a failed copy left.
         if text.is_empty() { "\n".into() } else { String::from_utf8(text).expect("JSON is UTF-8") }
+    }
+
+    fn last_line(&self, revision: FileRevision, text: &[u8]) -> Value {
+        let checksum = match self.integrity {
+            FileIntegrity::Unknown => return json!({"revision": revision.to_string()}),
+            // A command that rewrites the file must not make an edit by hand pass for its own.
+            FileIntegrity::Altered => "altered".into(),
+            FileIntegrity::Intact => {
+                let mut lines = LineChecksum::new();
+                text.split(|&byte| byte == b'\n').for_each(|line| lines.add(line));
+                lines.finish()
+            }
+        };
+        json!({"revision": revision.to_string(), "checksum": checksum})
     }
 }
 
@@ -217,6 +241,11 @@ struct Parser {
     file: PublishersFile,
     origins: FxHashSet<Arc<Url>>,
     has_end: bool,
+    lines: LineChecksum,
+    /// As the last line gives it.
+    checksum: Option<String>,
+    /// Release 0.5.1 noted the checksum of the publishers, as a command left them that edited only the file.
+    rerouted_as_of: Option<u64>,
 }
 
 impl Parser {
@@ -228,9 +257,14 @@ impl Parser {
             return Ok(());
         }
         if !OTHER_KEYS.iter().any(|key| line.contains(key)) {
+            self.lines.add(line.as_bytes());
             return self.publisher(serde_json::from_str(line).map_err(explain)?);
         }
         let mut fields: Map<String, Value> = serde_json::from_str(line).map_err(explain)?;
+        match fields.remove("checksum") {
+            Some(checksum) => self.checksum = Some(read(checksum)?),
+            None => self.lines.add(line.as_bytes()),
+        }
         // Earlier releases put it on a line that has something else too.
         if let Some(text) = fields.remove("revision").map(read::<Option<String>>).transpose()?.flatten() {
             self.revision(&text)?;
@@ -269,7 +303,7 @@ impl Parser {
                 table.revoke(token);
             }
             Some(("rerouted_as_of", checksum)) => {
-                self.file.rerouted_as_of = Some(u64::from_str_radix(&read::<String>(checksum)?, 16)?)
+                self.rerouted_as_of = Some(u64::from_str_radix(&read::<String>(checksum)?, 16)?)
             }
             Some(("last_edit", id)) => {
                 self.file.last_edit = Some(u64::from_str_radix(&read::<String>(id)?, 16)?)

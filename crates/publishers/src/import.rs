@@ -6,14 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 
 use crate::change::Descent;
 use crate::families::joined;
 use crate::former::FormerPublisher;
-use crate::{Change, OperatorToken, Publishers, PublishersFile, TokenHash, Update};
+use crate::{Change, FileIntegrity, OperatorToken, Publishers, PublishersFile, TokenHash, Update};
 
 const TOKENS_NAMED: usize = 10;
+const ALTERED: &str = "it is a backup that does not match its checksum, so it has been edited by hand or has lost \
+    lines. Restore an unchanged copy. To take it as it is, move it away and run `larkspur publisher push --force \
+    --file ITS_PATH --admin 127.0.0.1:7401`, with this intake's admin port";
 
 impl Publishers {
     /// The change that a file asks for. It is empty if the table is as the file has it. `is_forced` is an operator's
@@ -41,8 +44,9 @@ impl Publishers {
         change.revoked.sort_unstable();
         change.revoked.dedup();
         let cause = match revived {
-            // A restore does not wait for a revoked token's descendants to be taken out by hand.
+            // An earlier release's backup may revoke a token by hand, and leave its descendants in.
             _ if self.is_unused() && revision.version > 0 && !revision.is_of(self) => {
+                ensure!(is_forced || file.integrity != FileIntegrity::Altered, ALTERED);
                 return Ok(Change {
                     descent: Some(Descent::Backup),
                     rerouted: file.rerouted_for_restore(),

@@ -66,17 +66,17 @@ pub fn corrupt_folder(folder: &Path) -> io::Result<()> {
     fs::write(path, bytes)
 }
 
-/// No promise rests on the history, and its one large file always changes. So it takes no damage that is
-/// meant for the log, and is left out of copies: a rollback empties it.
-fn is_history(path: &Path) -> bool {
-    path.ends_with("history")
+/// No promise rests on the history or the publishers' backups, whose large files keep changing. So they take no damage
+/// that is meant for the log, and are left out of copies: a rollback empties them.
+fn is_spared(path: &Path) -> bool {
+    path.ends_with("history") || path.ends_with("backups")
 }
 
 fn largest_file(path: &Path) -> io::Result<Option<(u64, PathBuf)>> {
     if !path.is_dir() {
         return Ok(Some((path.metadata()?.len(), path.to_owned())));
     }
-    if is_history(path) {
+    if is_spared(path) {
         return Ok(None);
     }
     fs::read_dir(path)?.try_fold(None, |largest, entry| Ok(largest.max(largest_file(&entry?.path())?)))
@@ -91,7 +91,7 @@ fn copy_folder(from: &Path, to: &Path, previous: Option<(&Path, SystemTime)>) ->
         let earlier = previous.map(|(folder, since)| (folder.join(entry.file_name()), since));
         // The node is running, and may remove or rename a file at any moment.
         ignore_missing(entry.metadata().and_then(|metadata| match &earlier {
-            _ if is_history(&entry.path()) => Ok(()),
+            _ if is_spared(&entry.path()) => Ok(()),
             _ if metadata.is_dir() => {
                 copy_folder(&entry.path(), &target, earlier.as_ref().map(|(path, since)| (&**path, *since)))
             }

@@ -4,6 +4,7 @@
 //! In each case `editor` has the protocol save it.
 
 mod adopter;
+pub(crate) mod backups;
 mod editor;
 pub mod messages;
 mod note;

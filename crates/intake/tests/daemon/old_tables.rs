@@ -44,6 +44,8 @@ fn the_table_of_each_release_opens_whole_on_intakes_and_edges() {
         let file = PublishersFile::parse(&fs::read(source.join("publishers.jsonl")).unwrap()).unwrap();
         assert!(table.plan_file(1, &file, false).unwrap().is_empty(), "{release}");
         assert!(file.revision.unwrap().is_of(&table) && !table.is_restored() && !table.awaits_approval());
+        let restore = Publishers::default().plan_file(1, &file, false).unwrap();
+        assert_eq!(restore.updates().len(), table.len(), "{release}");
         let tokens = fs::read_to_string(source.join("tokens")).unwrap();
         let states = tokens.lines().map(|token| match table.by_token(token.as_bytes()) {
             Some(owner) => &owner.id,

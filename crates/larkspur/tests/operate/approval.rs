@@ -264,3 +264,53 @@ fn a_first_file_is_a_backup_if_changes_are_repeated_before_its_approval() {
     machines.run(0, "token add b");
     assert_eq!(machines.site.status(0)["intake"]["awaits_lost_leases"], true);
 }
+
+#[test]
+fn an_intakes_own_backup_has_a_revocation_that_no_command_pulled_and_is_refused_once_edited() {
+    let mut machines = Machines::start();
+    let revocation =
+        format!("token revoke {} --file none.jsonl --admin {}", machines.tokens[1], machines.site.admin(0));
+    machines.site.ok(&revocation);
+    let folder = machines.site.path().join(NODES[2]).join("data").join(NODES[2]).join("backups");
+    let mut backup = None;
+    eventually("it is backed up", || {
+        let mut texts = fs::read_dir(&folder)
+            .into_iter()
+            .flatten()
+            .flatten()
+            .flat_map(|it| fs::read_to_string(it.path()));
+        backup = texts.find(|text| text.contains("revoked_token") && text.contains("checksum"));
+        backup.is_some()
+    });
+    let backup = backup.unwrap();
+    lose_a_revocation(&mut machines, &backup.replace("p7.example", "p77.example"));
+    machines.daemons[EDGE] = None;
+    machines.start_intakes();
+    machines.await_file_error(0, "does not match its checksum");
+    machines.put_file(0, &backup);
+    await_the_alarm(&machines, "RESTORED");
+    machines.approve();
+    machines.purge(0, &machines.tokens[0], "a.example");
+    assert_eq!(machines.site.purge(0, &machines.tokens[1]), 401);
+}
+
+#[test]
+fn an_edited_backup_is_restored_as_its_refusal_says() {
+    let mut machines = Machines::start();
+    machines.run(0, "publisher pull");
+    let edited = machines.file(0).replace("p7.example", "p77.example");
+    lose_a_revocation(&mut machines, &edited);
+    machines.daemons[EDGE] = None;
+    machines.start_intakes();
+    machines.await_file_error(0, "move it away");
+    let folder = machines.site.path().join(NODES[0]);
+    fs::rename(folder.join("publishers.jsonl"), folder.join("edited")).unwrap();
+    let push = format!(
+        "publisher push --force --no-wait --file {}/edited --admin {}",
+        NODES[0],
+        machines.site.admin(0)
+    );
+    eventually("it is taken", || machines.site.run(&push).status.success());
+    await_the_alarm(&machines, "RESTORED");
+    assert!(machines.run(0, "publisher list").contains("p77.example"));
+}

@@ -1,8 +1,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use larkspur_log::VoteFile;
 use serde_json::Value;
@@ -169,7 +169,8 @@ impl Site {
             let status = self.status(machine);
             let is_met = !status.is_null() && wanted(&status);
             if !is_met && status["publishers_await_approval"] == true && self.is_new.load(Relaxed) {
-                let approval = self.run(&format!("publisher approve --new --no-wait --admin {}", self.admin(machine)));
+                let approval =
+                    self.run(&format!("publisher approve --new --no-wait --admin {}", self.admin(machine)));
                 self.is_new.store(!approval.status.success(), Relaxed);
             }
             is_met

@@ -2,7 +2,7 @@
 
 use larkspur_publishers::{Operation, Publisher, Publishers, PublishersFile, Token, TokenHash, TokenTerms};
 
-use crate::{Network, add_token, publisher, revoke};
+use crate::{Network, add_token, edited, publisher, revoke};
 
 /// Each token with its maker. Families are interleaved, as when they are made over time.
 const TOKENS: [(&str, &str); 6] = [
@@ -107,9 +107,10 @@ fn a_renamed_publishers_record_says_who_made_each_token() {
     }
 }
 
+/// As a backup of an earlier release, which has no checksum of its lines, and may have been edited by hand.
 fn with_line(file: &PublishersFile, line: serde_json::Value) -> PublishersFile {
     let text = file.to_text().replacen('\n', &format!("\n{line}\n"), 1);
-    PublishersFile::parse(text.as_bytes()).unwrap()
+    PublishersFile { integrity: Default::default(), ..PublishersFile::parse(text.as_bytes()).unwrap() }
 }
 
 #[test]
@@ -230,12 +231,16 @@ fn detach_after_renaming(later: &[&[(&str, &str)]]) -> Network {
 }
 
 #[test]
-#[should_panic(expected = "a detached token is revoked too")]
-fn known_issue_a_revocation_by_hand_in_a_backup_takes_a_detached_token() {
+fn a_revocation_in_a_backup_takes_no_detached_token() {
     let line = |tokens| serde_json::to_string(&Publisher { id: "c".into(), ..record(tokens) }).unwrap();
-    let text = detach_after_renaming(&[]).pull().to_text();
-    let text = text.replace(&line(&[("a", ""), ("child", "")]), &line(&[("child", "")]));
-    let network = Network::founded_on(&revoking(&PublishersFile::parse(text.as_bytes()).unwrap(), "a"));
+    let backup = detach_after_renaming(&[]).pull();
+    let text = backup.to_text().replace(&line(&[("a", ""), ("child", "")]), &line(&[("child", "")]));
+    let by_hand = PublishersFile::parse(
+        format!("{text}{}", serde_json::json!({"revoked_token": TokenHash::of(b"a")})).as_bytes(),
+    )
+    .unwrap();
+    assert!(Network::default().push(&by_hand, false).unwrap_err().contains("checksum"));
+    let network = Network::founded_on(&edited(&backup, revoke("a")));
     assert_eq!(network.revoked(), "a", "a detached token is revoked too");
 }
 

@@ -149,7 +149,8 @@ fn a_restore_waits_for_each_origin_that_an_edit_of_its_backup_may_have_changed()
     );
 
     let publishers = by_command(&backup, reroute("b")).publishers;
-    let by_hand = PublishersFile { publishers, ..backup };
+    // Only an earlier release's backup, which has no checksum of its lines, is restored after such an edit.
+    let by_hand = PublishersFile { publishers, integrity: Default::default(), ..backup };
     assert_eq!([waits(&by_hand), waits(&by_command(&by_hand, set_bound("a", 5)))], [[true; 3]; 2]);
 }
 
@@ -209,4 +210,42 @@ fn the_version_after_each_loss_outlasts_its_approval_and_a_snapshot() {
             assert_eq!(network.intake.resumed_at(), version);
         }
     }
+}
+
+#[test]
+fn a_backup_that_has_lost_or_gained_any_line_is_restored_only_by_force() {
+    let mut lost = Network::with(&["a", "b", "c"]);
+    lost.run(&[revoke("a"), crate::remove("c")]).unwrap();
+    let text = lost.pull().to_text();
+    let lines = Vec::from_iter(text.split_inclusive('\n'));
+    let without = (1..lines.len() - 1).map(|index| text.replace(lines[index], ""));
+    let appended = format!("{text}{}", serde_json::to_string(&publisher("d")).unwrap());
+    for text in without.chain([appended]) {
+        let file = PublishersFile::parse(text.as_bytes()).unwrap();
+        // No command vouches for it by writing it again.
+        for file in [saved(&file), crate::edited(&file, Operation::Add(publisher("e"))), file] {
+            let mut network = Network::default();
+            assert!(network.push(&file, false).unwrap_err().contains("checksum"), "{text}");
+            network.push(&file, true).unwrap();
+            assert!(network.intake.awaits_approval() && network.intake.is_restored());
+        }
+    }
+}
+
+#[test]
+fn a_backup_is_restored_however_an_editor_has_saved_it() {
+    let text = Network::with(&["a", "b"]).pull().to_text();
+    for text in [format!("\u{feff}{}", text.replace('\n', " \r\n\r\n")), text.trim_end().into()] {
+        assert_eq!(Network::founded_on(&PublishersFile::parse(text.as_bytes()).unwrap()).intake.len(), 2);
+    }
+}
+
+#[test]
+fn a_newer_backup_may_outdo_the_table_even_if_it_was_edited() {
+    let mut network = Network::with(&["a", "b"]);
+    let older = network.pull();
+    network.run(&[set_bound("a", 3)]).unwrap();
+    let reedited = crate::edited(&network.pull(), set_bound("b", 3));
+    assert!(reedited.may_outdo(&older) && crate::edited(&older, revoke("a")).may_outdo(&network.pull()));
+    assert!(!older.may_outdo(&network.pull()) && !reedited.may_outdo(&network.pull()));
 }

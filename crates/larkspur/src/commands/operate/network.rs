@@ -257,7 +257,10 @@ impl EditOptions {
     fn keep_backup(&self, old: &PublishersFile, table: &PublishersFile) -> Result<()> {
         if let Some(revision) = old.revision.filter(|_| old.may_outdo(table)) {
             let path = self.operator.file();
-            let copy = path.with_added_extension(revision.to_string());
+            // Files with one revision can have different edits.
+            let edits =
+                if old.is_unedited() { String::new() } else { format!("+{:016x}", old.fingerprint()) };
+            let copy = path.with_added_extension(format!("{revision}{edits}"));
             files::replace(&copy, &std::fs::read(&path)?, files::PRIVATE)?;
             eprintln!(
                 "warning: the file may have changes that the intakes have lost, such as revocations, so it is kept as {0}. \

@@ -1,0 +1,115 @@
+//! Writes the table to numbered files, so that a recent backup needs no command.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use larkspur_publishers::{FileRevision, Publishers, PublishersFile};
+use larkspur_service::{LivePublishers, publishers_file};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+const PREFIX: &str = "publishers.jsonl.";
+const KEPT: usize = 3;
+const LEAST_PAUSE: Duration = Duration::from_secs(5);
+/// The pause after a write is this many times as long as the write, so any table takes at most 1% of a core.
+const PAUSE_PER_WRITE: u32 = 100;
+
+/// `seat` is the intake's index.
+pub async fn keep(folder: PathBuf, publishers: LivePublishers, seat: u8) {
+    let (mut written, mut took) = (0, Duration::ZERO);
+    loop {
+        sleep(LEAST_PAUSE).await;
+        // A table that awaits approval may lack changes, and must not pass for the latest.
+        let is_due =
+            |table: &Publishers| table.version() != written && !table.is_unused() && !table.awaits_approval();
+        if !is_due(&publishers.current()) {
+            continue;
+        }
+        // Intakes take turns, so that a large write slows no majority of the disks that save purges.
+        sleep(took * seat.into()).await;
+        let (table, folder, began) = (publishers.current().clone(), folder.clone(), Instant::now());
+        if is_due(&table) {
+            match spawn_blocking(move || write(&folder, &table).map(|()| table.version())).await {
+                Ok(Ok(version)) => written = version,
+                Ok(Err(error)) => {
+                    tracing::warn!(error = format!("{error:#}"), "cannot back up the publishers")
+                }
+                Err(_) => return,
+            }
+            took = began.elapsed();
+            sleep(took * PAUSE_PER_WRITE).await;
+        }
+    }
+}
+
+/// It removes only backups whose changes this table has had. Those from before a restore or a loss of changes stay.
+fn write(folder: &Path, table: &Publishers) -> Result<()> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    made.with_context(|| format!("cannot make {}", folder.display()))?;
+    let path = folder.join(format!("{PREFIX}{}", FileRevision::of(table)));
+    if !path.exists() {
+        publishers_file::write(&path, &PublishersFile::of(table))?;
+    }
+    let (mut earlier, latest) = (Vec::new(), table.version());
+    for entry in folder.read_dir()? {
+        let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+        let name = name.to_string_lossy();
+        match name.strip_prefix(PREFIX).and_then(|it| it.parse::<FileRevision>().ok()) {
+            Some(it) if it.is_of(table) && (table.resumed_at()..latest).contains(&it.version) => {
+                earlier.push((it.version, path))
+            }
+            // A write that a crash cut short leaves such a file.
+            None if name.starts_with(".tmp") => std::fs::remove_file(path)?,
+            _ => {}
+        }
+    }
+    earlier.sort_unstable();
+    Ok(earlier.iter().rev().skip(KEPT - 1).try_for_each(|(_, path)| std::fs::remove_file(path))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_publishers::{Operation, Publisher};
+
+    use super::*;
+
+    #[test]
+    fn only_backups_that_the_table_has_outgrown_are_removed() {
+        let folder = tempfile::tempdir().unwrap();
+        let grow = |table: &mut Publishers, request, times| {
+            for _ in 0..times {
+                let id = format!("p{}", table.version());
+                let publisher = Publisher::new(
+                    id.clone(),
+                    vec![format!("{id}.example")],
+                    "http://192.0.2.1".parse().unwrap(),
+                );
+                let change = table.plan(request, &[Operation::Add(publisher)]).unwrap();
+                let encoded = table.encode_checked(&change).unwrap();
+                table.apply(table.version() + 1, &encoded.public, &encoded.secret).unwrap();
+                write(folder.path(), table).unwrap();
+            }
+        };
+        let versions = || {
+            let files = folder
+                .path()
+                .read_dir()
+                .unwrap()
+                .map(|it| publishers_file::read(&it.unwrap().path()).unwrap());
+            let mut versions = Vec::from_iter(files.map(|file| file.revision.unwrap().version));
+            versions.sort_unstable();
+            versions
+        };
+        let mut table = Publishers::default();
+        grow(&mut table, 1, 5);
+        assert_eq!(versions(), [3, 4, 5]);
+        grow(&mut Publishers::default(), 2, 9);
+        assert_eq!(versions(), [3, 4, 5, 7, 8, 9], "another network's table");
+        table.apply(20, &[], &[]).unwrap();
+        grow(&mut table, 1, 4);
+        assert_eq!(versions(), [3, 4, 5, 7, 8, 9, 22, 23, 24], "a loss of changes");
+    }
+}
