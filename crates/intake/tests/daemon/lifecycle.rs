@@ -77,6 +77,15 @@ fn with_the_override_two_of_three_accept_but_one_alone_does_not() {
             Daemon::start(&config, Default::default(), disk.clone(), MemoryDisk::default(), true)
         })
         .unwrap();
+    // The two share a folder, whose local token is now the second's.
+    let commands = larkspur_client::publishers::Intakes::local([IntakeSettings {
+        listen: second.address,
+        ..config.role.clone()
+    }])
+    .unwrap();
+    eventually("it is approved", || {
+        commands.change(vec![larkspur_publishers::Operation::ApproveNew {}], 0).is_ok()
+    });
     eventually("a purge is saved", || first.purge(0, json!({"all": true})).status == 200);
     disk.set_syncs_fail(true);
     first.purge(0, json!({"all": true})).expect(503, "majority");
@@ -94,6 +103,7 @@ fn the_purge_command_speaks_tls_only_to_an_intake_that_it_trusts_and_a_plain_por
     let tls = Some(TlsFiles { certificate: certificate.clone(), key, hosts: Default::default() });
     let plain_listen = std::net::TcpListener::bind("127.0.0.2:0").unwrap().local_addr().ok();
     let intake = Fixture::launch(IntakeSettings { tls, plain_listen, ..IntakeSettings::default() }, 1, false);
+    intake.approve();
     let token = intake.folder.path().join("token");
     std::fs::write(&token, &intake.tokens[0]).unwrap();
     let purge = |option: String| {

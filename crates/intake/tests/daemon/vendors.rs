@@ -183,6 +183,7 @@ fn a_path_sent_to_one_of_the_intakes_names_is_on_every_host() {
         1,
         false,
     );
+    intake.approve();
     eventually("it is ready", || intake.call("GET /readyz", &[], "").status == 200);
     for host in ["Host: intake.example:7402", "Host: [::1]", "Host: localhost"] {
         let request = request("PURGE /a", &[host, &intake.bearer(0)], "");
