@@ -61,7 +61,7 @@ pub enum ApiError {
     )]
     LacksTable,
     #[error(
-        "the publishers have been restored or may have lost a change, and no purge is taken until the network's operator runs `larkspur publisher approve`"
+        "the publishers are new, have been restored or may have lost a change, and no purge is taken until the network's operator runs `larkspur publisher approve`"
     )]
     AwaitingApproval,
     #[error("an intake that may have that purge's record did not answer; try again")]

@@ -110,8 +110,6 @@ pub struct Services {
     pub roster: watch::Sender<Roster>,
     /// As in [`crate::IntakeSettings`].
     pub one_disk_trial: bool,
-    /// The fingerprint of a first file that needs an approval only because its folder is read-only.
-    pub first_file: Option<u64>,
     pub succession: SuccessionFile,
     pub stopwatch: Arc<Stopwatch>,
     pub unsettled: Unsettled,
@@ -182,7 +180,6 @@ impl IntakeMachine {
             one_disk_trial,
             stopwatch,
             unsettled,
-            first_file,
         }: Services,
         waiters: Arc<Waiters>,
         allowance: Arc<Allowance>,
@@ -192,7 +189,7 @@ impl IntakeMachine {
             intake.succeed(succession);
         }
         Self {
-            done: DoneTracker::new(table.publishers.clone(), first_file),
+            done: DoneTracker::new(table.publishers.clone()),
             intake,
             disk,
             table,
@@ -436,7 +433,6 @@ impl Machine for IntakeMachine {
                 }
                 self.intake.notice_graces(self.table.publishers.current().with_graces().next().is_some());
                 self.intake.notice_table(now, self.table.publishers.current().resumed_at());
-                self.done.notice_approval(&mut self.intake);
             }
         }
     }

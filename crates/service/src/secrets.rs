@@ -63,7 +63,7 @@ pub struct Secrets {
     pub former_intake_key: Option<SecretKey>,
     /// Release 0.5.1 wrote it, and nothing reads it.
     #[serde(skip_serializing)]
-    created: Option<u64>,
+    pub created: Option<u64>,
 }
 
 /// The file that one edge holds.

@@ -240,8 +240,9 @@ fn a_pull_after_a_restore_from_an_older_backup_keeps_the_newer_one() {
 #[test]
 fn tables_that_outlive_their_logs_are_held_even_in_a_network_that_was_once_restored() {
     let mut machines = Machines::start();
-    let first = machines.file(0);
-    lose_a_revocation(&mut machines, &first);
+    machines.run(0, "publisher pull");
+    let backup = machines.file(0);
+    lose_a_revocation(&mut machines, &backup);
     machines.restore();
     machines.daemons.fill_with(|| None);
     for name in &NODES[..EDGE] {

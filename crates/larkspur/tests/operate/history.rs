@@ -66,6 +66,8 @@ impl Site {
     /// The guide's last steps.
     fn restore(&self) -> Vec<Daemon> {
         let daemons = NODES.map(|name| self.start(name)).into();
+        // A change before the approval shows that even a file that was never pulled is a backup.
+        eventually("it is changed", || self.run("operator add --role read-only --no-wait").status.success());
         eventually("it is approved", || self.run("publisher approve --no-wait").status.success());
         (0..4).for_each(|machine| self.await_status(machine, |status| status["ready"] == true));
         (0..3).for_each(|machine| self.await_refill(machine));
@@ -162,6 +164,7 @@ fn a_stop_waits_for_a_keeper_whose_disk_is_slow() {
     let mut london = site.command("intake --config intake-london.toml");
     let mut daemons = vec![Daemon(london.env("LD_PRELOAD", library).spawn().unwrap())];
     daemons.extend(NODES[1..].iter().map(|name| site.start(name)));
+    (0..3).for_each(|machine| site.await_status(machine, |status| status["ready"] == true));
     (0..3).for_each(|machine| site.await_refill(machine));
     let hang = site.path().join("hang-writes");
     fs::write(&hang, "").unwrap();
@@ -483,9 +486,8 @@ fn an_edge_shows_a_restore_from_a_file_that_was_never_pulled() {
     assert!(is_incomplete(), "once the loss is settled");
 }
 
-/// No edge claims a table that has never changed.
 #[test]
-fn so_does_the_operators_approval() {
+fn so_does_a_change_before_the_approval() {
     let site = Site::init();
     lose_the_history(&site, || ());
     let _daemons = site.restore();

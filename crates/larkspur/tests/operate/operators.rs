@@ -86,6 +86,7 @@ fn an_operators_token_needs_tls_from_another_machine_unless_the_config_allows_it
         PATH=$PATH:/usr/sbin
         ip link set lo up && ip address add 192.0.2.1/32 dev lo || exit
         "$0" intake --config intake-london.toml &
+        until "$0" publisher approve --new --no-wait; do sleep 0.1; done
         list() { "$0" publisher list --token-file token --intake "http://$1:7402"; }
         until list 127.0.0.1; do sleep 0.1; done
         list 192.0.2.1"#;

@@ -1,6 +1,6 @@
 //! A bare majority may lack a change to the publishers, so tokens and the table wait for the rest or for the operator.
 
-use larkspur_protocol::{IntakeConfig, IntakeState, TableRefusal};
+use larkspur_protocol::{IntakeState, TableRefusal};
 use larkspur_types::{VERSIONS_IN_A_LEAP, ends_leap, reports_loss};
 
 use crate::bare_majorities::{all_accept, await_service};
@@ -316,29 +316,11 @@ fn a_minority_of_bad_disks_needs_no_operator() {
         net.acknowledged_change(0, b"a");
         for intake in 0..intakes {
             net.crash(intake);
-            net[intake].intake_config =
-                Some(IntakeConfig { may_be_restore: true, ..IntakeConfig::new(intake as u8) });
         }
         (0..bad).for_each(|intake| net[intake].host.disk = Disk::empty(intakes));
         (0..intakes).for_each(|intake| net.restart(intake));
         net.run(secs(5));
         assert!((0..intakes).all(|intake| net.takes_tokens(intake) && net.table(intake).version == 1));
-    }
-}
-
-#[test]
-fn one_founder_that_knows_of_an_earlier_network_has_the_first_version_report_a_loss() {
-    for witness in 0..3 {
-        let mut net = Net::new(3);
-        save_without_the_third(&mut net);
-        net[witness].intake_config =
-            Some(IntakeConfig { may_be_restore: true, ..IntakeConfig::new(witness as u8) });
-        for intake in 0..3 {
-            net[intake].host.disk = Disk::empty(3);
-            net.restart(intake);
-        }
-        net.run_until(secs(10), |net| all_accept(net, 0..3));
-        assert_eq!(net.acknowledged_change((witness + 1) % 3, b"a"), REPORT);
     }
 }
 
