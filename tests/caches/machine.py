@@ -126,7 +126,9 @@ class Site(unittest.TestCase):
         approval = [str(LARKSPUR), "publisher", "approve", "--new", "--no-wait"]
         eventually(
             "the first file is approved",
-            lambda: subprocess.run(approval, cwd=self.folder, capture_output=True, check=False).returncode == 0,
+            lambda: (
+                subprocess.run(approval, cwd=self.folder, capture_output=True, check=False).returncode == 0
+            ),
         )
         self.uptime_s = 1_000_000
         self.boot()
