@@ -130,6 +130,7 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [publishers-as-replicated-state](publishers-as-replicated-state.md) | Agree on the table by Paxos, and make leases demand its version. | |
 | [publishers-file](publishers-file.md) | Take a file whole against its version, or refuse it. | |
+| [first-files-and-backups](first-files-and-backups.md) | Have every first file with a token approved, checksum backups, and let intakes write them. | |
 | [table-format](table-format.md) | Store the table in a format that can grow, and fit a million publishers on every node. | |
 | [a-million-publishers](a-million-publishers.md) | Compress large tables, and index them cheaply. | |
 | [restores](restores.md) | Take no purge after a restore until an operator approves it. | |
