@@ -201,8 +201,11 @@ An entry's decision still stands unless the last column says otherwise.
 | [simulator](simulator.md) | Give each city a shard, and replay a seed exactly on any number of threads. | |
 | [the-large-world](the-large-world.md) | How the scenario `large` is drawn, shrunk and judged. | |
 | [a-simulator-for-20000](a-simulator-for-20000.md) | Share tables and history among simulated nodes, and cut cities into shards. | |
-| [honest-lab](honest-lab.md) | Charge for CPU, and excuse only what physics does. | |
+| [honest-lab](honest-lab.md) | Charge for CPU, and excuse only what physics does. | **Partly**, by [counted-work](counted-work.md): the costs. |
 | [stalls-in-the-simulator](stalls-in-the-simulator.md) | Model shared cores and stalls, and let a pause excuse only its own length. | |
+| [counted-work](counted-work.md) | Charge for operations that the product counts, at prices that one command measures. | |
+| [crowded-machines](crowded-machines.md) | Put simulated servers on the real runs' machines. Bursts fail alike, and the collapse after a heal does not. | |
+| [the-probe](the-probe.md) | Split each late purge among hops and queues, with no hook in the sender. | |
 | [latency-accounting](latency-accounting.md) | Account for latency by frame, not by purge. | |
 | [link-emulator](link-emulator.md) | Delay a datagram in its receiver between cities, and in its sender inside one. | |
 | [real-transit](real-transit.md) | Count real transit towards the emulated delay. | |

@@ -2,6 +2,7 @@
 
 Each entry says who found it, how it showed, its cause, its fix and its test.
 
+- [Two parts lost touch, and the whole report with them](lost-parts.md)
 - [A replacement took itself for a removed intake](a-replacement-took-itself-for-removed.md)
 - [A reboot trusted the wall clock and a closed journal](a-reboot-trusted-the-wall-clock.md)
 - [A 304 came before a purged trailer](a-304-came-before-a-purged-trailer.md)

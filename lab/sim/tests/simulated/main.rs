@@ -5,6 +5,7 @@ mod bugs;
 mod catch_up;
 mod chaos;
 mod clocks;
+mod crowded;
 mod edges;
 mod jitter;
 mod known_issues;
