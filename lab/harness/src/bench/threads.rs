@@ -214,7 +214,8 @@ mod tests {
 
         let ((spun, has_spun), (_stay, stays)) = (channel(), channel::<()>());
         let spin = move || {
-            while thread_cpu_ns() < 50_000_000 {}
+            // The kernel's figure for a thread that is still running can be a tick behind.
+            while thread_cpu_ns() < 70_000_000 {}
             spun.send(()).unwrap();
             _ = stays.recv();
         };
