@@ -134,8 +134,9 @@ struct Process {
     looked_us: Option<Micros>,
     /// Each thread's nanoseconds on a core and in line for one, by its ID.
     threads: HashMap<u32, [u64; 2]>,
-    /// Each socket's inode and drops.
-    sockets: Vec<(u64, u64)>,
+    /// Its UDP sockets' inodes, in order, and the drops of each.
+    sockets: Vec<u64>,
+    drops: HashMap<u64, u64>,
 }
 
 impl Process {
@@ -159,13 +160,13 @@ impl Process {
                 target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
             };
             let inodes = numbers_in(&format!("/proc/{pid}/fd")).into_iter().filter_map(inode);
-            self.sockets = inodes.filter(|inode| drops.contains_key(inode)).map(|inode| (inode, 0)).collect();
+            self.sockets = inodes.filter(|inode| drops.contains_key(inode)).collect();
         }
-        let dropped = |(name, (inode, before)): (_, &mut (u64, u64))| {
+        let dropped = |(name, inode): (_, &u64)| {
             let now = *drops.get(inode)?;
-            Some((name, now.saturating_sub(std::mem::replace(before, now))))
+            Some((name, now.saturating_sub(self.drops.insert(*inode, now).unwrap_or(0))))
         };
-        let drops = SOCKETS.into_iter().zip(&mut self.sockets).filter_map(dropped).collect();
+        let drops = SOCKETS.into_iter().zip(&self.sockets).filter_map(dropped).collect();
         span_us.map(|_| NodeSecond { threads, drops, ..NodeSecond::default() })
     }
 }
