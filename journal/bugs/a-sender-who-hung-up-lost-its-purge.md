@@ -20,6 +20,11 @@ I also took Varnish's 400s for losses, until I read its log.
 **Cost.** Traffic Server may send a purge twice. A purge over HTTP/2 keeps its memory and its place until it ends, as on HTTP/1.
 
 **Limits.** A cache drops a connection whose HTTP/2 handshake it cannot finish, before any module runs. Traffic Server sends no copy of a purge with a body, since
-without that it could purge more than was meant. nginx may lose one with a body over HTTP/2. Requests that are pipelined behind another were not tried.
+without that it could purge more than was meant.
+Of ten pipelined purges whose sender then closed, an intake, a built-in edge, nginx and Traffic Server each lost eight: the second reply cannot be written, and that ends the connection.
+The built-in edge also lost 9 of 40 whose sender reset a TLS 1.3 connection at once, probably since the handshake fails if its session tickets cannot be written.
+
+**A regression.** A model tester found that the first fix left nginx waiting for ever on any HTTP/2 purge with a `DATA` frame, even an empty one. nginx ends such a body with a read event,
+which the module hid. It now hides only an event that reports a hang-up.
 
 **Test.** `test_hang_ups.py`.

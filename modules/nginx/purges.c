@@ -24,7 +24,10 @@ static ngx_event_handler_pt handle_request_event;
 static void ignore_hang_up(ngx_event_t *event) {
     ngx_connection_t *c = event->data;
     ngx_http_request_t *r = ((ngx_http_request_t *)c->data)->main;
-    if (c->close || r->header_sent || r->discard_body || (r->request_body && r->request_body->rest > 0)) {
+    /* In HTTP/2 a hang-up sets `error`. Any other event may be the one that ends the body. */
+    bool is_reading = r->discard_body || (r->request_body && r->request_body->rest > 0) ||
+                      (r->http_version == NGX_HTTP_VERSION_20 && !c->error);
+    if (c->close || r->header_sent || is_reading) {
         handle_request_event(event);
         return;
     }

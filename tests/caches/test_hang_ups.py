@@ -7,7 +7,7 @@ import socket
 import ssl
 import struct
 import threading
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
@@ -29,6 +29,7 @@ def frame(kind: int, flags: int, stream: int, payload: bytes = b"") -> bytes:
 def http2(method: str, path: str, token: str, scheme: str, body: bytes) -> bytes:
     lines = {":method": method, ":scheme": scheme, ":authority": "p0.example", ":path": path}
     lines["authorization"] = f"Bearer {token}"
+    lines |= {"content-length": str(len(body))} if body else {}
     # HPACK's literals, each of under 127 bytes.
     head = b"".join(b"\0%c%b%c%b" % (len(a), a.encode(), len(b), b.encode()) for a, b in lines.items())
     if body:
@@ -45,6 +46,7 @@ class Door:
     is_api: bool = False
     # A cache gives up a connection whose handshake it cannot finish, before any module hears of a request.
     needs_handshake: bool = True
+    body: bytes = b""
 
     def send(self, path: str, token: str) -> socket.socket:
         sender = socket.create_connection(("127.0.0.1", self.port), PATIENCE_S)
@@ -56,7 +58,7 @@ class Door:
             context.maximum_version = ssl.TLSVersion.TLSv1_2
             context.set_alpn_protocols([self.protocol])
             sender = context.wrap_socket(sender)
-        method, body = "PURGE", b""
+        method, body = "PURGE", self.body
         if self.is_api:
             method, path, body = "POST", "/v1/purges", json.dumps({"urls": [f"p0.example{path}"]}).encode()
         if self.protocol == "h2":
@@ -171,6 +173,11 @@ class HangUps(Case):
         zone = "limit_req_zone $host zone=all:1m rate=50r/s;"
         doors = self.nginx(self.cluster.intake_port, setting="limit_req zone=all burst=99;", http=zone)
         self.assert_none_is_lost(*doors)
+
+    def test_at_nginx_with_a_body(self) -> None:
+        for buffering in "on", "off":
+            doors = self.nginx(self.cluster.intake_port, setting=f"proxy_request_buffering {buffering};")
+            self.assert_none_is_lost(*(replace(door, body=b"{}") for door in doors))
 
     def test_at_varnish(self) -> None:
         self.assert_cache_loses_none("varnish")
