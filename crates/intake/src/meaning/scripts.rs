@@ -11,12 +11,14 @@ use super::key::{LiteralKind, Unclear};
 
 /// The first group that matches is the variable.
 const VARIABLE: &str = r#"(?x-u)
+    # Adobe's image presets, such as `?$ZOOM$`, are no variables, so this choice has no group.
+    [?&] \$ [\w-]+ \$ \B
     # Shells, make, JavaScript and most CI systems. HTTP clients escape the braces, but not the dollar.
-    ( \$ \{ [^}]* \}* | \$ \( [^)]* \)* | \$ \[ [^\]]* \]+ ) | (\$) %7[Bb]
+    | ( \$ \{ [^}]* \}* | \$ \( [^)]* \)* | \$ \[ [^\]]* \]+ ) | (\$) %7[Bb]
     # A bare name. In `Ke$ha`, `A$AP` and `Outer$Inner` the dollar is in a word, and OData's options begin with one.
     | (?: ^ | [^[:alnum:]?&\x80-\xff] | \b v ) ( \$ [[:alpha:]_] \w* )
     | (?: [a-z0-9?&] ( \$ [A-Z] [A-Z0-9_]+ ) | ( \$ [A-Z] [A-Z0-9_]{2,} ) ) \b
-    | (?: ^ | [-_/:=] ) ( \$ [12@] ) (?: $ | [/\s] | \. [a-z] )
+    | (?: ^ | [-_/:=] ) ( \$ [12@] ) (?: $ | [/?&\s] | \. [a-z] )
     | [-_/:=[:alnum:]] ( ` [[:alpha:]] [^`]* ` ) | ^ ( ` [[:alpha:]] [^`]* ` ) [-_/:.]
     # Jinja, Handlebars, Liquid, Go, Ruby, Octopus, Puppet, Power Automate and Smarty.
     | ( \{\{ [^}]* \}\}+ | \{% [^}]* %\} | [\#%@] \{ [[:alpha:]_] [^}]* \} | \[% [^\]]* %\] )
@@ -28,9 +30,9 @@ const VARIABLE: &str = r#"(?x-u)
     | ( % (?: [G-Zg-z_] [\w.-]+ | [A-Fa-f] [G-Zg-z_] [\w.-]* | [A-Z] [A-Z_]+ | [a-z]+ \. [\w.-]+ | env \( [\w:]+ \) ) % )
       (?: $ | [^[:xdigit:]] | [[:xdigit:]] (?: $ | [^[:xdigit:]] ) )
     | ( % (?: [G-Z_] | [A-F] [G-Z_] ) [A-Z0-9_]+ % | % ~ [a-z]* [0-9] | ! [A-Z] [A-Z0-9_]+ ! )
-    # Maven, Autoconf, printf, and an object that JavaScript has made a string of.
-    | (?: ^ | [-_/:=] ) ( @ [[:alpha:]] [\w.]* @ )
-    | ( % \( \w+ \) [sd] | \[object \x20 Object\] ) | ( % [sdv] ) (?: $ | [^[:alnum:]] )
+    # Maven, Autoconf, printf, and an object that JavaScript has made a string of. `/@ann@a.example` is a profile.
+    | (?: ^ | [-_/:=] ) ( @ [[:alpha:]] [\w.]* @ ) (?: $ | [^[:alnum:]] )
+    | ( % \( \w+ \) [sd] | \[object (?: \x20 | %20 ) Object\] ) | ( % [sdv] ) (?: $ | [^[:alnum:]] )
 "#;
 /// Python's and C#'s fields, and `xargs`. In a path, braces are a pattern, whose whole folder is purged.
 const FIELD: &str = r"(?-u)(\{(?:[[:alpha:]_][\w.]*|[0-9])\}|[-_:=]\{\})";

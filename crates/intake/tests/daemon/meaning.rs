@@ -385,10 +385,22 @@ fn a_variable_that_was_not_filled_in_is_refused_with_a_spelling_that_is_taken() 
         ("POST /service/p0/purge", "Surrogate-Key: a ${B}"),
         ("POST /purge/p0.example/w/$%7Bslug%7D", "Accept: */*"),
         ("PURGE /w/$env:SLUG", "Accept: */*"),
+        ("PURGE /w/$1?a=b", "Accept: */*"),
+        ("PURGE /w?a=$1&b=c", "Accept: */*"),
+        ("PURGE /w?$A_NAME$B_NAME", "Accept: */*"),
+        ("PURGE /w/[object%20Object]", "Accept: */*"),
         ("PURGE /", "xkey: post-{{id}}"),
         ("BAN /", "X-Url: ^/w/%SLUG%$"),
     ] {
         intake.call(start, &[&key, header, "Host: p0.example"], "").expect(400, "did not fill in");
+    }
+}
+
+#[test]
+fn a_profile_or_an_image_preset_is_no_variable() {
+    let intake = Fixture::start();
+    for target in ["/@ann@social.example/1", "/a.jpg?$ZOOM$", "/a.jpg?$PDP_MAIN$&$LARGE$&wid=9"] {
+        intake.purge(0, json!({"urls": [format!("p0.example{target}")]})).expect(200, "id");
     }
 }
 
