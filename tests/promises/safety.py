@@ -229,6 +229,7 @@ def no_over_purge(history: History) -> Finding:
     finding, outlived = Finding(), 0
     checks: set[tuple[str, int, int]] = set()
     swept: set[tuple[str, str, int]] = set()
+    dropped: dict[tuple[str, int, str, int], int] = {}
     sweeps = possible_sweeps(history)
     for read in history.answered:
         if "unconfirmed" in read.cache_status or "collapsed" in read.cache_status:
@@ -273,7 +274,14 @@ def no_over_purge(history: History) -> Finding:
             checks.update(sorted(unused)[:1])
             excused = bool(unused)
         elif not excused:
-            excused = any(restarted_while_kept_away(history, purge, read.edge, at) for purge, at in dates)
+            # Such a purge drops one body of a page, and one more each time that a restarted edge applies it again.
+            starts = sum(each.earliest <= read.end for each in history.reach.restarts[read.edge])
+            excused = any(
+                dropped.setdefault((read.edge, starts, read.url, purge.number), held.body_fetch)
+                == held.body_fetch
+                for purge, at in dates
+                if restarted_while_kept_away(history, purge, read.edge, at)
+            )
         if not excused:
             # Each sweep may drop a page once.
             unswept = {

@@ -405,6 +405,14 @@ class ExcuseTest(unittest.TestCase):
             story.read("through", "far", LOGO, 20.2, "hit")
             self.assertEqual(self.lost_copies(story, at, "fwd=miss"), violations, (node, restart, at))
 
+    def test_it_may_be_dropped_only_once(self) -> None:
+        story = without_wipe(Story()).with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
+        story.with_fault("kill", 11, 11.5, nodes=["a"])
+        for name, at in [("fetched", 13), ("first", 15), ("second", 16)]:
+            story.read(name, "far", ONE, at, "fwd=miss; detail=purged; stored")
+        found = safety.no_over_purge(story.history()).violations
+        self.assertEqual([sum(f"start={at}," in each for each in found) for at in (15, 16)], [0, 1])
+
     def test_it_may_be_checked_only_once(self) -> None:
         story = Story().with_fault("partition", 9, 14, sides=[["c"], ["a", "b"]])
         story.read("fetched", "far", ONE, 13, "fwd=miss; detail=purged; stored")
