@@ -646,3 +646,4 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [A sender who hung up lost its purge](a-sender-who-hung-up-lost-its-purge.md)
 - [nginx acted on an old reply that it passed over](nginx-acted-on-a-reply-that-it-passed-over.md)
 - [Two 404s after every disk was lost](two-404s-after-every-disk-was-lost.md)
+- [Commands, receipts and the live page said what was not so](false-reports.md)

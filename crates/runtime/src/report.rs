@@ -46,7 +46,7 @@ impl CoreReport {
                     Some("the publishers await `larkspur publisher approve`")
                 }
                 IntakeState::Accepting => {
-                    intake.is_timing_out.then_some("too few intakes' disks save a purge in time")
+                    intake.is_timing_out.then_some("slow links or disks delay saving a purge")
                 }
                 IntakeState::LacksTable => {
                     Some("a node has had later publishers, which only missing intakes hold")
