@@ -13,6 +13,8 @@ An intake that has been shown a later version also renews no lease for tokens un
 Nothing guaranteed that order: in the scripted network, an edge 40 ms away was heard too late.
 
 **A second fix.** If no intake is proven or has been at work for a lease, tokens wait for 1 s after recovery. So purges resume 1 s later after a power cut to all. `intakes_that_have_all_rebooted_…` tests it.
-With no server heard in that second, the intakes hold and hear just what they would after a power cut, which must need no operator. `known_issue_copies_on_rebooted_machines_…` shows that.
+With no server heard in that second, the intakes hold and hear just what they would after a power cut, which must need no operator. An expected failure showed that.
 
 **Tests.** `a_majority_of_empty_old_or_damaged_disks_reports_a_loss_before_any_token_is_taken`, `logs_that_are_all_lost_begin_a_new_network_with_the_same_table`.
+
+**Since then.** That has been mended, and the test is `copies_on_rebooted_machines_take_no_token_…`.
