@@ -41,6 +41,8 @@ still win if they change their voters 16 times more than the real intakes. Roste
   nearly the same bytes, and a message followed by its own CRC has a constant CRC. The model found this in six steps. The name is now part of a SHA-256.
 - **The operator's word was spent before it was needed.** The sweep makes the intake recover again, and on the snapshots' side that was
   among a bare majority, which left the table frozen. The sweep now comes first.
+- **The chosen side took a token that its rivals had revoked,** for up to 0.7 s, until a server's claim made it report a loss. A model tester
+  saw that in five of six runs on real processes. The operator's word now presumes the loss itself.
 
 ## Checks
 

@@ -134,8 +134,10 @@ impl Replication {
         self.quorum.is_contested = is_contested;
     }
 
-    /// Opens another epoch with a sweep, and casts no vote until a majority has saved that.
-    pub fn sweep(&mut self) {
+    /// Rivals may have confirmed any purge and any change. So it opens another epoch with a sweep, and no token is
+    /// taken until the table has reported a loss.
+    pub fn give_up_rivals(&mut self) {
+        self.presume_loss();
         self.quorum.owes_sweep = true;
         if self.is_recovered() {
             self.quorum.give_way(self.quorum.epoch());

@@ -20,6 +20,7 @@ mod reboots;
 mod receipts;
 mod roster;
 mod routes;
+mod server_wait;
 mod table;
 mod tellings;
 mod witnesses;
@@ -57,7 +58,7 @@ pub struct Intake {
     overlay: Overlay,
     replication: Replication,
     table: TableDuties,
-    server_wait: reboots::ServerWait,
+    server_wait: server_wait::ServerWait,
     receipts: Receipts,
     /// From the last process that stopped cleanly here, until this one has recovered.
     succession: Option<Succession>,
@@ -114,7 +115,7 @@ impl Intake {
         node.is_outside = replication.is_outside();
         let mut intake = Self {
             capacity: PushCapacity::new(own.index, intakes),
-            server_wait: reboots::ServerWait::new(table.has_content(), own.trust_disks),
+            server_wait: server_wait::ServerWait::new(table.has_content(), own.trust_disks),
             replication,
             receipts,
             succession: None,

@@ -2,30 +2,10 @@
 //! the servers that the disks list have been heard, and have had time to show a later table.
 
 use larkspur_base::timing::{EDGES_HEARD_WITHIN, SERVER_SILENT_AFTER};
-use larkspur_credentials::EdgeId;
 use larkspur_types::Time;
 
 use super::Intake;
-
-pub(super) struct ServerWait {
-    /// `None` if the disk had no table, and so cannot say which servers to wait for.
-    pub listed: Option<Vec<EdgeId>>,
-    is_waived: bool,
-    /// When it recovered, and when it had heard enough servers.
-    began: Time,
-    heard: Time,
-}
-
-impl ServerWait {
-    pub fn new(has_table: bool, is_waived: bool) -> Self {
-        Self { listed: has_table.then(Vec::new), is_waived, began: Time::NEVER, heard: Time::NEVER }
-    }
-
-    /// An operator has vouched for the disks.
-    pub fn waive(&mut self) {
-        self.is_waived = true;
-    }
-}
+use super::server_wait::ServerWait;
 
 impl Intake {
     pub(super) fn review_server_wait(&mut self, now: Time) {

@@ -64,7 +64,7 @@ impl Intake {
     pub(super) fn defeat_rival(&mut self) {
         if self.node.is_contested() && self.table.steward.defeated.as_ref() != self.node.rival_roster() {
             self.table.steward.defeated = self.node.rival_roster().cloned();
-            self.replication.sweep();
+            self.replication.give_up_rivals();
         }
     }
 

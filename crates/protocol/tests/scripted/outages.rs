@@ -1,4 +1,4 @@
-//! Late purges keep their dates while intakes are down or slow.
+//! Late purges keep their dates while intakes are down or slow, unless their own intake has restarted since.
 
 use std::time::Duration;
 
@@ -24,6 +24,14 @@ fn doubt(net: &mut Net, edge: NodeId, (issued, purge): (Time, Ticket)) -> Durati
     dated.expect("the purge was applied") - issued
 }
 
+/// Heals the network. The purge must then drop every copy from before that, and none from over a second later.
+#[track_caller]
+fn assert_dated_when_heard(net: &mut Net, edge: NodeId, purge: (Time, Ticket)) {
+    let kept_away = net[edge].now() - purge.0;
+    let doubt = doubt(net, edge, purge);
+    assert!((kept_away..kept_away + secs(1)).contains(&doubt), "{doubt:?}, and kept away for {kept_away:?}");
+}
+
 /// An edge that has heard every stream's clock, and has then been cut off for a while.
 fn cut_off_edge(intakes: usize) -> (Net, NodeId) {
     let mut net = Net::new(intakes);
@@ -35,7 +43,7 @@ fn cut_off_edge(intakes: usize) -> (Net, NodeId) {
 }
 
 #[test]
-fn purges_on_both_sides_of_an_intakes_long_outage_are_dated_when_they_were_issued() {
+fn only_the_purges_after_an_intakes_long_outage_are_dated_when_they_were_issued() {
     let (mut net, edge) = cut_off_edge(3);
     let before = issue(&mut net, edge);
     // Its disk gets a later reading of its clock than any peer has heard.
@@ -49,7 +57,7 @@ fn purges_on_both_sides_of_an_intakes_long_outage_are_dated_when_they_were_issue
     net.run(secs(2));
     let after = issue(&mut net, edge);
     net.run(secs(10));
-    assert!(doubt(&mut net, edge, before) < ms(400));
+    assert_dated_when_heard(&mut net, edge, before);
     assert!(doubt(&mut net, edge, after) < ms(400));
 }
 
@@ -67,14 +75,14 @@ fn a_dead_intakes_purge_keeps_its_date_while_the_others_restart_in_turn() {
 }
 
 #[test]
-fn the_only_intake_resumes_its_clock_from_its_disk() {
+fn the_only_intake_dates_the_purges_after_its_restart() {
     let (mut net, edge) = cut_off_edge(1);
     let before = issue(&mut net, edge);
     net.restart(0);
     net.run(secs(2));
     let after = issue(&mut net, edge);
     net.run(secs(10));
-    assert!(doubt(&mut net, edge, before) < secs(1));
+    assert_dated_when_heard(&mut net, edge, before);
     assert!(doubt(&mut net, edge, after) < secs(1));
 }
 
@@ -91,7 +99,7 @@ fn a_purge_that_was_slow_to_be_saved_keeps_its_date_through_confirmations() {
 }
 
 #[test]
-fn a_wiped_intake_loses_no_time_by_reading_frames_that_no_running_node_has_heard_of() {
+fn a_wiped_intake_dates_its_purges_after_reading_frames_that_no_running_node_has_heard_of() {
     let (mut net, edge) = cut_off_edge(3);
     let purge = issue(&mut net, edge);
     net.run_with_purges(secs(2), 0, ms(10));
@@ -100,5 +108,8 @@ fn a_wiped_intake_loses_no_time_by_reading_frames_that_no_running_node_has_heard
     net[0].host.disk = Disk::empty(3);
     (0..3).for_each(|intake| net.restart(intake));
     net.run(secs(3));
-    assert!(doubt(&mut net, edge, purge) < secs(1));
+    let after = issue(&mut net, edge);
+    net.run(secs(10));
+    assert_dated_when_heard(&mut net, edge, purge);
+    assert!(doubt(&mut net, edge, after) < secs(1));
 }

@@ -39,6 +39,8 @@ struct StallLedger {
     bytes: usize,
     /// Held by those who have been told to give way, and so about to be free.
     leaving_bytes: usize,
+    /// Those that have yet to be told.
+    evicted: Vec<CancellationToken>,
 }
 
 struct StallEntry {
@@ -129,11 +131,20 @@ impl StallLedger {
     fn evict(&mut self, key: StallKey) {
         let StallEntry { bytes, eviction, .. } = self.remove(key).expect("it was just found");
         self.leaving_bytes += bytes;
-        eviction.cancel();
+        self.evicted.push(eviction);
     }
 }
 
 impl Stalls {
+    /// Evictions fire only after the lock is released, since waking a connection can drop it, and its waits with it.
+    fn evicting<T>(&self, evict: impl FnOnce(&mut StallLedger) -> T) -> T {
+        let mut ledger = self.0.lock();
+        let (outcome, evicted) = (evict(&mut ledger), std::mem::take(&mut ledger.evicted));
+        drop(ledger);
+        evicted.iter().for_each(CancellationToken::cancel);
+        outcome
+    }
+
     /// If `eviction` fires, the caller must free the memory at once.
     pub fn enter(&self, peer: SocketAddr, bytes: usize, eviction: CancellationToken) -> Stall {
         self.enter_paced(peer, bytes, false, eviction)
@@ -165,15 +176,16 @@ impl Stalls {
     /// Evicts those who hold far more than `peer`, or else than a new connection of their own would. Returns whether
     /// `lacking_bytes` are about to be free.
     pub(super) fn make_room(&self, peer: Option<SocketAddr>, lacking_bytes: usize) -> bool {
-        let mut ledger = self.0.lock();
         let rival = |heavy: SocketAddr| peer.unwrap_or(SocketAddr::new(heavy.ip(), 0));
-        while ledger.leaving_bytes < lacking_bytes {
-            match ledger.heaviest().filter(|key| ledger.outweighs(key.0, rival(key.0), MARGIN_BYTES)) {
-                Some(key) => ledger.evict(key),
-                None => return false,
+        self.evicting(|ledger| {
+            while ledger.leaving_bytes < lacking_bytes {
+                match ledger.heaviest().filter(|key| ledger.outweighs(key.0, rival(key.0), MARGIN_BYTES)) {
+                    Some(key) => ledger.evict(key),
+                    None => return false,
+                }
             }
-        }
-        true
+            true
+        })
     }
 }
 
@@ -185,22 +197,24 @@ impl Stall {
 
     /// Evicts the heaviest while all hold more than this, but spares ordinary readers and this one's equals.
     pub fn displace_greedy(&self, most_bytes: usize) {
-        let mut ledger = self.stalls.0.lock();
-        while ledger.bytes > most_bytes
-            && let Some(key) = ledger.heaviest().filter(|&key| ledger.is_greedy(key, self.key.0))
-        {
-            ledger.evict(key);
-        }
+        self.stalls.evicting(|ledger| {
+            while ledger.bytes > most_bytes
+                && let Some(key) = ledger.heaviest().filter(|&key| ledger.is_greedy(key, self.key.0))
+            {
+                ledger.evict(key);
+            }
+        })
     }
 
     /// Evicts this wait if the others hold more than the limit. An ordinary reader has the second limit.
     pub fn give_way_beyond(&self, most_bytes: usize, most_bytes_if_modest: usize) {
-        let mut ledger = self.stalls.0.lock();
-        let is_modest = ledger.clients.of(client_of(self.key.0)) <= modest_bytes(self.bytes);
-        let limit = if is_modest { most_bytes_if_modest } else { most_bytes };
-        if ledger.stalls.contains_key(&self.key) && ledger.bytes - self.bytes > limit {
-            ledger.evict(self.key);
-        }
+        self.stalls.evicting(|ledger| {
+            let is_modest = ledger.clients.of(client_of(self.key.0)) <= modest_bytes(self.bytes);
+            let limit = if is_modest { most_bytes_if_modest } else { most_bytes };
+            if ledger.stalls.contains_key(&self.key) && ledger.bytes - self.bytes > limit {
+                ledger.evict(self.key);
+            }
+        })
     }
 
     /// Call it after an eviction, before freeing part of the memory. That part would otherwise count as room twice.
@@ -243,6 +257,22 @@ mod tests {
         drop(waits);
         let ledger = stalls.0.lock();
         assert_eq!((ledger.bytes, ledger.leaving_bytes, ledger.connections.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn an_eviction_wakes_its_connection_outside_the_lock() {
+        struct Connection(Stalls);
+        impl std::task::Wake for Connection {
+            fn wake(self: Arc<Self>) {
+                assert!(!self.0.0.is_locked(), "dropping this connection's waits would deadlock");
+            }
+        }
+        let stalls = Stalls::default();
+        let (_stall, eviction) = enter(&stalls, "192.0.2.1:1", 6 << 10);
+        let (waker, mut evicted) =
+            (Arc::new(Connection(stalls.clone())).into(), Box::pin(eviction.cancelled()));
+        assert!(evicted.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending());
+        assert!(stalls.make_room(None, 1) && eviction.is_cancelled());
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Snapshots of removed intakes are told to give up the rest, and go on to choose rosters of their own.
 
 use larkspur_protocol::{IntakeState, RosterChange, Standing};
+use larkspur_types::reports_loss;
 
 use super::{add, change, network, revive_former_voters, roster};
 use crate::network::{Net, NodeId, address, secs};
@@ -60,7 +61,12 @@ fn neither_side_displaces_the_other_and_both_stop_until_an_operator_chooses() {
 
         let (chosen, unlisted) = if chooses_present { (0, &snapshots[..]) } else { (1, &PRESENT[1..]) };
         net.with_intake(chosen, |intake, _, _| intake.trust_disks());
-        net.run_until(secs(10), |net| are_all(net, unlisted, IntakeState::Unlisted));
+        let version = net.table(chosen).version;
+        net.run_until(secs(10), |net| {
+            let has_reported = reports_loss(version, net.table(chosen).version);
+            assert!(has_reported || !net.takes_tokens(chosen), "a token that the rivals revoked may work");
+            has_reported && are_all(net, unlisted, IntakeState::Unlisted)
+        });
         assert_one_network(&mut net, chosen, edges);
         // Each edge gets the purge that the other side had acknowledged, unless the fork has cost it its copies.
         let is_safe = |net: &Net, side: usize| {
