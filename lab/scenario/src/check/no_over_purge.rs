@@ -129,7 +129,7 @@ fn may_be_reached_late(evidence: &Evidence, reread: &Reread) -> bool {
             }
             !evidence.plan.readers.soft.contains(&attempt.request)
                 && reread.body_fetched_us <= until_us
-                && schedule.loses_clock(attempt.intake, &(arrived_us..until_us))
+                && schedule.loses_clock(attempt.intake, &(arrived_us..until_us.min(read.ended_us)))
         })
     };
     let purges = evidence.plan.readers.objects[read.object].purges.iter();

@@ -12,6 +12,12 @@ fn set_copies(attempt: &mut Attempt, synced: u8, voters: u8) {
     *synced_copies = Some(Copies { synced, voters });
 }
 
+/// One intake can restart during `SPLIT` beside a working majority, so no sweep excuses a dropped body.
+fn story_without_sweeps(faults: &[&str]) -> Story {
+    let cities = ["washington", "chicago", "frankfurt", "san-jose", "tokyo"];
+    Story::with_intakes(&cities, "seconds = 100\nload = [{purges_per_s = 1}]", faults)
+}
+
 #[test]
 fn an_empty_record_passes_nothing() {
     let report = Story::new(&[]).report();
@@ -188,7 +194,8 @@ fn an_emptied_disk_counts_as_full_only_if_the_others_have_been_full_when_it_copi
         let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
         let mut story = Story::with_intakes(&["washington", "chicago", "tokyo"], settings, &faults);
         story.fetch(FAR, BYSTANDER, 39.0);
-        story.fetch(FAR, BYSTANDER, 90.0);
+        // These faults may allow a sweep, which would excuse a whole fetch but not this.
+        story.read(FAR, BYSTANDER, 90.0, Revalidated, 90.0);
         story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
         assert_eq!(story.verdict("no-over-purge").1, violations, "{chicago:?} {tokyo:?}");
     }
@@ -217,7 +224,8 @@ fn a_last_resort_needs_every_disk_full_while_the_server_is_behind() {
         let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
         let mut story = Story::with_intakes(&["washington", "chicago", "tokyo"], settings, &[split, &fault]);
         story.fetch(FAR, BYSTANDER, fetched_s);
-        story.fetch(FAR, BYSTANDER, 90.0);
+        // These faults may allow a sweep, which would excuse a whole fetch but not this.
+        story.read(FAR, BYSTANDER, 90.0, Revalidated, 90.0);
         story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
         assert_eq!(story.verdict("no-over-purge"), expected, "{fault}, fetched at {fetched_s}");
     }
@@ -309,7 +317,7 @@ fn a_server_that_started_while_the_intake_was_silent_may_date_its_late_purges_la
     let silence = format!("fault='kill', where='{INTAKE}', at_ms=1000, for_ms=12000");
     let restart = format!("fault='kill', where='{FAR}', at_ms=6000, for_ms=1000");
     for (fetched_s, expected) in [(26.0, (0, 0)), (29.0, (1, 1))] {
-        let mut story = Story::new(&[SPLIT, &silence, &restart]);
+        let mut story = story_without_sweeps(&[SPLIT, &silence, &restart]);
         story.read(FAR, BYSTANDER, 9.5, Hit, 9.0);
         story.purge(INTAKE, 20.0);
         story.fetch(FAR, PAGE, fetched_s);
@@ -400,7 +408,7 @@ fn the_plan_knows_which_purges_are_soft() {
 fn the_outage_of_every_intake_adds_to_the_doubt() {
     for (victims, violations) in [("all", 0), ("chicago", 1)] {
         let kill = format!("fault='kill', where='{victims}', role='intake', at_ms=21000, for_ms=20000");
-        let mut story = Story::new(&[SPLIT, &kill]);
+        let mut story = story_without_sweeps(&[SPLIT, &kill]);
         story.purge(INTAKE, 20.0);
         story.fetch(FAR, PAGE, 35.0);
         story.fetch(FAR, PAGE, 85.0);
