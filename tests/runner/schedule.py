@@ -13,6 +13,8 @@ import times
 from job import ROOT, Job, Kind, Outcome
 
 TIMED_CORES = 4
+# A test that hangs fails after this, and ten times its usual CPU time, so that the run ends and names it.
+HUNG_AFTER_S = 900
 # A weight is a job's mean use of cores. The rest of the live jobs' cores is left for their bursts.
 LIVE_SHARE = 2 / 3
 # Even a job that mostly waits starts processes, and syncs files.
@@ -93,6 +95,9 @@ class Queue:
         start, status, cpu_s = self.now(), 1, 0.0
         command = ["taskset", "--cpu-list", ",".join(map(str, cores))]
         command += ["nice"] if job.kind is Kind.BATCH else []
+        if job.tests != ():
+            limit_s = HUNG_AFTER_S + 10 * self.time_of(job).cpu_s
+            command += ["timeout", "--verbose", "--kill-after=10", f"{limit_s:.0f}"]
         command += ["bash", "-euo", "pipefail", "-c", f"source scripts/setup.sh\n{job.command}"]
         try:
             with log.open("w") as file:
