@@ -97,7 +97,7 @@ class Queue:
         command += ["nice"] if job.kind is Kind.BATCH else []
         if job.tests != ():
             limit_s = HUNG_AFTER_S + 10 * self.time_of(job).cpu_s
-            command += ["timeout", "--verbose", "--kill-after=10", f"{limit_s:.0f}"]
+            command += ["timeout", "--foreground", "--verbose", "--kill-after=10", f"{limit_s:.0f}"]
         command += ["bash", "-euo", "pipefail", "-c", f"source scripts/setup.sh\n{job.command}"]
         try:
             with log.open("w") as file:
