@@ -13,7 +13,7 @@ Lost data and false reports:
 
 - nginx loses copies from the 40 s before a power cut. Plain nginx was not compared.
 - An upgrade from 0.4.0 with one of three intakes dead freezes the publishers, and so revocations.
-- In the promises' phase `lose_every_disk`, two purges that were in flight at the wipe got 404, which failed `right-reply`. The checker may be to blame.
+- In the promises' phase `lose_every_disk`, two purges that were in flight at the wipe got 404, which failed `right-reply`. Three more runs had none, and by reading the checker was to blame.
 - A receipt stayed at `covers: first` for over 200 s, after one intake's disk was replaced and the other two lost power.
 - One run of a burst with jitter, on a busy machine, reported a purge that some server never applied. [Three more](hard-purges-stay-hard.md#two-leads) did not.
 - In two scripted runs with unsigned chunks, a server with a long backlog stalled when it could reach only its own city.
