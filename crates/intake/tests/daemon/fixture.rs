@@ -39,6 +39,9 @@ impl Fixture {
     pub fn with_limits(limits: IntakeLimits) -> Self {
         let fixture = Self::launch(IntakeSettings { limits, ..IntakeSettings::default() }, 1, false);
         fixture.approve();
+        // An intake is ready before it has opened its history, which can outlast a search's patience.
+        let search = || fixture.call("GET /v1/purges?since=1h", &[&fixture.bearer(0)], "");
+        eventually("the history is open", || search().json()["complete"] == true);
         fixture
     }
 
