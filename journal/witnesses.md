@@ -25,6 +25,18 @@ A witness appends to a spool. The source releases batches once its file and anot
 - **Huge requests** were saved part after part, and only the last had the record. All parts now enter the protocol together.
 - **No history can be written anywhere else.** If every other voter in touch says that its spool fails, purges go on without a witness, as they did when the history failed. Silence never counts as that.
 
+## A second loss, soon after the first
+
+A model tester cut off one of three intakes, wiped the source, waited for its status to exit 0, and wiped the only witness. Records were lost in 9 of 20 runs.
+The status counted only the rows of the streams that its own intake keeps.
+
+Adopting before each answer to a survey would not do. Adopted rows are in the witness's stream, which the source need not keep, and a survey must not wait for a disk.
+So each intake's holdings name the series in its spool. A started intake waits until nobody has an earlier series of its own, and then until the rows that each other
+intake had of its own stream are at some second intake. The script then lost nothing in 8 runs, against 1 and 246 records in 2 of 8 beside them without the change.
+
+The cost is that a restarted intake says `history_refilling` while any keeper is behind, or for 10 s until a stand-in takes over from one that has failed.
+It does not wait for an intake that is out of reach, or for the spool of one that cannot write. Nor does it see records that a live source has yet to make rows of, which takes about a second.
+
 ## Wrong guesses
 
 - **That a library's code would do.** `reed-solomon-simd` took about 0.4 ms for each batch that lacked a piece, however small, which was 36 to 47% of a core at each witness. The push's own field now does it, and that thread takes 11 to 22%, syncs included.

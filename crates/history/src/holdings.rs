@@ -21,9 +21,17 @@ pub struct HistoryHoldings {
     pub stand_in: Option<u8>,
     /// Its present series of batches, and the last of those that its witnesses need no longer keep.
     pub released: (Series, u64),
+    /// The series of which it has records as a witness, outside its rows. `None` until it has read its spool.
+    pub(crate) spooled: Option<Vec<Series>>,
 }
 
 impl HistoryHoldings {
+    /// Whether it may be about to make rows of records from an earlier series of `present`'s stream.
+    pub fn is_adopting_before(&self, present: Series) -> bool {
+        let is_earlier = |it: &Series| it.stream == present.stream && *it != present;
+        self.is_writable && self.spooled.as_ref().is_none_or(|spooled| spooled.iter().any(is_earlier))
+    }
+
     pub fn has_rows(&self, stream: u8, lane: CopyLane) -> bool {
         self.rows_beyond(&[], stream, lane) > 0
     }

@@ -38,14 +38,27 @@ pub struct Recorder {
     network: Arc<AtomicU64>,
     refusals: Arc<AtomicU64>,
     released: Arc<Mutex<(Series, u64)>>,
+    spooled: Arc<Mutex<Option<Vec<Series>>>>,
     is_handed_over: watch::Sender<bool>,
 }
 
 impl Recorder {
     pub fn start(options: HistoryOptions) -> Result<Self> {
         let (shared, writer) = writer::start(options)?;
-        let (stand_in, unwritable, recent, network, refusals, released, is_handed_over) = Default::default();
-        Ok(Self { shared, writer, stand_in, unwritable, recent, network, refusals, released, is_handed_over })
+        let (stand_in, unwritable, recent, network, refusals, released, spooled, is_handed_over) =
+            Default::default();
+        Ok(Self {
+            shared,
+            writer,
+            stand_in,
+            unwritable,
+            recent,
+            network,
+            refusals,
+            released,
+            spooled,
+            is_handed_over,
+        })
     }
 
     /// The network that purges are saved in. Call it before the first is.
@@ -105,6 +118,11 @@ impl Recorder {
     /// Tells the witnesses that two histories hold the batches of this series so far.
     pub fn release(&self, series: Series, through: u64) {
         *self.released.lock() = (series, through);
+    }
+
+    /// Takes [`crate::witness::RecordSpool::series`], whenever that may have changed.
+    pub fn note_spooled(&self, series: Option<Vec<Series>>) {
+        *self.spooled.lock() = series;
     }
 
     /// The most that the file may take now.
@@ -189,6 +207,8 @@ impl Recorder {
 
     /// It never waits for the disk.
     pub fn holdings(&self) -> HistoryHoldings {
+        // Before the cursors, so that a record which is being adopted shows in one or the other.
+        let spooled = self.spooled.lock().clone();
         let mut cursors = self.shared.written.borrow().clone();
         let expired_ms = self.shared.expired_ms.load(Relaxed);
         let is_writable = !self.shared.is_failing.load(Relaxed) && !self.shared.queue.lock().is_ending;
@@ -198,7 +218,7 @@ impl Recorder {
         let (ledger, stand_in) = (self.shared.ledger.lock().clone(), *self.stand_in.lock());
         let series = self.series();
         let released = Some(*self.released.lock()).filter(|it| it.0 == series).unwrap_or((series, 0));
-        HistoryHoldings { cursors, ledger, expired_ms, is_opening, is_writable, stand_in, released }
+        HistoryHoldings { cursors, ledger, expired_ms, is_opening, is_writable, stand_in, released, spooled }
     }
 
     /// Takes note of the runs that another intake knows of.

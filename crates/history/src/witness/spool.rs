@@ -8,7 +8,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::{BatchName, Series};
@@ -39,6 +39,21 @@ struct SpoolFile {
     unread: Option<FxHashMap<(Series, u32), u64>>,
     /// Read, and not yet adopted.
     orphans: Vec<PurgeRecord>,
+    /// The series that they may be of, also while a caller has taken them.
+    adopting: FxHashSet<Series>,
+}
+
+impl SpoolFile {
+    fn new(path: PathBuf, bytes: u64, unread: Option<FxHashMap<(Series, u32), u64>>) -> Self {
+        Self {
+            path,
+            bytes,
+            began: Instant::now(),
+            unread,
+            orphans: Vec::new(),
+            adopting: FxHashSet::default(),
+        }
+    }
 }
 
 /// Each method may wait for the disk.
@@ -62,6 +77,15 @@ impl RecordSpool {
         self.files.iter().map(|file| file.bytes).sum()
     }
 
+    /// Those with records that are neither released nor adopted. `None` until it has read an earlier process's files.
+    pub fn series(&self) -> Option<Vec<Series>> {
+        let mut all = FxHashSet::default();
+        for file in &self.files {
+            all.extend(file.unread.as_ref()?.keys().map(|(series, _)| series).chain(&file.adopting).copied());
+        }
+        self.has_listed.then(|| all.into_iter().collect())
+    }
+
     fn list(&mut self) -> io::Result<()> {
         if !self.has_listed {
             // URLs can hold secrets.
@@ -69,14 +93,9 @@ impl RecordSpool {
             // The folder's own entry, and the history's, must outlast a power cut too.
             self.folder.ancestors().skip(1).take(2).try_for_each(sync_folder)?;
             let found = fs::read_dir(&self.folder)?.map(|entry| {
-                let (path, began) = (entry?.path(), Instant::now());
-                Ok(SpoolFile {
-                    bytes: path.metadata()?.len(),
-                    path,
-                    began,
-                    unread: None,
-                    orphans: Vec::new(),
-                })
+                let path = entry?.path();
+                let bytes = path.metadata()?.len();
+                Ok(SpoolFile::new(path, bytes, None))
             });
             self.files = found.collect::<io::Result<_>>()?;
             self.has_listed = true;
@@ -114,8 +133,7 @@ impl RecordSpool {
         let path =
             paths.find(|path| self.files.iter().all(|file| file.path != *path)).expect("numbers never end");
         let open = File::create_new(&path)?;
-        let unread = Some(FxHashMap::default());
-        self.files.push(SpoolFile { path, bytes: 0, began: Instant::now(), unread, orphans: Vec::new() });
+        self.files.push(SpoolFile::new(path, 0, Some(FxHashMap::default())));
         sync_folder(&self.folder)?;
         Ok(open)
     }
@@ -156,7 +174,10 @@ impl RecordSpool {
                 let is_wanted = |&BatchName { series, epoch, number }: &_| {
                     let is_unread =
                         |it: &FxHashMap<_, _>| it.contains_key(&(series, epoch)) && is_due(series, epoch);
-                    !is_released(series, number) && file.unread.as_ref().is_none_or(is_unread)
+                    let is_wanted =
+                        !is_released(series, number) && file.unread.as_ref().is_none_or(is_unread);
+                    file.adopting.extend(is_wanted.then_some(series));
+                    is_wanted
                 };
                 let records = read(&fs::read(&file.path)?, is_wanted);
                 file.orphans.extend(records);
@@ -175,7 +196,9 @@ impl RecordSpool {
     }
 
     pub fn give_back(&mut self, place: usize, orphans: Vec<PurgeRecord>) {
-        self.files[place].orphans = orphans;
+        let file = &mut self.files[place];
+        file.adopting.retain(|series| orphans.iter().any(|it| it.spot.id().stream == series.stream));
+        file.orphans = orphans;
     }
 }
 
@@ -185,7 +208,7 @@ fn sync_folder(folder: &std::path::Path) -> io::Result<()> {
 }
 
 /// A write that was cut short ends the file. Nobody was told that it was synced.
-fn read(mut bytes: &[u8], is_wanted: impl Fn(&BatchName) -> bool) -> Vec<PurgeRecord> {
+fn read(mut bytes: &[u8], mut is_wanted: impl FnMut(&BatchName) -> bool) -> Vec<PurgeRecord> {
     let batches = std::iter::from_fn(|| {
         let (crc, encoded) = bytes.split_first_chunk()?;
         let batch: SpooledBatch;

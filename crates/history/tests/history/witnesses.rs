@@ -131,6 +131,23 @@ fn no_request_may_be_acknowledged_while_every_witness_is_silent() {
 }
 
 #[test]
+fn a_request_may_go_without_a_witness_only_once_every_intake_in_touch_has_said_that_it_cannot_write() {
+    let mut sender = WitnessSender::new(SERIES.process);
+    sender.add(9, Spot::default(), &noise("p0", 32));
+    let batch = sender.take_batches(Time::ZERO, SERIES, 1).remove(0);
+    let BatchName { series: Series { process, .. }, number, .. } = batch.name;
+    sender.handle_pieces(Pieces::cut(batch.name, batch.compressed()));
+    sender.poll(Time::ZERO, vec![(1, MS), (2, MS), (3, MS)], |_, _| ());
+    for (witness, outcomes) in [(1, vec![]), (1, vec![]), (2, vec![]), (3, vec![(9, true)])] {
+        sender.handle_answer(
+            Time::ZERO + MS,
+            &WitnessMessage::Answer { witness, process, number, is_synced: false },
+        );
+        assert_eq!(sender.take_outcomes(), outcomes);
+    }
+}
+
+#[test]
 fn a_flood_of_large_records_on_a_thin_link_gets_through_and_delays_no_small_one_for_a_second() {
     let links = Links { loss: 0.0, pieces_per_s: 2_000, ..Links::across_an_ocean() };
     let offer = |ms: u32| {
@@ -168,6 +185,23 @@ fn a_spool_gives_up_what_is_not_released_once_its_intake_has_failed_or_it_is_ful
         assert_eq!(orphans(&mut spool, most_bytes, has_ended), [3, 2]);
         assert_eq!(fs::read_dir(folder.path().join("spool")).unwrap().count(), 0);
     }
+}
+
+#[test]
+fn a_spool_names_a_series_until_its_last_record_is_adopted() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut spool = RecordSpool::new(folder.path().join("spool"));
+    spool.append(&[spooled(1, &noise("p0", 32))]).unwrap();
+    assert_eq!(spool.series(), Some(vec![SERIES]));
+    let mut spool = RecordSpool::new(folder.path().join("spool"));
+    assert_eq!(spool.series(), None);
+    for is_adopted in [false, true] {
+        let (place, mut orphans) = spool.take_orphans(0, u64::MAX, |_, _| true).unwrap().unwrap();
+        assert_eq!(spool.series(), Some(vec![SERIES]));
+        orphans.retain(|_| !is_adopted);
+        spool.give_back(place, orphans);
+    }
+    assert_eq!(spool.series(), Some(Vec::new()));
 }
 
 #[test]

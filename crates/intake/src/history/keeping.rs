@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::peers::{OtherIntakes, PeerQuestion};
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// Between surveys of an intake that is opening its file, which takes moments.
+/// Between surveys of an intake that is opening its file or adopting this one's records, which takes moments.
 const OPENING_INTERVAL: Duration = Duration::from_millis(100);
 /// After this, an intake asks afresh, since the other may have moved.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -62,6 +62,19 @@ struct Other {
     is_overdue: bool,
     /// The streams that this intake kept when it last heard the other.
     kept: Vec<u8>,
+    second_copy: SecondCopy,
+}
+
+/// Of another intake's own rows. This one's former disk may have had the only other copy of a record among them, as its
+/// source or as a witness.
+#[derive(Default)]
+enum SecondCopy {
+    /// It has yet to adopt the records that this intake left with it.
+    #[default]
+    Unknown,
+    /// Of what it held then.
+    Awaited(Box<HistoryHoldings>),
+    Made,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -114,6 +127,34 @@ impl PeerHoldings {
         };
         let mut others = self.roster.with_indexes().map(|(index, _)| index).filter(|&index| index != own);
         others.any(|index| self.roster.has(index) && !has_said(index) && self.is_awaited(index))
+    }
+
+    /// Counts the rows that await a [`SecondCopy`], whoever is to make it. `None` while that is unknown.
+    fn await_second_copies(&mut self, held: &HistoryHoldings) -> Option<u64> {
+        let mut total = Some(0);
+        for index in STREAMS {
+            let has_keeper = keepers(&self.roster, index).iter().any(|&keeper| keeper != index);
+            let Some(last) = self.holdings(index).filter(|_| has_keeper) else { continue };
+            let then = match &self.others[&index].second_copy {
+                SecondCopy::Unknown if last.is_adopting_before(held.released.0) => {
+                    total = None;
+                    continue;
+                }
+                SecondCopy::Unknown => last,
+                SecondCopy::Awaited(then) => then,
+                SecondCopy::Made => continue,
+            };
+            let rest = STREAMS.filter(|&it| it != index).filter_map(|it| self.holdings(it));
+            let rest = Vec::from_iter(rest.chain([held]));
+            // It may have lost some since, or they may have expired.
+            let lacked =
+                |lane| then.rows_beyond(&rest, index, lane).min(last.rows_beyond(&rest, index, lane));
+            let rows: u64 = LANES.map(lacked).iter().sum();
+            let next = if rows == 0 { SecondCopy::Made } else { SecondCopy::Awaited(then.clone().into()) };
+            self.others.entry(index).and_modify(|other| other.second_copy = next);
+            total = total.map(|total| total + rows);
+        }
+        total
     }
 
     /// Whether each keeper has all of its streams that a leaver holds, unless it is down or cannot write.
@@ -240,6 +281,7 @@ impl HistoryKeeper {
                 let held = self.recorder.holdings();
                 self.recorder.note_hand_over(&held, view.has_handed_over(&held));
                 view.refill(Instant::now(), self.peers.own, &held);
+                view.await_second_copies(&held);
                 let jobs = view.jobs(self.peers.own, &held);
                 running.retain(|job, _| jobs.contains(job));
                 for job in jobs {
@@ -305,7 +347,8 @@ impl HistoryKeeper {
             .find(|&index| index != own && worked(index).elapsed() < OUT_OF_REACH_AFTER)
     }
 
-    /// How many rows this intake has yet to copy to catch up, since it began or the roster last changed. `None` until the others have said.
+    /// How many rows have yet to be copied, by this intake to catch up or by others to make up for its former disk, since it
+    /// began or the roster last changed. `None` until the others have said.
     pub fn rows_to_refill(&self, roster: &Roster) -> Option<u64> {
         let mut view = self.view.lock();
         // The view is up to a second old, and a command may just have changed the roster.
@@ -314,7 +357,8 @@ impl HistoryKeeper {
         {
             return None;
         }
-        let rows = view.refill(Instant::now(), self.peers.own, &self.recorder.holdings());
+        let held = self.recorder.holdings();
+        let rows = view.refill(Instant::now(), self.peers.own, &held).max(view.await_second_copies(&held)?);
         (!view.is_asking(self.peers.own)).then_some(rows)
     }
 
@@ -332,7 +376,10 @@ impl HistoryKeeper {
             let duty = [self.recorder.run(), view.roster.version];
             let known = view.others.remove(&index);
             let worked = known.as_ref().map_or(self.started, |known| known.worked);
-            let known = known.filter(|known| known.duty == duty);
+            let mut known = known.filter(|known| known.duty == duty);
+            let second_copy =
+                known.as_mut().map(|it| std::mem::take(&mut it.second_copy)).unwrap_or_default();
+            let is_adopting = holdings.is_adopting_before(self.recorder.series());
             let (backlog, sample) = known.map(|known| (known.backlog, known.sample)).unzip();
             let other = Other {
                 kept: kept_by(&view.roster, self.peers.own),
@@ -341,11 +388,12 @@ impl HistoryKeeper {
                 duty,
                 is_overdue: false,
                 sample: sample.flatten(),
+                second_copy,
                 backlog: backlog.unwrap_or_else(|| Some((holdings.clone(), now))),
                 holdings,
             };
             view.others.insert(index, other);
-            None
+            is_adopting.then_some(OPENING_INTERVAL)
         };
         loop {
             let began = Instant::now();
@@ -431,6 +479,7 @@ mod tests {
             sample: None,
             is_overdue: false,
             kept: STREAMS.collect(),
+            second_copy: SecondCopy::Made,
         };
         let mut view = PeerHoldings { roster, others: [(0, other)].into(), ..PeerHoldings::default() };
         view.silent_since.insert(2, now - OUT_OF_REACH_AFTER);
@@ -477,6 +526,7 @@ mod tests {
                     sample: None,
                     is_overdue: false,
                     kept,
+                    second_copy: SecondCopy::Made,
                 },
             );
         };

@@ -97,13 +97,21 @@ impl Witnessing {
         SPOOL_BYTES.min(self.recorder.cap_bytes())
     }
 
+    /// Shows the outcome to the other intakes, whose questions must not wait for this disk.
+    fn change_spool<T>(&self, change: impl FnOnce(&mut RecordSpool) -> T) -> T {
+        let mut spool = self.spool.lock();
+        let outcome = change(&mut spool);
+        self.recorder.note_spooled(spool.series());
+        outcome
+    }
+
     /// `None` leaves the batches unanswered, so that their senders slow down or turn elsewhere.
     fn append(&self, batches: &[SpooledBatch]) -> Option<Result<()>> {
-        let mut spool = (!batches.is_empty()).then(|| self.spool.lock())?;
-        match spool.bytes() > self.most_bytes() + SPOOL_SLACK_BYTES {
+        batches.first()?;
+        self.change_spool(|spool| match spool.bytes() > self.most_bytes() + SPOOL_SLACK_BYTES {
             true => self.recorder.is_failing().then(|| Err(anyhow::anyhow!("the spool is full"))),
             false => Some(spool.append(batches).map_err(Into::into)),
-        }
+        })
     }
 
     /// A batch is released a round later than its rows have a copy. That copy can have passed over tails which had
@@ -150,7 +158,7 @@ impl Witnessing {
             let outcome = self.adopt(&mut orphans).await;
             let this = Arc::clone(&self);
             start = place + usize::from(!orphans.is_empty());
-            spawn_blocking(move || this.spool.lock().give_back(place, orphans)).await?;
+            spawn_blocking(move || this.change_spool(|spool| spool.give_back(place, orphans))).await?;
             outcome?;
         }
         Ok(())
@@ -167,9 +175,12 @@ impl Witnessing {
                         .get(usize::from(series.stream))
                         .is_none_or(|it| !it.is_heard() || it.epoch > epoch)
             };
-            let mut spool = this.spool.lock();
-            releases.iter().for_each(|&(series, through)| spool.release(series, through));
-            spool.take_orphans(start, this.most_bytes(), has_ended)
+            let taken = this.change_spool(|spool| {
+                releases.iter().for_each(|&(series, through)| spool.release(series, through));
+                spool.take_orphans(start, this.most_bytes(), has_ended)
+            });
+            // Nobody should wait for a spool that cannot be read.
+            taken.inspect_err(|_| this.recorder.note_spooled(Some(Vec::new())))
         };
         Ok(spawn_blocking(take).await??)
     }

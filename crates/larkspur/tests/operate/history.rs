@@ -74,6 +74,13 @@ impl Site {
         daemons
     }
 
+    /// Puts a file where the intake will want the folder of its spool.
+    fn break_spool(&self, machine: usize) {
+        let history = self.path().join("data").join(NODES[machine]).join("history");
+        fs::create_dir_all(&history).unwrap();
+        fs::write(history.join("spool"), "").unwrap();
+    }
+
     fn wipe(&self, machine: usize) {
         fs::remove_dir_all(self.path().join("data").join(NODES[machine])).unwrap();
     }
@@ -211,6 +218,37 @@ fn every_acknowledged_record_outlives_a_power_cut_that_costs_its_intake_the_disk
         ids.iter().all(|id| purges.iter().any(|it| it["id"] == **id && it["acknowledged"] == true))
     });
     eventually("the last is found by its ID", || site.look_up(2, &token, &ids[ids.len() - 1]) == 200);
+}
+
+#[test]
+fn a_record_outlives_its_intakes_disk_and_then_its_only_witnesss_if_status_has_exited_0_between() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    // Chicago can neither witness London's purges nor copy the rows that Tokyo makes of them.
+    site.break_spool(2);
+    fs::create_dir(site.path().join("data/intake-chicago/history/history.sqlite")).unwrap();
+    let mut daemons = site.start_all();
+    site.await_refill(0);
+    let ids =
+        Vec::from_iter((0..20).map(|number| site.take(0, &token, json!({"tags": [number.to_string()]}))));
+    for machine in [0, 1] {
+        send_signal(daemons[machine].0.id(), Signal::KILL);
+        daemons[machine].0.wait().unwrap();
+        site.wipe(machine);
+        daemons[machine] = site.start(NODES[machine]);
+        site.await_refill(machine);
+    }
+    eventually("each is found", || ids.iter().all(|id| site.look_up(0, &token, id) == 200));
+}
+
+#[test]
+fn purges_go_on_without_a_witness_if_every_other_intake_says_that_it_cannot_be_one() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    (1..3).for_each(|machine| site.break_spool(machine));
+    let _daemons = site.start_all();
+    let id = site.take(0, &token, json!({"tags": ["unwitnessed"]}));
+    eventually("it is found", || site.look_up(0, &token, &id) == 200);
 }
 
 #[test]

@@ -124,10 +124,10 @@ fn refilling(status: &Status) -> Option<String> {
     }
     let left = match status.details.get(ROWS_TO_REFILL)?.as_u64() {
         Some(0) => return None,
-        Some(rows) => format!("it has yet to copy {rows} rows of the history"),
+        Some(rows) => format!("{rows} rows of the history have yet to be copied"),
         None => "it is asking what history the others hold".into(),
     };
-    Some(format!("history_refilling: {left}; replace no other intake until it has them"))
+    Some(format!("history_refilling: {left}; replace no other intake meanwhile"))
 }
 
 fn admin_client() -> Result<reqwest::blocking::Client> {
