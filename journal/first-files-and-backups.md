@@ -16,11 +16,12 @@
 | Treat each first file as a backup | Rejected. Every new network would need a second command before its first receipt |
 | Record it in the table, as `Descent::FirstFile` | Chosen. The marks, the date, and the special approval in the protocol all go |
 
-An edit before the approval, or a server of an earlier network, turns it into a backup. `approve --new` exists because a
-repeated plain approval declares a restore, which a set-up script must never do.
+An edit before the approval, a server of an earlier network, or a plain approval turns it into a backup. At first a plain approval
+of an unchanged file meant "new", as it had with the packages. A model reviewer showed that a real restore then claimed a whole
+history and waited for no lost lease. So only `approve --new` means that, and a set-up script can repeat it.
 
 The marks did catch one case that is now as it always was with the packages: a start on empty folders from a file with no token,
-or one that is approved unchanged, with no server in reach, passes for a new network and waits for no lost lease.
+with no server in reach, passes for a new network and waits for no lost lease.
 
 ## Checksums
 

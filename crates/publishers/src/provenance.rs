@@ -99,11 +99,12 @@ impl TableProvenance {
         self.lost_after.is_some_and(|after| !reports_own_loss(after, self.resumed_at))
     }
 
-    /// A first file that is approved as it stands is a new network's. An approval that nothing asked for declares a restore.
+    /// A first file is a backup unless the change says that it is new. An approval that nothing asked for declares a restore.
     pub fn approving(&self, change: Change) -> Change {
         let is_loss = self.lost_after.is_some();
         let descent = match (self.descent, is_loss) {
-            (Descent::New, true) | (Descent::FirstFile, _) => Descent::New,
+            (Descent::New, true) => Descent::New,
+            (Descent::FirstFile, _) => change.descent.unwrap_or(Descent::Restored),
             (Descent::New | Descent::Declared, false) => Descent::Declared,
             _ => Descent::Restored,
         };

@@ -157,7 +157,10 @@ impl Planner<'_> {
                     "this is more than a first file, so the network may not be new. Repeat any lost changes, and \
                      approve them without --new"
                 })?;
-                self.change.is_approval |= table.is_first_file();
+                if table.is_first_file() {
+                    (self.change.is_approval, self.change.descent) =
+                        (true, Some(crate::change::Descent::New));
+                }
             }
             Operation::Note(action, detail) => self.notes.push((*action, None, detail.clone())),
         }

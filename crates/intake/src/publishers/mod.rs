@@ -24,7 +24,7 @@ pub(crate) use watcher::Watcher;
 
 pub const APPROVAL_ADVICE: &str = "the table of publishers may lack changes that were confirmed before a restore or a \
     loss of disks. Repeat them, revocations first, and then run `larkspur publisher approve`. If the network is new, \
-    just run that";
+    add `--new`";
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Until when the table is known to be current. A *confirmation* is a majority's proof that it lacked no change at a

@@ -107,11 +107,19 @@ fn a_file_that_was_never_pulled_is_held_on_new_machines_even_on_the_first_day() 
 }
 
 #[test]
+fn a_first_file_that_is_approved_without_new_waits_for_lost_leases() {
+    let mut machines = lose_every_machine();
+    machines.start_intakes();
+    machines.approve_publishers();
+    machines.site.await_status(0, |status| status["intake"]["awaits_lost_leases"] == true);
+}
+
+#[test]
 fn a_new_network_waits_for_nothing_but_its_approval() {
     let mut machines = Machines::prepare();
     machines.start_intakes();
     await_the_alarm(&machines, "RESTORED");
-    machines.approve_publishers();
+    machines.run(0, "publisher approve --new");
     // A script that sets machines up may run again.
     machines.run(1, "publisher approve --new");
     (0..EDGE).for_each(|intake| _ = machines.purge(intake, &machines.tokens[0], "a.example"));

@@ -66,8 +66,6 @@ impl Site {
     /// The guide's last steps.
     fn restore(&self) -> Vec<Daemon> {
         let daemons = NODES.map(|name| self.start(name)).into();
-        // A change before the approval shows that even a file that was never pulled is a backup.
-        eventually("it is changed", || self.run("operator add --role read-only --no-wait").status.success());
         eventually("it is approved", || self.run("publisher approve --no-wait").status.success());
         (0..4).for_each(|machine| self.await_status(machine, |status| status["ready"] == true));
         (0..3).for_each(|machine| self.await_refill(machine));
@@ -525,7 +523,7 @@ fn an_edge_shows_a_restore_from_a_file_that_was_never_pulled() {
 }
 
 #[test]
-fn so_does_a_change_before_the_approval() {
+fn so_does_the_operators_approval() {
     let site = Site::init();
     lose_the_history(&site, || ());
     let _daemons = site.restore();

@@ -99,9 +99,18 @@ fn a_first_file_is_a_backup_once_it_is_edited_or_an_edge_shows_an_earlier_table(
 }
 
 #[test]
-fn an_approval_that_nothing_asked_for_declares_a_restore() {
+fn an_approval_says_that_a_file_which_was_never_pulled_was_a_backup() {
     let mut network = Network::founded_on(&first_file());
     network.run(&[Operation::Approve {}]).unwrap();
+    assert!(!network.intake.awaits_approval() && network.intake.resumed_at() == network.intake.version());
+    network.skip_versions();
+    assert!(network.intake.awaits_approval());
+}
+
+#[test]
+fn an_approval_that_nothing_asked_for_declares_a_restore() {
+    let mut network = Network::founded_on(&first_file());
+    network.run(&[Operation::ApproveNew {}]).unwrap();
     assert!(!network.intake.awaits_approval() && !network.intake.is_restored());
     network.run(&[Operation::Approve {}]).unwrap();
     assert!(network.intake.is_restored());
