@@ -135,6 +135,9 @@ fn an_edge_that_crashes_in_a_split_goes_on_asking_the_origin() {
     let mut machines = start(Machines::prepare());
     let table = machines.site.path().join(format!("{0}/data/{0}/edge.process.table", NODES[EDGE]));
     machines.site.await_status(EDGE, |status| status["edge"]["awaits_origin_lease"] != true);
+    // The approval has just made a version, which an earlier status of the edge lacks.
+    let version = machines.site.status(0)["intake"]["node"]["table_version"].as_u64();
+    machines.site.await_status(EDGE, |status| status["edge"]["table_version"].as_u64() >= version);
     machines.daemons[..EDGE].fill_with(|| None);
     // The file begins with the network and the version.
     let saved = || Some(u64::from_le_bytes(*std::fs::read(&table).ok()?.as_chunks().0.get(1)?));
