@@ -124,8 +124,10 @@ class Children(unittest.TestCase):
     def tell_shield_of(self, front: str) -> None:
         edge = next(edge for edge in self.cluster.edges if port_of(edge) == self.shield)
         config = self.cluster.folder / "nodes" / edge["name"] / "config.toml"
-        line = f'called_at = ["{front}"]'
-        config.write_text(config.read_text().replace("[edge]", f"[edge]\n{line}"))
+        text = config.read_text()
+        if "called_at" not in text:
+            text = text.replace("[edge]", "[edge]\ncalled_at = []")
+        config.write_text(text.replace("called_at = [", f'called_at = ["{front}", '))
         admin = port_of({"http": edge["admin"]})
         with socket.create_connection(("127.0.0.1", admin)) as former, contextlib.suppress(ConnectionError):
             self.cluster.apply({"fault": "kill", "where": edge["city"], "role": "edge", "for_ms": 100})
@@ -413,8 +415,8 @@ class Varnish(Children):
         self.assertEqual(got, [("1", "false"), ("1", "true"), ("2", "false")])
         self.assertEqual(len(self.page.requests), 3)
 
-    def renewals_while_unconfirmed(self) -> tuple[list[str | None], int]:
-        """Whether each of two reads was answered by a 304, and how often the origin had been asked by then."""
+    def renewals_while_unconfirmed(self) -> list[str | None]:
+        """Whether each of two reads was answered by a 304."""
         first, second = self.child("shows_304"), self.child()
         first.warm(self.path)
         second.warm(self.path)
@@ -422,21 +424,21 @@ class Varnish(Children):
         os.kill(cut["pid"], signal.SIGSTOP)
         try:
             eventually("it is unconfirmed", lambda: "unconfirmed" in second.get(self.path).cache_status)
-            renewals = [child.get(self.path).headers["Was-304"] for child in (first, first)]
-            return renewals, len(self.page.requests)
+            return [child.get(self.path).headers["Was-304"] for child in (first, first)]
         finally:
             os.kill(cut["pid"], signal.SIGCONT)
-            second.warm(self.path)
+            # If the lease returns between a lookup and its fetch, the shield checks its copy of that page.
+            second.warm(f"{self.path}/other")
 
     def test_an_unconfirmed_child_takes_the_shields_copy_whole(self) -> None:
         """Its own body may have missed a hard purge."""
-        self.assertEqual(self.renewals_while_unconfirmed(), (["false", "false"], 1))
-        # If the lease returns between a lookup and its fetch, the shield checks its copy.
-        self.assertIn([request["If-None-Match"] for request in self.page.requests], ([None], [None, '"1"']))
+        self.assertEqual(self.renewals_while_unconfirmed(), ["false", "false"])
+        self.child().warm(self.path)
+        self.assertEqual(len(self.page.requests), 1)
 
     @known_issue("the same body came again")
     def test_an_unconfirmed_child_keeps_a_body_that_is_the_same_as_its_shields(self) -> None:
-        self.assertIn("true", self.renewals_while_unconfirmed()[0], "the same body came again")
+        self.assertIn("true", self.renewals_while_unconfirmed(), "the same body came again")
 
     def test_a_copy_with_a_tag_that_vcl_adds_is_a_hit_again_after_a_soft_purge(self) -> None:
         first, second = self.child("adds_tag"), self.child("adds_tag")

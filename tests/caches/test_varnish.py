@@ -430,6 +430,20 @@ class Varnish(contract.Contract):
             renewals = sum(bool(request["If-None-Match"]) for request in PAGES[path].requests)
             self.assertEqual(renewals >= 20, is_renewed)
 
+    def test_an_addition_that_the_module_does_not_foresee_stops_growing_over_304s(self) -> None:
+        """The module looks only for headers that VCL makes from their own value."""
+        addition = "x" * 60
+        self.use(f"""sub vcl_backend_response {{ set beresp.reason = beresp.reason + "{addition}"; }}
+            sub vcl_deliver {{ set resp.http.Reason = resp.reason; }}""")
+        self.warm("/grown")
+        lengths = []
+        for _ in range(24):
+            self.cluster.purge(urls=["p0.example/grown"], soft=True)
+            lengths.append(len(self.get("/grown").headers["Reason"]))
+        # The first fetch adds once, and so does the 304 that passes the bound.
+        self.assertIn(max(lengths), range(400, len("OK") + 512 + 2 * len(addition) + 1), lengths)
+        self.assertGreaterEqual(sum(bool(each["If-None-Match"]) for each in PAGES["/grown"].requests), 20)
+
     def test_a_health_check_reaches_no_origin_past_a_vcl_recv_above_the_include(self) -> None:
         PAGES["/readyz"].requests.clear()
         for action in "hash", "pass", "pipe":
