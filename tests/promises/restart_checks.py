@@ -71,7 +71,9 @@ def copies_kept(history: History) -> Finding:
             held = next(history.reads_before(read), None)
             was_checked = is_swept and (read.edge, read.url) in checked
             if held and (was_checked or must_have_kept(history, held, read)):
-                finding.judge(read.hit or (is_swept and not was_checked), read, held)
+                # A cache that has lost its files finds no copy to call purged.
+                is_excused = is_swept and not was_checked and "detail=purged" in read.cache_status
+                finding.judge(read.hit or is_excused, read, held)
                 if not read.hit:
                     checked.add((read.edge, read.url))
     return allowing(0.001, finding)

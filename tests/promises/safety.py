@@ -282,8 +282,8 @@ def no_over_purge(history: History) -> Finding:
                 for purge, at in dates
                 if restarted_while_kept_away(history, purge, read.edge, at)
             )
-        if not excused:
-            # Each sweep may drop a page once.
+        if not excused and ("fwd=stale" not in read.cache_status or "upgrade" in history.run.topics):
+            # Each sweep may drop a page once. Only an earlier release's has it revalidated.
             unswept = {
                 (read.edge, read.url, number)
                 for number, (issued, due) in enumerate(sweeps)

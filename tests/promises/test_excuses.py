@@ -47,9 +47,10 @@ class ExcuseTest(unittest.TestCase):
                 story.read(f"again {step}", "far", HOME, fetched + step / 10, outcome)
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
-    def test_a_check_that_brings_a_new_body_uses_up_its_sweep_too(self) -> None:
-        for checks, violations in [(2, 0), (3, 1)]:
+    def test_a_sweep_excuses_a_check_only_in_an_upgrade_and_is_used_up_by_it(self) -> None:
+        for topics, checks, violations in [(["upgrade"], 2, 0), (["upgrade"], 3, 1), ([], 1, 1)]:
             story = Story()
+            story.events[0] = replace(story.history().run, topics=topics)
             story.read("on the old lease", "far", LOGO, 207.5, "hit")
             story.read("fetched", "far", HOME, 208, "fwd=uri-miss; stored")
             for step in range(1, checks + 1):
@@ -110,14 +111,14 @@ class ExcuseTest(unittest.TestCase):
                 finding = trust_checks.revoking_takes_the_bound(story.history())
                 self.assertEqual(len(finding.violations), violations)
 
-    def test_a_body_that_two_edges_share_excuses_no_further_check(self) -> None:
-        story, checked = Story(), "fwd=stale; detail=soft-purged; stored"
+    def test_a_body_that_two_edges_share_excuses_no_further_fetch(self) -> None:
+        story, dropped = Story(), "fwd=miss; detail=purged; stored"
         for edge in ("far", "near"):
             story.read(f"{edge} on the old lease", edge, LOGO, 207.5, "hit")
             story.read(f"fetched {edge}", edge, HOME, 208, "fwd=uri-miss; stored")
-        # The two sweeps excuse two of the far edge's three checks.
+        # The two sweeps excuse two of the far edge's three fetches.
         for step, edge in enumerate(["far", "near", "far", "far"], 1):
-            story.read(f"again {step}", edge, HOME, 208 + step / 10, checked)
+            story.read(f"again {step}", edge, HOME, 208 + step / 10, dropped)
             story.doctor(f"again {step}", body_fetch=story.named["fetched far"].fetch)
         self.assertEqual(len(safety.no_over_purge(story.history()).violations), 1)
 
@@ -132,7 +133,7 @@ class ExcuseTest(unittest.TestCase):
             story = Story()
             story.events += [Phase(phase, 149, 170, 1, []), Fault("kill", 150, 150, 151, 151, ["b"]), *splits]
             story.read("fetched", "far", HOME, 148, "fwd=uri-miss; stored")
-            story.read("swept", "far", HOME, at, "fwd=stale; detail=soft-purged; stored")
+            story.read("swept", "far", HOME, at, "fwd=miss; detail=purged; stored")
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
     def test_a_frozen_table_is_excused_only_until_the_missing_intakes_are_back(self) -> None:
@@ -142,7 +143,13 @@ class ExcuseTest(unittest.TestCase):
             self.assertEqual(len(table_checks.in_force(story.history()).violations), violations)
 
     def test_an_upgrade_may_have_a_copy_fetched_once(self) -> None:
-        for outcomes, violations in [(["fwd=miss", "hit"], 0), (["fwd=miss", "fwd=stale"], 1)]:
+        swept = "fwd=miss; detail=purged"
+        for outcomes, violations in [
+            ([swept, "hit"], 0),
+            ([swept, swept], 1),
+            ([swept, "fwd=stale"], 1),
+            (["fwd=uri-miss", "hit"], 1),
+        ]:
             story = Story()
             story.events.append(Phase("upgrade edges_first", 100, 130, 1, []))
             for name, at, outcome in zip(["kept", "kept again"], [140, 141], outcomes, strict=True):

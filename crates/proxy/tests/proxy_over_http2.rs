@@ -10,6 +10,7 @@ mod again {
     mod matching;
     mod revalidation;
     mod storing;
+    mod trailers;
     mod unconfirmed;
     mod validators;
     mod variants;

@@ -395,10 +395,13 @@ fn takes_no_token_on_the_copies(net: &Net) -> bool {
 #[test]
 fn intakes_that_have_all_rebooted_hear_the_edges_before_they_take_a_token() {
     for to_edges_ms in [1, 40, 150] {
-        let (mut net, _, list) = put_back_every_disk(to_edges_ms);
-        reboot(&mut net, 0..3, &list);
-        net.run_while(secs(10), takes_no_token_on_the_copies);
-        assert!((0..3).all(|intake| net.takes_tokens(intake)));
+        for is_listed in [true, false] {
+            let (mut net, _, list) = put_back_every_disk(to_edges_ms);
+            let empty = postcard::to_stdvec::<[u8]>(&[]).unwrap();
+            reboot(&mut net, 0..3, if is_listed { &list } else { &empty });
+            net.run_while(secs(10), takes_no_token_on_the_copies);
+            assert!((0..3).all(|intake| net.takes_tokens(intake)), "{to_edges_ms} ms, {is_listed}");
+        }
     }
 }
 

@@ -18,7 +18,7 @@ fn assert_keeps_copies_through_the_heal(net: &mut Net, edge: NodeId) {
     assert!(!net.is_serving(edge) && net.lacks(edge, purges[0]), "the script has missed its aim");
     net.heal();
     net.run_until(secs(5), |net| net.is_serving(edge));
-    assert_eq!(last_emptied(net, edge), emptied);
+    assert_eq!((last_emptied(net, edge), net[edge].host.sweeps()), (emptied, 0));
     assert!(purges.iter().all(|&purge| !net.lacks(edge, purge)));
     assert_eq!(net.status(edge).counters.late_starts, 0);
 }
@@ -84,7 +84,7 @@ fn a_resumed_edge_keeps_its_copies_and_reads_what_it_missed() {
         }
         net.run_until(secs(5), |net| net.is_serving(edge));
         assert!(purges.iter().all(|&purge| !net.lacks(edge, purge)));
-        assert_eq!(last_emptied(&net, edge), None);
+        assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 0));
     }
 }
 
@@ -134,7 +134,7 @@ fn a_bookmark_is_kept_although_its_last_frames_died_with_a_cut_off_intake() {
         net.heal();
     });
     net.run_until(secs(3), |net| net.is_serving(edge));
-    assert_eq!(last_emptied(&net, edge), None);
+    assert_eq!((last_emptied(&net, edge), net[edge].host.sweeps()), (None, 0));
 }
 
 #[test]
@@ -321,6 +321,7 @@ fn an_edge_whose_head_started_in_the_same_split_keeps_its_copies() {
     net.heal();
     net.run_until(secs(5), |net| net.is_serving(last));
     assert_eq!(last_emptied(&net, last), emptied, "the cache is emptied at the heal");
+    assert_eq!(net[last].host.sweeps(), 0);
 }
 
 /// A bookmark has no links, so such a head can name only the frames that a peer has named to it.
@@ -348,6 +349,7 @@ fn an_edge_whose_head_resumed_in_the_same_split_keeps_its_copies() {
         net.heal();
         net.run_until(secs(5), |net| net.is_serving(member));
         assert_eq!(last_emptied(&net, member), emptied, "the cache is emptied at the heal: {resumptions}");
+        assert_eq!(net[member].host.sweeps(), 0);
     }
 }
 

@@ -6,8 +6,7 @@ use futures_util::future::try_join_all;
 use larkspur_proxy::EdgeSettings;
 use tokio::time::sleep;
 
-use crate::child::child_of;
-use crate::rig::{FRESH, Rig, tag, until};
+use crate::rig::{FRESH, Rig, answer_all, child_of, tag, until};
 
 /// Far short of the origin's timeout, and with room for a busy machine.
 const SOON: Duration = Duration::from_secs(5);
@@ -100,7 +99,7 @@ async fn a_request_that_waited_is_dated_by_its_turn() {
     }
     rig.purge(tag("t"), false);
     let is_still_waiting = rig.metric("origin_requests") == 3;
-    let got = crate::outages::answer_all(&rig, readers, 200, FRESH).await;
+    let got = answer_all(&rig, readers, 200, FRESH).await;
     // Only a stall of half a second leaves nothing to judge.
     if is_still_waiting {
         assert!(got.iter().all(|got| got.status == 200));

@@ -10,7 +10,7 @@ use larkspur_tier::{CopyProvenance, Demand, ShieldLabel};
 use larkspur_types::Fingerprint;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::rig::{Asked, CACHE_KEYS, FRESH, Got, Rig, keys, tag, until};
+use crate::rig::{Asked, CACHE_KEYS, FRESH, Got, Rig, child_of, keys, tag, until};
 
 async fn shielded() -> (Rig, TcpListener) {
     shielded_with(EdgeSettings::default()).await
@@ -19,10 +19,6 @@ async fn shielded() -> (Rig, TcpListener) {
 async fn shielded_with(settings: EdgeSettings) -> (Rig, TcpListener) {
     let shield = TcpListener::bind("127.0.0.1:0").await.unwrap();
     (child_of(shield.local_addr().unwrap(), settings).await, shield)
-}
-
-pub async fn child_of(shield: std::net::SocketAddr, settings: EdgeSettings) -> Rig {
-    Rig::with(EdgeSettings { shields: vec![format!("http://{shield}").parse().unwrap()], ..settings }).await
 }
 
 fn behind(forwarder: std::net::SocketAddr) -> EdgeSettings {

@@ -4,20 +4,8 @@ use std::time::Instant;
 
 use futures_util::future::try_join_all;
 use larkspur_proxy::EdgeSettings;
-use tokio::task::JoinHandle;
 
-use crate::rig::{FRESH, Got, Rig, tag};
-
-/// Gives every request the same reply until the readers are done.
-pub async fn answer_all(rig: &Rig, readers: Vec<JoinHandle<Got>>, status: u16, headers: &str) -> Vec<Got> {
-    let mut readers = try_join_all(readers);
-    loop {
-        tokio::select! {
-            got = &mut readers => return got.unwrap(),
-            asked = rig.asked() => asked.reply(status, headers, "for the leader").await,
-        }
-    }
-}
+use crate::rig::{FRESH, Got, Rig, answer_all, tag};
 
 #[tokio::test]
 async fn a_failure_neither_deletes_nor_replaces_nor_hides_a_copy() {

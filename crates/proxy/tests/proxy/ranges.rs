@@ -6,8 +6,7 @@ use larkspur_proxy::EdgeSettings;
 use tokio::io::AsyncReadExt;
 use tokio::time::sleep;
 
-use crate::outages::answer_all;
-use crate::rig::{FRESH, Rig, patient};
+use crate::rig::{FRESH, Rig, answer_all, patient};
 
 #[tokio::test]
 async fn a_range_request_does_not_use_up_a_link_that_works_once() {

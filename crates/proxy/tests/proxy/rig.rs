@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use http::{HeaderMap, Request, Response, Version};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -200,6 +201,21 @@ impl Rig {
 
     pub fn metric(&self, path: &str) -> u64 {
         self.proxy.status().pointer(&format!("/{path}")).unwrap().as_u64().unwrap()
+    }
+}
+
+pub async fn child_of(shield: SocketAddr, settings: EdgeSettings) -> Rig {
+    Rig::with(EdgeSettings { shields: vec![format!("http://{shield}").parse().unwrap()], ..settings }).await
+}
+
+/// Gives every request the same reply until the readers are done.
+pub async fn answer_all(rig: &Rig, readers: Vec<JoinHandle<Got>>, status: u16, headers: &str) -> Vec<Got> {
+    let mut readers = try_join_all(readers);
+    loop {
+        tokio::select! {
+            got = &mut readers => return got.unwrap(),
+            asked = rig.asked() => asked.reply(status, headers, "for the leader").await,
+        }
     }
 }
 

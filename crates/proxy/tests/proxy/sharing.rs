@@ -6,8 +6,7 @@ use larkspur_proxy::EdgeSettings;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::outages::answer_all;
-use crate::rig::{DATED, FRESH, Got, Rig, patient, tag, until};
+use crate::rig::{DATED, FRESH, Got, Rig, answer_all, patient, tag, until};
 
 #[tokio::test]
 async fn a_hang_up_on_one_reader_does_not_fail_those_who_joined_its_fetch() {

@@ -6,9 +6,7 @@ use larkspur_proxy::EdgeSettings;
 use larkspur_runtime::boot_time;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 
-use crate::child::child_of;
-use crate::outages::answer_all;
-use crate::rig::{FRESH, Rig, keys, tag};
+use crate::rig::{FRESH, Rig, answer_all, child_of, keys, tag};
 
 const ON_ERROR: &str = "Cache-Control: max-age=3600, stale-if-error=3600\nSurrogate-Key: t";
 

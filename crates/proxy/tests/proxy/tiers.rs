@@ -4,8 +4,7 @@ use futures_util::future::try_join_all;
 use larkspur_proxy::EdgeSettings;
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::child::child_of;
-use crate::rig::{FRESH, Rig, patient, publishers, tag};
+use crate::rig::{FRESH, Rig, child_of, patient, publishers, tag};
 
 /// Reads `/` at a child, from an origin whose page never changes.
 async fn read_through(shield: &Rig, child: &Rig, headers: &str) {

@@ -9,9 +9,7 @@ use larkspur_proxy::EdgeSettings;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use crate::child::child_of;
-use crate::outages::answer_all;
-use crate::rig::{Asked, FRESH, Got, Rig, patient, tag, until};
+use crate::rig::{Asked, FRESH, Got, Rig, answer_all, child_of, patient, tag, until};
 
 const WAYS_TO_ASK: [(&str, &str); 4] =
     [("GET", ""), ("GET", "If-None-Match: \"1\""), ("GET", "Range: bytes=1-"), ("HEAD", "")];
@@ -77,6 +75,31 @@ async fn readers_share_a_body_whose_trailers_were_harmless() {
         assert_eq!((got.status, got.body), (expected.0, expected.1.into()));
     }
     assert_eq!(rig.hit("/").await.body, "first");
+}
+
+#[tokio::test]
+async fn a_body_that_outgrows_the_cache_reaches_its_reader_and_those_who_waited_get_their_own() {
+    for ends_first in [false, true] {
+        let rig = Rig::with(EdgeSettings { memory_mib: 1, ..patient() }).await;
+        let (first, mut origin) = begin(&rig, &rig, FRESH).await;
+        let (first, others) = (tokio::spawn(Got::read(first)), vec![rig.get("/"), rig.get("/")]);
+        let_readers_come().await;
+        let chunks = Vec::from_iter((0..400).map(|number| format!("{number:>10000}")));
+        for chunk in &chunks {
+            origin.chunk(chunk).await;
+        }
+        if ends_first {
+            origin.chunk("").await;
+        }
+        for got in answer_all(&rig, others, 200, ANOTHER_VERSION).await {
+            assert_eq!((got.header("etag"), &got.body[..]), ("\"2\"", &b"for the leader"[..]));
+        }
+        if !ends_first {
+            origin.chunk("").await;
+        }
+        assert!(first.await.unwrap().body == chunks.concat());
+        assert_eq!(rig.read("", "/", 200, ANOTHER_VERSION).await.0.header("etag"), "\"2\"");
+    }
 }
 
 #[tokio::test]

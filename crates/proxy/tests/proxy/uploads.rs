@@ -163,10 +163,15 @@ async fn an_address_that_begins_many_downloads_is_refused_some_and_loses_none() 
 #[tokio::test]
 async fn downloads_that_wait_for_their_origin_give_way_to_none_that_pauses() {
     let (rig, mut prompt) = (Rig::with(EdgeSettings { max_fetches: 60, ..patient() }).await, Vec::new());
-    for page in 0..20 {
-        prompt.push(begin_download(&rig, 1, page).await);
+    let (paused, origin) = begin_download(&rig, 2, 0).await;
+    for page in 1..60 {
+        let download = begin_download(&rig, 1, page).await;
+        if download.0.status() == 503 {
+            break;
+        }
+        prompt.push(download);
     }
-    let (paused, origin) = begin_download(&rig, 2, 20).await;
+    assert_eq!((paused.status().as_u16(), prompt.len()), (200, 20));
     send_file(origin);
     tokio::time::sleep(Duration::from_secs(1)).await;
     for (reply, origin) in prompt {
@@ -183,6 +188,7 @@ async fn a_crowds_paused_downloads_leave_their_publisher_room_for_misses() {
     for page in 0..14 {
         begun.extend(Some(begin_download(&rig, 2 + page, page).await).filter(|it| it.0.status() != 503));
     }
+    assert_eq!(begun.len(), 11);
     let (_paused, mut origins): (Vec<_>, Vec<_>) = begun.into_iter().unzip();
     // This is more than a reader's window, and never the whole file.
     for origin in &mut origins {

@@ -18,6 +18,12 @@ fn story_without_sweeps(faults: &[&str]) -> Story {
     Story::with_intakes(&cities, "seconds = 100\nload = [{purges_per_s = 1}]", faults)
 }
 
+/// A sweep would excuse any dropped body, and so hide the excuse that a story is about.
+#[track_caller]
+fn assert_no_sweep(story: &Story) {
+    assert_eq!(story.plan.schedule.sweep_spans(story.node(FAR)).next(), None);
+}
+
 #[test]
 fn an_empty_record_passes_nothing() {
     let report = Story::new(&[]).report();
@@ -178,12 +184,12 @@ fn an_emptied_disk_counts_as_full_only_if_the_others_have_been_full_when_it_copi
     };
     let split = "fault='partition', sides=[['eu'], ['rest']], at_ms=40000, for_ms=10000";
     for (chicago, tokyo, violations) in [
-        (("disk_full", 44), ("wipe", 46), 0),
-        (("disk_full", 44), ("replace", 46), 0),
-        (("disk_full", 44), ("kill", 46), 1),
-        (("disk_full", 48), ("wipe", 46), 1),
-        (("disk_full", 44), ("wipe", 85), 1),
-        (("wipe", 44), ("wipe", 46), 1),
+        (("disk_full", 52), ("wipe", 62), 0),
+        (("disk_full", 52), ("replace", 62), 0),
+        (("disk_full", 52), ("kill", 62), 1),
+        (("disk_full", 72), ("wipe", 62), 1),
+        (("disk_full", 52), ("wipe", 85), 1),
+        (("wipe", 52), ("wipe", 62), 1),
     ] {
         let faults = [
             split,
@@ -194,8 +200,8 @@ fn an_emptied_disk_counts_as_full_only_if_the_others_have_been_full_when_it_copi
         let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
         let mut story = Story::with_intakes(&["washington", "chicago", "tokyo"], settings, &faults);
         story.fetch(FAR, BYSTANDER, 39.0);
-        // These faults may allow a sweep, which would excuse a whole fetch but not this.
-        story.read(FAR, BYSTANDER, 90.0, Revalidated, 90.0);
+        story.fetch(FAR, BYSTANDER, 90.0);
+        assert_no_sweep(&story);
         story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
         assert_eq!(story.verdict("no-over-purge").1, violations, "{chicago:?} {tokyo:?}");
     }
@@ -203,14 +209,18 @@ fn an_emptied_disk_counts_as_full_only_if_the_others_have_been_full_when_it_copi
 
 #[test]
 fn a_last_resort_needs_every_disk_full_while_the_server_is_behind() {
-    let full = |count, at_ms| {
-        format!("fault='disk_full', where='all', role='intake', count={count}, at_ms={at_ms}, for_ms=1000")
+    let cities = ["washington", "chicago", "tokyo"];
+    // The disks fill in turn, since all at once would allow a sweep.
+    let full = |count, from_ms: u32| {
+        let fill =
+            |(city, at_ms)| format!("fault='disk_full', where='{city}-intake', at_ms={at_ms}, for_ms=1000");
+        Vec::from_iter(cities.iter().zip((from_ms..).step_by(10_000)).take(count).map(fill))
     };
     let thin = |place, mbit_s, at_ms, for_ms| {
-        format!("fault='bandwidth', where='{place}', mbit_s={mbit_s}, at_ms={at_ms}, for_ms={for_ms}")
+        vec![format!("fault='bandwidth', where='{place}', mbit_s={mbit_s}, at_ms={at_ms}, for_ms={for_ms}")]
     };
     let split = "fault='partition', sides=[['eu'], ['rest']], at_ms=40000, for_ms=10000";
-    for (fault, fetched_s, expected) in [
+    for (faults, fetched_s, expected) in [
         (full(3, 45_000), 39.0, (0, 0)),
         (full(2, 45_000), 39.0, (1, 1)),
         (full(3, 1000), 39.0, (1, 1)),
@@ -222,12 +232,13 @@ fn a_last_resort_needs_every_disk_full_while_the_server_is_behind() {
         (thin("oc", 0.05, 51_000, 25_000), 39.0, (1, 1)),
     ] {
         let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
-        let mut story = Story::with_intakes(&["washington", "chicago", "tokyo"], settings, &[split, &fault]);
+        let faults = Vec::from_iter(faults.iter().map(String::as_str).chain([split]));
+        let mut story = Story::with_intakes(&cities, settings, &faults);
         story.fetch(FAR, BYSTANDER, fetched_s);
-        // These faults may allow a sweep, which would excuse a whole fetch but not this.
-        story.read(FAR, BYSTANDER, 90.0, Revalidated, 90.0);
+        story.fetch(FAR, BYSTANDER, 90.0);
+        assert_no_sweep(&story);
         story.record.nodes.push(NodeCost { node: story.node(FAR), last_resorts: 1, ..NodeCost::default() });
-        assert_eq!(story.verdict("no-over-purge"), expected, "{fault}, fetched at {fetched_s}");
+        assert_eq!(story.verdict("no-over-purge"), expected, "{faults:?}, fetched at {fetched_s}");
     }
 }
 
@@ -298,6 +309,37 @@ fn a_late_purge_may_drop_a_later_copy_only_if_its_own_intake_restarted_while_it_
         story.fetch(FAR, PAGE, fetched_s);
         story.fetch(FAR, PAGE, 85.0);
         assert_eq!(story.verdict("no-over-purge").1, violations, "{city}, {times}, fetched at {fetched_s}");
+    }
+}
+
+#[test]
+fn while_its_intake_is_down_it_may_only_if_every_other_has_restarted_since_and_only_until_it_is_applied() {
+    let crash = |city, at_s, for_s| {
+        format!("fault='crash', where='{city}-intake', at_ms={at_s}000, for_ms={for_s}000")
+    };
+    for (case, [own_s, chicago_s, tokyo_s], fetched_s, is_soft, violations) in [
+        ("all have stopped", [48, 25, 35], 40.0, false, 0),
+        ("its own intake still runs", [60, 25, 35], 40.0, false, 1),
+        ("another still runs", [48, 25, 96], 40.0, false, 1),
+        ("another restarted before the purge", [48, 12, 35], 40.0, false, 1),
+        ("the fetch follows the purge's arrival", [48, 25, 35], 53.0, false, 1),
+        ("the purge is soft", [48, 25, 35], 40.0, true, 1),
+    ] {
+        let (own, chicago, tokyo) =
+            (crash("washington", own_s, 30), crash("chicago", chicago_s, 1), crash("tokyo", tokyo_s, 1));
+        let settings = "seconds = 100\nload = [{purges_per_s = 1}]";
+        let mut story = Story::with_intakes(
+            &["washington", "chicago", "tokyo"],
+            settings,
+            &[SPLIT, &own, &chicago, &tokyo],
+        );
+        let request = story.purge(INTAKE, 20.0).request;
+        story.plan.readers.soft.extend(is_soft.then_some(request));
+        story.apply(FAR, 51.0);
+        story.fetch(FAR, PAGE, fetched_s);
+        story.fetch(FAR, PAGE, 55.0);
+        assert_no_sweep(&story);
+        assert_eq!(story.verdict("no-over-purge").1, violations, "{case}");
     }
 }
 

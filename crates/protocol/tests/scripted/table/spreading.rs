@@ -146,7 +146,7 @@ fn endless_changes_do_not_grow_the_store_or_the_history() {
         net.acknowledged_change(0, b"");
     }
     assert!(net[1].host.disk.table.len() < 2100, "{} records", net[1].host.disk.table.len());
-    assert!(net.status(1).state_bytes < 250_000, "{} bytes", net.status(1).state_bytes);
+    assert!(net.status(1).state_bytes < 210_000, "{} bytes", net.status(1).state_bytes);
 }
 
 #[test]
