@@ -26,6 +26,19 @@ Some tests say less now that a sweep drops bodies:
 - Two of the lab's stories of the last resort now judge a revalidation, which no last resort causes. They bound the same excuse, but should judge a fetch where no sweep is possible.
 - `any_majority_…_drops_no_copy_…` and `a_purge_that_only_the_missing_intake_holds_has_its_copy_checked_…` no longer do what their names say.
 
+## The remedies that were made
+
+All were made as listed, apart from these. The two misleading names remain.
+
+- **`copies_kept`** got another remedy. Releases whose wires differ cannot hear each other, so between the turns no edge is
+  confirmed, and a read then shows nothing. Now only a fetch that says `detail=purged` is excused, which a cache that lost its
+  files does not say. An edge that calls all its copies purged once would still pass. In upgrades from 23fc18e8, in both orders,
+  every sleeper was a hit, so only the checker's own test has used the excuse.
+- **Varnish's bound** is reached by VCL that adds to `beresp.reason`, which the module does not look for.
+- **The two stories of the last resort** have their disks' faults 10 s apart, so that each intake recovers before the next.
+  Both assert that no sweep is possible.
+- **`loses_clock`** got its story. `docs/guarantees.md` stated the case already, under "Copies fetched just after a purge".
+
 ## Rightly changed
 
 - **Sweeps drop bodies:** the tests of the gate, proxy, caches and checkers; three that now expect one last resort; those of orphans, which went with their code.

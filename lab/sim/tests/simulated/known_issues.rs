@@ -104,9 +104,8 @@ fn an_intake_that_reboots_among_peers_that_answer_in_two_seconds_has_no_copy_rev
 }
 
 /// The slow peer needs two syncs to answer, which is longer than the wait for one that is silent.
-#[test]
-fn an_intake_that_reboots_beside_a_slow_disk_makes_no_sweep() {
-    for seed in 0..8 {
+fn assert_no_sweep_beside_a_slow_disk(seeds: Range<u64>) {
+    for seed in seeds {
         let intakes = ["san-jose", "chicago", "london"].map(String::from).into();
         let run = Trial::lasting(14)
             .args(|args| {
@@ -115,8 +114,19 @@ fn an_intake_that_reboots_beside_a_slow_disk_makes_no_sweep() {
             .fault("slow_disk", 2.0..12.0, "where = 'chicago', role = 'intake', ms = 1900")
             .intakes("corrupt", 4.0..4.3, &["london"])
             .run();
-        assert_eq!(run.report.checks["no-over-purge"].violations, 0, "unpurged copies are dropped");
+        assert_eq!(run.report.checks["no-over-purge"].violations, 0, "seed {seed} drops unpurged copies");
     }
+}
+
+#[test]
+fn an_intake_that_reboots_beside_a_slow_disk_makes_no_sweep() {
+    assert_no_sweep_beside_a_slow_disk(0..8);
+}
+
+#[test]
+#[ignore = "slow"]
+fn an_intake_that_reboots_beside_a_slow_disk_makes_no_sweep_with_further_seeds() {
+    assert_no_sweep_beside_a_slow_disk(8..150);
 }
 
 /// A bare majority reboots and sweeps. No fetch can be dated after that on a clock that stands still.
