@@ -268,10 +268,10 @@ fn the_newest_segment_is_an_old_copy() {
 fn every_file_but_the_oldest_segment_is_missing() {
     lose_everywhere(Place::Newest, |victim| {
         let oldest = segments(&victim.folder).remove(0);
-        fs::remove_dir_all(victim.folder.join("table")).unwrap();
-        fs::remove_dir_all(victim.folder.join("history")).unwrap();
         let files = fs::read_dir(&victim.folder).unwrap().map(|entry| entry.unwrap().path());
-        files.filter(|path| *path != oldest).for_each(|path| fs::remove_file(path).unwrap());
+        for path in files.filter(|path| *path != oldest) {
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }.unwrap();
+        }
     });
 }
 

@@ -2,6 +2,7 @@
 //! never makes a purge `done`. A server that stays silent leaves the list for [`absent`], unless it holds receipts.
 
 mod absent;
+mod after_reboots;
 mod hearing;
 mod lag;
 

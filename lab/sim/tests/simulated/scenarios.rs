@@ -41,9 +41,7 @@ fn the_farthest_cities_keep_the_promise() {
 /// Montevideo has 5 ms to spare, so it must win its fastest routes however the others have settled.
 #[test]
 fn the_farthest_city_is_on_time_under_loss_in_every_seed() {
-    for seed in 3..15 {
-        lossy_in_all_cities(seed).passes(&["fast"]);
-    }
+    (3..15).into_par_iter().for_each(|seed| _ = lossy_in_all_cities(seed).passes(&["fast"]));
 }
 
 /// Without the direct push about a third of all seeds miss, most of them on a single server.
