@@ -129,7 +129,9 @@ def check_hours_of_silence(page: Page, cluster: Cluster) -> None:
     expect(total(page, "Serving from cache")).to_have_text("5 / 7")
     expect(finding(page, "good", ALL_WELL)).to_have_count(0)
     assert read(cluster, "sydney-0")[0] == 503
-    assert 'larkspur_city_missing_servers{city="sydney"} 1' in fetch(f"{cluster.admin(LONDON)}/metrics")[1]
+    status, metrics = fetch(f"{cluster.admin(LONDON)}/metrics")
+    missing = [line for line in metrics.splitlines() if line.startswith("larkspur_city_missing_servers")]
+    assert 'larkspur_city_missing_servers{city="sydney"} 1' in metrics, (status, missing or metrics)
     picture(page, "hours-later")
 
 

@@ -126,7 +126,11 @@ impl Net {
         let checked =
             self.promises.owed.iter().filter(|(edge, owed)| !owed.is_empty() && !self.excused.contains(edge));
         for (&edge, owed) in checked.filter(|&(&edge, _)| self.is_serving(edge)) {
-            for &Owed { ticket, .. } in owed.values().filter(|owed| owed.acknowledged.is_some()) {
+            // A request's purges lie side by side, so this checks each request once.
+            let mut last = None;
+            let is_news =
+                |owed: &&Owed| owed.acknowledged.is_some() && last.replace(owed.ticket) != Some(owed.ticket);
+            for &Owed { ticket, .. } in owed.values().filter(is_news) {
                 let (now, age) = (self.now, self.now - self.promises.outcomes[&ticket].0);
                 assert!(!self.is_done(ticket), "{now:?}: edge {edge} serves without a purge that is done");
                 assert!(

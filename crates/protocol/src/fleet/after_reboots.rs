@@ -1,0 +1,35 @@
+//! What an intake that may have lost its table must know of its servers: who has been heard, and who has a copy.
+
+use std::net::SocketAddr;
+
+use larkspur_base::timing::SERVER_FORGOTTEN_AFTER;
+use larkspur_credentials::EdgeId;
+use larkspur_types::Time;
+use larkspur_wire::HAS_COPIES;
+
+use super::{Fleet, KeptServer, KnownServer};
+
+impl KeptServer {
+    /// Its ID, unless it had stopped or long been silent when it was kept.
+    pub(crate) fn if_listed(&self) -> Option<EdgeId> {
+        let word = &self.last_word;
+        (!self.has_agent_stopped && word.silence <= SERVER_FORGOTTEN_AFTER).then_some(word.edge)
+    }
+}
+
+impl Fleet {
+    /// Those that have since said goodbye, or been revoked or given up, do not count.
+    pub fn count_unheard(&self, now: Time, servers: &[EdgeId]) -> usize {
+        servers.iter().filter_map(|&edge| self.last_process(edge)).filter(|it| !it.is_live(now)).count()
+    }
+
+    pub fn has_spread(&self, now: Time, version: u64) -> bool {
+        let live = || self.listed().filter(|(_, it)| it.is_live(now));
+        2 * live().filter(|(_, it)| it.progress.table >= version).count() >= live().count()
+    }
+
+    pub fn with_copies(&self, now: Time) -> impl Iterator<Item = SocketAddr> {
+        let has_copies = move |it: &&KnownServer| it.is_live(now) && it.about.health & HAS_COPIES != 0;
+        self.listed().map(|(_, server)| server).filter(has_copies).map(|server| server.about.address)
+    }
+}
