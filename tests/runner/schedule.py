@@ -16,7 +16,7 @@ TIMED_CORES = 4
 # A test that hangs fails after this, and ten times its usual CPU time, so that the run ends and names it.
 HUNG_AFTER_S = 900
 # A weight is a job's mean use of cores. The rest of the live jobs' cores is left for their bursts.
-LIVE_SHARE = 2 / 3
+LIVE_SHARE = 1 / 2
 # Even a job that mostly waits starts processes, and syncs files.
 LEAST_WEIGHT = {Kind.BATCH: 1, Kind.LIVE: 0.25, Kind.TIMED: 1}
 # Some batch jobs use every core that is free. To wait until that many are free would leave them idle.
@@ -94,7 +94,7 @@ class Queue:
     def execute(self, job: Job, cores: list[int], log: Path) -> None:
         start, status, cpu_s = self.now(), 1, 0.0
         command = ["taskset", "--cpu-list", ",".join(map(str, cores))]
-        command += ["nice"] if job.kind is Kind.BATCH else []
+        command += ["nice", "--adjustment=19"] if job.kind is Kind.BATCH else []
         if job.tests != ():
             limit_s = HUNG_AFTER_S + 10 * self.time_of(job).cpu_s
             command += ["timeout", "--foreground", "--verbose", "--kill-after=10", f"{limit_s:.0f}"]

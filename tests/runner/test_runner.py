@@ -41,9 +41,9 @@ class Limits(Case):
                 queue.running.clear()
         return rounds
 
-    def test_the_longest_start_first_and_leave_a_third_of_their_cores_free(self) -> None:
+    def test_the_longest_start_first_and_leave_half_of_their_cores_free(self) -> None:
         jobs = {Job(f"a/{wall_s}", ""): Time(wall_s, 2 * wall_s) for wall_s in (10, 30, 20)}
-        self.assertEqual(self.rounds(7, jobs), [["a/30", "a/20"], ["a/10"]])
+        self.assertEqual(self.rounds(9, jobs), [["a/30", "a/20"], ["a/10"]])
 
     def test_a_job_that_is_heavier_than_the_machine_runs_alone(self) -> None:
         jobs = {Job("a/heavy", ""): Time(20, 200), Job("a/light", ""): Time(10, 0)}

@@ -92,10 +92,25 @@ impl Site {
         self.cluster().intakes().map(|intake| self.path(intake, "data")).collect()
     }
 
-    fn restart(&self, city: &str) {
+    fn reboot(&self, city: &str) {
         self.0
             .fault(&json!({"fault": "kill", "where": city, "role": "intake", "for_ms": 1}).to_string())
             .unwrap();
+    }
+
+    fn restart(&self, city: &str) {
+        self.reboot(city);
+        self.await_intakes();
+    }
+
+    fn operate(&self, words: &[&str]) {
+        eventually("the operator's word is taken", || {
+            let mut command = std::process::Command::new(LARKSPUR);
+            command.args(words).arg("--dir").arg(self.0.dir()).output().unwrap().status.success()
+        });
+    }
+
+    fn await_intakes(&self) {
         eventually("every intake is ready", || {
             let is_ready = |node: &NodeEntry| {
                 let reply = client().get(format!("{}/readyz", node.admin)).send();
@@ -211,7 +226,17 @@ fn lose(intakes: &str, count: usize, place: Place, damage: fn(&Victim)) -> Site 
     let (id, victims) = site.sleep_through_a_purge(place);
     site.cluster().intakes().for_each(|intake| signal(intake, Signal::STOP));
     victims[..count].iter().for_each(damage);
-    site.restart("all");
+    let has_lost_tables = !victims[0].folder.join("table").exists();
+    site.reboot("all");
+    // Intakes that have only their first file wait for an operator, and so do their receipts.
+    if has_lost_tables {
+        site.operate(&["publisher", "approve", "--no-wait"]);
+    }
+    site.await_intakes();
+    if has_lost_tables {
+        signal(&site.edge(), Signal::CONT);
+        site.operate(&["node", "give-up", "--unlisted"]);
+    }
     site.wake_and_check(&id);
     site.cluster().intakes().take(count).for_each(|intake| site.assert_damage_is_reported(intake));
     site

@@ -321,7 +321,7 @@ impl Fleet {
 
     fn recall_one(&mut self, now: Time, word: SilentServer) {
         if !self.homes.contains_key(&word.edge) {
-            self.insert(now, word.edge, KnownServer::recalled(now, word));
+            self.insert_silent(now, word.edge, KnownServer::recalled(now, word));
         }
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use larkspur_base::timing::SERVER_SILENT_AFTER;
+use larkspur_base::timing::{CITY_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
 use larkspur_credentials::EdgeId;
 use larkspur_types::Time;
 use larkspur_types::position::Position;
@@ -138,8 +138,18 @@ impl Fleet {
         self.has_settled = true;
         for edge in Vec::from_iter(self.absent_for(|why| why == Absence::Remembered).map(|it| *it.0)) {
             if let Some(server) = self.take(edge).filter(|_| !have_left) {
-                self.insert(now, edge, server);
+                self.insert_silent(now, edge, server);
             }
+        }
+    }
+
+    /// One that has long been silent stays off the list, or it would stop counting as missing until it left again.
+    pub(super) fn insert_silent(&mut self, now: Time, edge: EdgeId, server: KnownServer) {
+        if server.silence(now) > CITY_FORGOTTEN_AFTER && !server.holds_receipts {
+            self.changes += 1;
+            self.absent.insert(edge, (Absence::LongSilent, server));
+        } else {
+            self.insert(now, edge, server);
         }
     }
 }
