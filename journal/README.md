@@ -241,6 +241,7 @@ An entry's decision still stands unless the last column says otherwise.
 | Entry | Decision | Replaced |
 |---|---|---|
 | [proof-after-0.5.0](proof-after-0.5.0.md) | Run the scripts, a record, upgrades and chaos on the fixes. | |
+| [proof-of-the-fixes-for-0.6.0](proof-of-the-fixes-for-0.6.0.md) | Run chaos, the scripts, a record and the suite on the fixes of wrong answers. | |
 | [proof-of-0.5.0](proof-of-0.5.0.md) | Freeze the product, and then measure it on one machine and on 200. | |
 | [figures-before-0.5.0](figures-before-0.5.0.md) | The figures of 0.3.0, 0.4.0 and the builds that followed. | Mostly, by [performance.md](../docs/performance.md). |
 | [baseline](baseline.md) | Take c3445d8, the first working version, as the baseline. | |
