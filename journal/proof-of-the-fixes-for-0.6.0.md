@@ -40,6 +40,7 @@ and each caught a doctored record. It does not judge `fast`, `in-force`, `receip
 |---|---|---|---|
 | dafa7314 | 1,533 s | 14 of 3,399 | Two builds |
 | 9e75fc46 | 1,458 s | 3 of 3,417 | Half of the seeds above, and the scripts |
+| fd7baff5, with the former build in place | 998 s | 0 of 3,417 | Two lanes and the record, during the build |
 
 The first took 553 core-minutes, so 15 minutes needs a quarter less work, and no better queue can give that. The largest parts are the simulator's tests (136), the caches (94), the build (91) and the installs (59).
 
