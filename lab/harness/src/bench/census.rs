@@ -165,8 +165,8 @@ impl Watcher {
             peak_resident_bytes: status.resident_bytes,
             peak_state_bytes: node.state_bytes as u64,
         };
-        for name in status.work.keys() {
-            *work.entry(name.clone()).or_default() += used.total(name);
+        for (name, growth) in used.totals.iter().filter(|&(_, &growth)| growth > 0) {
+            *work.entry(name.clone()).or_default() += growth;
         }
         used.peak_protocol_cpu = used.total("protocol_cpu_ns") as f64 / 1e9 / used.node_seconds;
         self.cost.last_resorts += used.total("last_resorts");

@@ -23,6 +23,7 @@ const MIB: f64 = (1 << 20) as f64;
 pub struct Findings {
     pub machines: Vec<MachineLoad>,
     pub starved_nodes: BTreeSet<usize>,
+    pub machine_of: BTreeMap<usize, usize>,
     pub roles: Roles,
     pub role_seconds: RoleSeconds,
     pub readings: Readings,
@@ -40,6 +41,7 @@ impl Findings {
     pub fn merge(&mut self, other: Self) {
         self.machines.extend(other.machines);
         self.starved_nodes.extend(other.starved_nodes);
+        self.machine_of.extend(other.machine_of);
         self.roles.merge(other.roles);
         self.role_seconds.merge(other.role_seconds);
         self.readings.merge(&other.readings);
@@ -91,6 +93,7 @@ impl Findings {
             notes,
             warnings,
             starved_nodes: self.starved_nodes,
+            machine_of: self.machine_of,
             extra: extra.into_iter().map(|(name, value)| (name.to_owned(), value)).collect(),
         }
     }

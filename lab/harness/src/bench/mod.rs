@@ -319,6 +319,7 @@ async fn perform(
     retime(&mut record, stage.hindsight());
     let findings = Findings {
         starved_nodes: fleet.blueprint.local.iter().copied().filter(|_| machine.was_starved()).collect(),
+        machine_of: fleet.blueprint.local.iter().map(|&node| (node, machine.part)).collect(),
         machines: vec![machine],
         roles: census.roles,
         role_seconds: RoleSeconds::of(node_seconds.values()),

@@ -42,6 +42,9 @@ pub struct Harness {
     /// The nodes on real machines that were short of CPU.
     #[serde(skip)]
     pub starved_nodes: BTreeSet<usize>,
+    /// The part of each node, on real machines.
+    #[serde(skip)]
+    pub machine_of: BTreeMap<usize, usize>,
     /// Further fields for the top level of the JSON.
     #[serde(flatten)]
     pub extra: Map<String, Value>,
@@ -69,6 +72,8 @@ pub struct Report {
     pub missing_on_starved_machines: usize,
     /// How many miss it in each city where any does.
     pub missing_by_city: BTreeMap<String, usize>,
+    /// The same for each real machine, by its part.
+    pub missing_by_machine: BTreeMap<usize, usize>,
     /// And how many were slowest after each kind of fault began or ended.
     pub missing_by_lead: BTreeMap<String, usize>,
     /// Over all servers, and at the one with the most.
@@ -136,7 +141,9 @@ impl Report {
         let missing_on_starved_machines =
             missing.clone().filter(|it| harness.starved_nodes.contains(it)).count();
         let (mut missing_by_city, mut missing_by_lead) = (BTreeMap::new(), BTreeMap::new());
+        let mut missing_by_machine = BTreeMap::new();
         for node in missing {
+            harness.machine_of.get(&node).inspect(|&&part| *missing_by_machine.entry(part).or_default() += 1);
             let city = &plan.world.cities()[plan.world.nodes()[node].city];
             *missing_by_city.entry(city.id.clone()).or_default() += 1;
             *missing_by_lead.entry(lead_to_miss(plan, &record.tally.servers[&node])).or_default() += 1;
@@ -158,6 +165,7 @@ impl Report {
             servers_missing_promise: checks["fast"].violations,
             missing_on_starved_machines,
             missing_by_city,
+            missing_by_machine,
             missing_by_lead,
             role_changes: edges.clone().map(|cost| cost.role_changes).sum(),
             most_role_changes: edges.clone().map(|cost| cost.role_changes).max().unwrap_or(0),
