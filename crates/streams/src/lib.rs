@@ -135,6 +135,11 @@ impl Streams {
         self.streams[usize::from(stream)].signatures.insert(tip, signature);
     }
 
+    /// For a signature that this intake has made, so that it signs no frame twice.
+    pub fn keep_own_signature(&mut self, stream: u8, tip: Tip, signature: Signature) {
+        self.streams[usize::from(stream)].signatures.insert_lasting(tip, signature);
+    }
+
     /// Puts a frame in quarantine, unless another is known to belong in its place.
     pub fn suspect(&mut self, now: Time, tip: Tip, suspect: Suspect) {
         let proof = &mut self.streams[usize::from(suspect.frame.stream)].proof;

@@ -1,6 +1,6 @@
-//! The signatures that an edge keeps of one stream, so that its peers can apply what it gives them.
+//! The signatures that a node keeps of one stream, so that its peers can apply what it gives them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Tip;
@@ -13,35 +13,41 @@ const RECENT_AT_A_FEEDER: usize = 2048;
 
 type SignedTip = (Tip, Signature);
 
-/// Both lists are in order.
 #[derive(Default)]
 pub struct Signatures {
+    /// In order.
     recent: VecDeque<SignedTip>,
-    /// These stay for as long as their frames, since each serves a whole chunk.
-    chunk_ends: VecDeque<SignedTip>,
+    /// These stay for as long as their frames: each that serves a whole chunk, and each that this intake has made.
+    lasting: BTreeMap<Tip, Signature>,
     pub(super) serves_other_cities: bool,
 }
 
 impl Signatures {
     pub fn get(&self, tip: Tip) -> Option<Signature> {
-        let list = if tip.ends_chunk() { &self.chunk_ends } else { &self.recent };
-        list.binary_search_by_key(&tip, |&(tip, _)| tip).ok().map(|index| list[index].1)
+        let index = self.recent.binary_search_by_key(&tip, |&(tip, _)| tip).ok();
+        index.map(|index| self.recent[index].1).or_else(|| self.lasting.get(&tip).copied())
     }
 
     pub(super) fn insert(&mut self, tip: Tip, signature: Signature) {
+        if tip.ends_chunk() {
+            return self.insert_lasting(tip, signature);
+        }
         let most = if self.serves_other_cities { RECENT_AT_A_FEEDER } else { RECENT };
         self.recent.drain(..self.recent.len().saturating_sub(most - 1));
-        let list = if tip.ends_chunk() { &mut self.chunk_ends } else { &mut self.recent };
-        if let Err(index) = list.binary_search_by_key(&tip, |&(tip, _)| tip) {
-            list.insert(index, (tip, signature));
+        if let Err(index) = self.recent.binary_search_by_key(&tip, |&(tip, _)| tip) {
+            self.recent.insert(index, (tip, signature));
         }
     }
 
+    pub(super) fn insert_lasting(&mut self, tip: Tip, signature: Signature) {
+        self.lasting.insert(tip, signature);
+    }
+
     pub(super) fn forget_before(&mut self, oldest: Position) {
-        while self.chunk_ends.pop_front_if(|(tip, _)| tip.position < oldest).is_some() {}
+        self.lasting = self.lasting.split_off(Tip::all_at(oldest).start());
     }
 
     pub(super) fn bytes(&self) -> usize {
-        (self.recent.len() + self.chunk_ends.len()) * size_of::<SignedTip>()
+        (self.recent.len() + self.lasting.len()) * size_of::<SignedTip>()
     }
 }

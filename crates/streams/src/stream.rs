@@ -48,7 +48,7 @@ pub struct Stream {
     pub held: SpanSet,
     pub proof: Proof,
     pub history: FrameHistory,
-    /// An intake keeps none, since it can sign any frame again.
+    /// An intake keeps only those that it has made, since it checks no others.
     pub signatures: Signatures,
     pub clock: StreamClock,
     lineage: ForkCheck,

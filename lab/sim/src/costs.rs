@@ -38,13 +38,6 @@ impl Costs {
         let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
         read().with_context(|| format!("cannot read the costs in {}", path.display()))
     }
-
-    /// The prices on processors that are so many times as fast.
-    pub fn faster_by(self, factor: f64) -> Self {
-        let [server, intake, bulk] =
-            [self.server, self.intake, self.bulk].map(|prices| Prices(prices.0.map(|ns| ns / factor)));
-        Self { server, intake, bulk }
-    }
 }
 
 impl Default for Costs {

@@ -240,7 +240,7 @@ impl Multicast {
         now: Time,
         asker: SocketAddr,
         pull: &Pull,
-        streams: &Streams,
+        streams: &mut Streams,
         cx: &mut Context,
         network: &mut impl Network,
     ) {

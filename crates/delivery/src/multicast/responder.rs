@@ -35,23 +35,29 @@ impl Responder {
         now: Time,
         (asker, is_far): (SocketAddr, bool),
         pull: &Pull,
-        streams: &Streams,
+        streams: &mut Streams,
         cx: &mut Context,
         network: &mut impl Network,
     ) {
         let (to, (signer, outbox)) = ([asker], cx.signer_and_outbox());
         let (mut packer, mut is_over_budget) = (outbox.pack(&to, &Body::Repair, network), false);
+        let mut made = Vec::new();
         for frame in pull.wanted.iter().flat_map(|&(stream, span)| streams.get(stream).repairs(span).rev()) {
             is_over_budget = !self.budget.is_ready(now) || is_far && !self.far_budget.is_ready(now);
             if is_over_budget {
                 break;
             }
             let kept = &streams.get(frame.stream).signatures;
-            let bytes = packer.add(frame, |tip| kept.get(tip).or_else(|| signer.sign(frame.stream, tip)));
+            let mut sign =
+                |tip| signer.sign(frame.stream, tip).inspect(|&it| made.push((frame.stream, tip, it)));
+            let bytes = packer.add(frame, |tip| kept.get(tip).or_else(|| sign(tip)));
             self.budget.spend(now, bytes);
             self.far_budget.spend(now, usize::from(is_far) * bytes);
         }
         let bytes = packer.finish();
+        cx.counters.signatures_made += made.len() as u64;
+        made.into_iter()
+            .for_each(|(stream, tip, signature)| streams.keep_own_signature(stream, tip, signature));
         cx.counters.repair_requests_dropped += u64::from(is_over_budget);
         self.bytes_sent += bytes;
         cx.counters.repair_bytes_sent += bytes as u64;

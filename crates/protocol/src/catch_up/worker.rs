@@ -92,11 +92,13 @@ fn authenticate(
 ) -> Option<CheckedChunk> {
     let frames = Vec::from_iter(chunk::frames(&chunk));
     if let Some(keys) = signer.credentials.intake() {
-        let evidence = frames.iter().map(|frame| Evidence { tip: frame.tip(), is_true: true }).collect();
-        return chunk::is_authentic(&chunk, keys.shared()).then_some(CheckedChunk {
+        let evidence =
+            Vec::from_iter(frames.iter().map(|frame| Evidence { tip: frame.tip(), is_true: true }));
+        // The intake pushes on those frames that are still fresh, and the last one's signature covers them all.
+        return chunk::is_authentic(&chunk, keys.shared()).then(|| CheckedChunk {
+            signature: evidence.last().and_then(|last| signer.sign(chunk.stream, last.tip)),
             chunk,
             evidence,
-            signature: None,
         });
     }
     let mut last_signature = None;

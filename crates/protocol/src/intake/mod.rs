@@ -35,7 +35,6 @@ use larkspur_delivery::{DueAsk, Overlay, PushCapacity, Role, courier, forward, s
 use larkspur_frame::Frame;
 use larkspur_lease::{Aliases, EarlyClaims, Granter, OriginLeases, Receipts, Succession, Unguarded};
 use larkspur_replication::{PurgeId, Read, Recovery, Refusal, Replication, Stored, VoteRecord};
-use larkspur_streams::Via;
 use larkspur_table::{StoredTable, TableContent, TableRefusal};
 use larkspur_transport::Received;
 use larkspur_types::position::Positions;
@@ -295,7 +294,7 @@ impl Intake {
     /// The intake's own frames are pushed and saved like any others.
     fn publish_sealed(&mut self, now: Time) {
         for frame in self.replication.take_sealed() {
-            self.node.accept(now, frame.borrowed(), Via::Push);
+            self.node.publish(now, frame.borrowed());
         }
     }
 

@@ -41,7 +41,7 @@ impl Node {
                 self.receive(now, from, |receiver, door| receiver.link_up(door));
             }
             Body::Pull(pull) => {
-                self.multicast.handle_pull(now, from, &pull, &self.streams, &mut self.cx, network)
+                self.multicast.handle_pull(now, from, &pull, &mut self.streams, &mut self.cx, network)
             }
             _ => {}
         }
@@ -81,9 +81,13 @@ impl Node {
         rivals.find_map(|(kept, link)| (kept.borrowed() == frame).then_some(link))
     }
 
-    /// Takes a frame that an intake is known to have made.
-    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via) {
-        self.admit(now, None, (frame, frame.tip()), None, via);
+    /// Signs a frame that this intake has sealed, and takes it.
+    pub fn publish(&mut self, now: Time, frame: FrameRef<'_>) {
+        let tip = frame.tip();
+        let signature = self.cx.signer().sign(frame.stream, tip).expect("an intake has the intakes' keys");
+        self.cx.counters.signatures_made += 1;
+        self.streams.keep_own_signature(frame.stream, tip, signature);
+        self.admit(now, None, (frame, tip), Some(signature), Via::Push);
     }
 
     /// Takes a frame that anyone may have made, and returns its link.
@@ -184,11 +188,7 @@ impl Node {
         if let Some(meter) = &mut self.meter {
             meter.count(now, &arrival, &self.streams);
         }
-        // An intake goes by the tag, and passes on whatever signature came. It signs its own frames and those of chunks.
-        let needs_signature = from.is_none() && arrival.is_fresh && self.cx.intake_keys().is_some();
-        self.cx.counters.signatures_made += u64::from(needs_signature);
-        let signature =
-            signature.or_else(|| needs_signature.then(|| self.cx.signer().sign(frame.stream, tip))?);
+        // An intake goes by the tag, and passes on whatever signature came.
         self.multicast.pass_on(now, &arrival, tip.link, signature, from);
         self.arrivals.push(arrival);
     }

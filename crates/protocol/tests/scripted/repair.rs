@@ -114,3 +114,21 @@ fn with_the_push_off_gossip_delivers_everything() {
         assert_eq!(net.status(edge).counters.frames_pushed, 0);
     }
 }
+
+#[test]
+fn an_intake_signs_no_frame_again_however_often_it_is_pulled() {
+    let (mut net, [north, _]) = far_pair();
+    net.drop_if(|packet| packet.kind() == kind::PUSH);
+    let sent = net.record(|net| _ = net.run_with_purges(ms(500), 0, ms(2)));
+    let pulls =
+        Vec::from_iter(sent.iter().filter(|it| (it.from, it.to, it.kind()) == (north, 0, kind::PULL)));
+    net.run(secs(1));
+    let mut pull_again = || {
+        pulls.iter().for_each(|pull| net.inject(0, &pull.bytes));
+        net.run(ms(100));
+        net.status(0).counters
+    };
+    let [first, second] = [pull_again(), pull_again()];
+    assert!(second.repair_bytes_sent > first.repair_bytes_sent);
+    assert_eq!(second.signatures_made, first.signatures_made);
+}

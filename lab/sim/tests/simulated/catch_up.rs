@@ -1,8 +1,5 @@
 //! Europe misses more than the history holds, and then catches up at 10% loss.
 
-use larkspur_sim::Costs;
-
-use crate::known_issues::UNTIL_ONE_MISSES;
 use crate::trial::Trial;
 
 /// The heal is at 70 s. Europe's links are slow enough for the catch-up to take some seconds.
@@ -113,29 +110,18 @@ fn servers_catch_up_promptly_after_their_links_lost_nearly_everything() {
 
 /// How many purges are not acknowledged within a second, after 17 s in which hardly a frame was saved.
 pub fn late_after_heavy_loss(seed: u64) -> u64 {
-    late_at(Costs::default(), seed)
-}
-
-fn late_at(costs: Costs, seed: u64) -> u64 {
     let trial = Trial::lasting(22).args(|it| (it.servers, it.settle, it.seed) = (Some(6), Some(0.0), seed));
     let trial = trial.and_load("purges_per_s = 3000, batch = 3");
-    let run = trial.fault("loss", 1.0..18.0, "where = 'all', percent = 90, burst_ms = 200").run_at(costs);
+    let run = trial.fault("loss", 1.0..18.0, "where = 'all', percent = 90, burst_ms = 200").run();
     assert!(run.report.is_safe(), "{}", run.report);
     run.report.checks["accepts"].violations
 }
 
 #[test]
-fn intakes_on_fast_processors_copy_unsaved_frames_at_once_so_that_few_purges_are_late() {
-    let late = late_at(Costs::default().faster_by(2.0), 0);
-    assert!(late < 1000, "{late}");
-}
-
-/// Most of the difference is the signing of chunks.
-#[test]
-#[should_panic(expected = "many purges are late")]
-fn known_issue_many_purges_are_late_after_heavy_loss_on_usual_processors() {
-    for seed in UNTIL_ONE_MISSES {
-        assert!(late_after_heavy_loss(seed) < 1000, "many purges are late");
+fn intakes_copy_unsaved_frames_at_once_so_that_few_purges_are_late() {
+    for seed in 0..4 {
+        let late = late_after_heavy_loss(seed);
+        assert!(late < 1000, "{late} purges are late with seed {seed}");
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use larkspur_protocol::IntakeState;
 use larkspur_scenario::{Args, Micros, Plan, Report, SAFETY_CHECKS, Scenario, Served};
-use larkspur_sim::{Bug, Costs, Options, Outcome};
+use larkspur_sim::{Bug, Options, Outcome};
 
 /// On the built-in world, whose intakes are in Washington, San Jose, Chicago, Frankfurt, London, Tokyo
 /// and Osaka.
@@ -108,10 +108,6 @@ impl Trial {
     }
 
     pub fn run(self) -> Run {
-        self.run_at(Costs::default())
-    }
-
-    pub fn run_at(self, costs: Costs) -> Run {
         let [faults, changes] = [&self.faults, &self.changes].map(|items| items.join(",\n"));
         let text = format!(
             "{}\nload = [{{{}}}]\nfault = [{faults}]\nchange = [{changes}]",
@@ -120,7 +116,7 @@ impl Trial {
         // A failed test shows this, which `larkspur sim` takes as a scenario file.
         println!("servers = {}\n{text}\n", self.args.servers.unwrap_or_default());
         let plan = Plan::of_scenario(Scenario::parse("trial", &text).unwrap(), &self.args).unwrap();
-        Run::with(plan, &Options { threads: Some(1), bug: self.bug, costs, ..Options::default() })
+        Run::with(plan, &Options { threads: Some(1), bug: self.bug, ..Options::default() })
     }
 }
 
