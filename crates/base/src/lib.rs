@@ -7,6 +7,7 @@ mod config;
 mod counters;
 mod datagram;
 mod event;
+mod input;
 mod network_id;
 mod roster;
 pub mod timing;
@@ -19,5 +20,6 @@ pub use datagram::{
     BULK_MARKS, MAX_DATAGRAM_BYTES, MAX_WHOLE_BYTES, Network, PATIENT_MARK, TAG_BYTES, is_bulk, is_patient,
 };
 pub use event::{Event, EventCursor, Events, HeadCause, IntakeState, RouteCause, Skip};
+pub use input::InputCursor;
 pub use network_id::{InNetwork, NetworkId};
 pub use roster::{Member, Roster, RosterChange, RosterProof, RosterRefusal, SignedRoster, Standing, Voters};

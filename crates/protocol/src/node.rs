@@ -328,6 +328,8 @@ impl Node {
         repair_source: impl Fn(PullReason, u8) -> Option<PullSource>,
         network: &mut impl Network,
     ) -> Time {
+        self.cx.input.end_turn(now);
+        self.catch_up.notice_lag(self.cx.input.lag());
         self.multicast.leave_backlog(self.catch_up.is_reading());
         let pushed_bytes = self.multicast.send(now, repair_source, &self.streams, &mut self.cx, network);
         // Long after the last lease, to be done soon matters more than a short queue.

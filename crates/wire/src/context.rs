@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use larkspur_base::{Config, Counters, Events, Roster, Tuning};
+use larkspur_base::{Config, Counters, Events, InputCursor, Roster, Tuning};
 use larkspur_credentials::{EdgeId, EdgeKeys, IntakeKeys, MacKey};
 use larkspur_frame::signature::Signer;
 use larkspur_types::Time;
@@ -18,6 +18,7 @@ pub struct Context {
     pub outbox: Outbox,
     pub counters: Counters,
     pub events: Events,
+    pub input: InputCursor,
 }
 
 impl Context {
@@ -27,6 +28,7 @@ impl Context {
             outbox: Outbox::new(config.address).proving_with(config.credentials.intake().cloned()),
             counters: Counters::default(),
             events: Events::new(config.incarnation),
+            input: InputCursor::default(),
             revoked: BTreeSet::new(),
             config,
         }

@@ -23,6 +23,8 @@ pub(crate) struct CatchUpBacklog {
     catching_up_since: Option<Time>,
     /// A chunk would then take the room of many pulls, so those are given longer.
     pub(super) has_thin_link: bool,
+    /// What the node lacks may then lie in its socket, so no catch-up begins.
+    pub(super) has_unread_input: bool,
     is_long: bool,
     keeps_up: bool,
 }
@@ -103,6 +105,9 @@ impl CatchUpBacklog {
             (self.unreached, self.catching_up_since, self.is_long) = (None, None, false);
             return;
         };
+        if self.has_unread_input && self.catching_up_since.is_none() {
+            return;
+        }
         let mut lacking = [0; MAX_INTAKES];
         self.is_long = gaps(streams, goal).any(|(stream, gap)| {
             lacking[usize::from(stream)] += gap.len();

@@ -14,8 +14,9 @@ mod unsigned;
 mod worker;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use larkspur_base::timing::ACCOUNT_INTERVAL;
+use larkspur_base::timing::{ACCOUNT_INTERVAL, FROZEN_AFTER};
 use larkspur_base::{Config, Event, Events};
 pub(crate) use larkspur_catch_up::Surroundings;
 use larkspur_catch_up::{CHUNKS_KEPT_FOR, ChunkName, NodeView, StreamView, VIEW_INTERVAL};
@@ -159,6 +160,11 @@ impl CatchUp {
         self.pushed_bytes += bytes;
         self.spare_bytes_per_s = spare_bytes_per_s;
         self.backlog.has_thin_link = spare_bytes_per_s.is_some();
+    }
+
+    /// The node has yet to read what came in the last `lag`.
+    pub fn notice_lag(&mut self, lag: Duration) {
+        self.backlog.has_unread_input = lag > FROZEN_AFTER;
     }
 
     /// Frames up to here may take effect before the stream shows them as held.

@@ -104,6 +104,7 @@ impl Edge {
     /// Takes an authenticated message. `now` is read after it was received. It reached the machine at about `came`,
     /// which serves only to measure links.
     pub fn handle_message(&mut self, now: Time, came: Time, message: &[u8], host: &mut impl EdgeHost) {
+        self.node.cx.input.hear(came, message);
         let decoded = self.node.decode(now, message, host);
         if self.follow_roster(now) {
             self.node.spread_roster([].into_iter(), host);

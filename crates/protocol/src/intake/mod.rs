@@ -168,6 +168,7 @@ impl Intake {
         if self.replication.has_failed() {
             return self.hear_roster_alone(now, message, host);
         }
+        self.node.cx.input.hear(came, message);
         let decoded = self.node.decode(now, message, host);
         self.follow_roster(now, host);
         let message = decoded.and_then(|decoded| match decoded {
