@@ -1,10 +1,12 @@
 //! What an intake has heard from each server. It gives receipts their counts and the status page its rows, and
 //! never makes a purge `done`. A server that stays silent leaves the list for [`absent`], unless it holds receipts.
+//! An autoscaled one stays until its leases have run out, and is then among the [`retirements`].
 
 mod absent;
 mod after_reboots;
 mod hearing;
 mod lag;
+mod retirements;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -18,15 +20,15 @@ use larkspur_credentials::EdgeId;
 use larkspur_lease::Receipts;
 use larkspur_replication::PurgeId;
 use larkspur_types::position::{Position, Progress};
-use larkspur_types::{Drains, STALENESS_BOUND, Time, lease_wait};
-use larkspur_wire::{
-    ANY_TABLE, About, Departure, HolderId, Nonce, OriginHolder, PURGES_LATE, Sighting, Symptom,
-};
+use larkspur_types::{Drains, STALENESS_BOUND, Time, autoscaler_of, lease_wait};
+use larkspur_wire::{ANY_TABLE, About, HolderId, Nonce, OriginHolder, PURGES_LATE, Sighting, Symptom};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use self::hearing::Hearing;
 use self::lag::Lag;
+pub use self::retirements::KeptRetirements;
+use self::retirements::Retirements;
 use crate::status::{CityStatus, Receipt, ServerState, ServerStatus};
 
 struct KnownServer {
@@ -37,6 +39,8 @@ struct KnownServer {
     heard: Time,
     /// How much earlier than `heard` that really was, if it was before this machine booted.
     heard_earlier: Duration,
+    /// This process heard it, and did not just take its last word from a file or another intake.
+    is_first_hand: bool,
     lag: Option<Lag>,
     progress: Progress,
     about: About,
@@ -54,6 +58,7 @@ impl KnownServer {
             described: nonce.sent,
             heard: now - silence,
             heard_earlier: silence.saturating_sub(now - Time::ZERO),
+            is_first_hand: false,
             lag: None,
             progress,
             name: about.true_name(edge).map(String::from),
@@ -78,6 +83,10 @@ impl KnownServer {
 
     fn name(&self) -> String {
         self.name.clone().unwrap_or_else(|| self.about.address.to_string())
+    }
+
+    fn is_autoscaled(&self) -> bool {
+        self.name.as_deref().and_then(autoscaler_of).is_some()
     }
 
     /// Whether what its gate has applied is what its readers get.
@@ -174,6 +183,8 @@ pub(crate) struct Fleet {
     homes: FxHashMap<EdgeId, String>,
     /// None of them has a home.
     absent: FxHashMap<EdgeId, (Absence, KnownServer)>,
+    /// None of them has a home or is absent.
+    pub retirements: Retirements,
     /// None of them is merely remembered.
     has_settled: bool,
     /// It rises when a process comes, goes or falls silent.
@@ -224,6 +235,7 @@ impl Fleet {
                 described: nonce.sent,
                 heard,
                 heard_earlier: Duration::ZERO,
+                is_first_hand: true,
                 lag,
                 progress,
                 about,
@@ -241,7 +253,7 @@ impl Fleet {
         if nonce.sent > server.nonce.sent {
             let by_own_clock = server.heard + (nonce.sent - server.nonce.sent);
             (server.heard, server.lag) = lag::date(self.hearing.date(now), by_own_clock, server.lag);
-            (server.nonce, server.heard_earlier) = (nonce, Duration::ZERO);
+            (server.nonce, server.heard_earlier, server.is_first_hand) = (nonce, Duration::ZERO, true);
             server.progress.raise_to(progress);
             city.heard = city.heard.max(server.heard);
         }
@@ -275,18 +287,16 @@ impl Fleet {
         self.unexplained(now).map(|(&edge, it)| (edge, it.nonce.incarnation))
     }
 
-    pub fn has_stopped(&self, (edge, incarnation): HolderId) -> bool {
-        self.stopped.get(&edge).is_some_and(|it| it.0 == incarnation)
+    /// The last of its processes that has lately said goodbye.
+    pub fn last_stopped(&self, edge: EdgeId) -> Option<u64> {
+        self.stopped.get(&edge).map(|it| it.0)
     }
 
-    /// That process has gone. A cache that skips the gate does not go with it.
-    pub fn forget(&mut self, (edge, incarnation): HolderId, departure: Departure) {
+    /// That process has said goodbye. A cache that skips the gate does not go with it.
+    pub fn forget(&mut self, (edge, incarnation): HolderId) {
         if self.last_process(edge).is_some_and(|it| it.nonce.incarnation == incarnation && !it.holds_receipts)
         {
-            match departure {
-                Departure::GivenUp => self.remove(edge),
-                Departure::Ended | Departure::Stopped => self.see_off(edge),
-            }
+            self.see_off(edge);
         }
     }
 
@@ -301,22 +311,13 @@ impl Fleet {
     }
 
     /// The silence keeps its length, so that every intake forgets the server at the same time.
-    pub fn recall(
-        &mut self,
-        now: Time,
-        silent: SilentServers,
-        is_revoked: impl Fn(&EdgeId) -> bool,
-        is_given_up: impl Fn(HolderId) -> bool,
-    ) {
+    pub fn recall(&mut self, now: Time, mut silent: SilentServers, is_revoked: impl Fn(&EdgeId) -> bool) {
         self.others_known = silent.known;
-        for server in silent.servers.into_iter().filter(|server| !is_revoked(&server.edge)) {
-            self.recall_one(now, server);
+        for words in [&mut silent.servers, &mut silent.stopped_agents] {
+            words.retain(|word| !is_revoked(&word.edge) && !self.retirements.contains(word.edge));
         }
-        for agent in silent.stopped_agents {
-            if !is_revoked(&agent.edge) && !is_given_up((agent.edge, agent.nonce.incarnation)) {
-                self.recall_stopped_agent(now, agent);
-            }
-        }
+        silent.servers.into_iter().for_each(|server| self.recall_one(now, server));
+        silent.stopped_agents.into_iter().for_each(|agent| self.recall_stopped_agent(now, agent));
     }
 
     fn recall_one(&mut self, now: Time, word: SilentServer) {
@@ -349,6 +350,7 @@ impl Fleet {
         let home = &server.about.city.name;
         if self.homes.get(&edge) != Some(home) {
             self.remove(edge);
+            self.retirements.undo(edge);
             self.changes += 1;
             self.homes.insert(edge, home.clone());
             self.cities.entry(home.clone()).or_default();
@@ -470,8 +472,9 @@ impl Fleet {
             city.is_sound = sound == city.servers.len();
             self.sound_servers += sound as u32;
             let is_gone = |server: &KnownServer| {
-                city.heard - server.heard > SERVER_FORGOTTEN_AFTER
-                    || server.silence(now) > CITY_FORGOTTEN_AFTER
+                (city.heard - server.heard > SERVER_FORGOTTEN_AFTER
+                    || server.silence(now) > CITY_FORGOTTEN_AFTER)
+                    && !server.is_autoscaled()
             };
             forgotten.extend(
                 city.servers
@@ -568,10 +571,10 @@ impl Fleet {
 impl KnownCity {
     /// A city that has fallen silent is shown as it was when last heard.
     fn status(&self, now: Time, name: &str, receipts: &Receipts, drains: &Drains) -> CityStatus {
-        // An unguarded cache holds every receipt, so draining must not hide it.
-        let in_service = Vec::from_iter(
-            self.servers.values().filter(|it| !it.is_draining(drains) || it.is_unguarded(now)),
-        );
+        // An unguarded cache holds every receipt, so nothing may hide it.
+        let (autoscaled_down, mut in_service): (Vec<_>, Vec<_>) = (self.servers.values())
+            .partition(|it| !it.is_live(self.heard) && it.is_autoscaled() && !it.is_unguarded(now));
+        in_service.retain(|it| !it.is_draining(drains) || it.is_unguarded(now));
         let live = || in_service.iter().copied().filter(|server| server.is_live(self.heard));
         let may_serve = in_service.iter().filter(|server| {
             now - server.heard <= lease_wait(STALENESS_BOUND)
@@ -611,7 +614,8 @@ impl KnownCity {
             name: name.into(),
             location: self.servers.values().find_map(|server| server.about.city.location),
             servers: in_service.len() as u32,
-            draining: (self.servers.len() - in_service.len()) as u32,
+            draining: (self.servers.len() - autoscaled_down.len() - in_service.len()) as u32,
+            autoscaled_down: autoscaled_down.len() as u32,
             live: live().count() as u32,
             confirmed: confirmed().filter(|server| server.is_live(now)).count() as u32,
             barred: (in_service.len() - may_serve.count()) as u32,

@@ -66,7 +66,8 @@ mod node;
 mod status;
 
 pub use larkspur_base::timing::{
-    BEAT, BULK_BURST, GIVE_UP_WAIT, GOODBYE_TIMEOUT, LEASE_BORROWED_WITHIN, next_beat,
+    BEAT, BULK_BURST, GOODBYE_TIMEOUT, LEASE_BORROWED_WITHIN, RETIRE_WAIT, RETIRE_WAIT as GIVE_UP_WAIT,
+    next_beat,
 };
 pub use larkspur_base::{
     BULK_MARKS, City, Config, Counters, Event, EventCursor, Events, HeadCause, InNetwork, IntakeConfig,
@@ -100,10 +101,12 @@ pub use larkspur_wire::{
 
 pub use catch_up::{Brief, ChunkWorker, Note};
 pub use edge::Edge;
-pub use fleet::{KeptServer, SilentServers};
+pub use fleet::{KeptRetirements, KeptServer, SilentServers};
 pub use host::{EdgeHost, IntakeHost, TableHost};
 pub use intake::Intake;
-pub use status::{CityStatus, IntakeStatus, MissingServer, NodeStatus, Receipt, ServerState, ServerStatus};
+pub use status::{
+    CityStatus, IntakeStatus, MissingServer, NodeStatus, Receipt, ServerState, ServerStatus, ServerTraces,
+};
 
 #[cfg(feature = "liar")]
 pub use liar::Liar;

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_base::{Counters, IntakeState, NetworkId, Roster, SignedRoster, Standing};
 use larkspur_delivery::Role;
 use larkspur_lease::ClockDisagreement;
 use larkspur_replication::PeerStatus;
-use larkspur_wire::{FormerTable, Symptom};
+use larkspur_wire::{FormerTable, HolderId, Symptom};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,10 +120,13 @@ impl IntakeStatus {
 pub struct CityStatus {
     pub name: String,
     pub location: Option<(f32, f32)>,
-    /// It and the figures after `draining` leave out the servers that are draining.
+    /// It and the later figures leave out the servers that are `draining` or `autoscaled_down`.
     pub servers: u32,
     #[serde(default)]
     pub draining: u32,
+    /// Autoscaled servers that fell silent while the city was still heard.
+    #[serde(default)]
+    pub autoscaled_down: u32,
     /// Servers that were in touch when the city was last heard.
     #[serde(default)]
     pub live: u32,
@@ -195,6 +199,17 @@ pub struct ServerStatus {
     /// The age of the oldest saved purge that it has not reported applied, unless it is down.
     pub lag_ms: Option<u64>,
     pub silent_ms: u64,
+}
+
+/// What an intake has of one server.
+#[derive(Debug, Default, PartialEq)]
+pub struct ServerTraces {
+    /// Those that it lists, or whose origin leases or holds have not run out.
+    pub processes: Vec<HolderId>,
+    /// Since it last heard one of them itself.
+    pub silence: Option<Duration>,
+    /// It has been retired or has stopped cleanly, and is neither listed nor waited for.
+    pub is_gone: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

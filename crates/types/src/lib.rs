@@ -1,5 +1,6 @@
 //! What every other crate shares: a purge, its fingerprint, its position, and the time that orders it against fetches.
 
+mod autoscaled;
 mod drain;
 mod fair_share;
 pub mod position;
@@ -10,6 +11,7 @@ mod token_bucket;
 mod version;
 pub mod work;
 
+pub use autoscaled::{autoscaler_of, joined_name};
 pub use drain::{Drain, DrainKind, Drains};
 pub use fair_share::water_level;
 pub use purge::{Fingerprint, Purge};

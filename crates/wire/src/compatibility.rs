@@ -347,7 +347,12 @@ fn departure_messages() -> [(&'static str, Body); 8] {
     let goodbye: Goodbye = postcard::from_bytes(&[&[5, 2, 6, 7][..], &[9; 32]].concat()).unwrap();
     let of = |topic| Body::Departures(Box::new(DepartureMessage { index: 1, voters, topic }));
     let word = |word| of(DepartureTopic::Word { number: 7, incarnation: 8, word });
-    let departures = [Departure::Stopped, Departure::GivenUp, Departure::Ended];
+    let departures = [
+        Departure::Stopped,
+        Departure::OffAfter(Time::ZERO + Duration::from_nanos(7)),
+        Departure::Ended,
+        Departure::Retired(Duration::from_secs(8)),
+    ];
     [
         ("goodbye", Body::Goodbye(Box::new(goodbye.clone()))),
         ("goodbye_heard", Body::GoodbyeHeard { intake: 1, mac: goodbye.mac }),

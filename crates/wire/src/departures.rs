@@ -1,9 +1,11 @@
 //! How an origin lease ends before it has run out: by its holder's word, its successor's, or an operator's.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_base::Voters;
 use larkspur_credentials::{EdgeId, EdgeKeys, Mac, MacKey};
+use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::origins::HolderId;
@@ -37,10 +39,12 @@ impl Goodbye {
 pub enum Departure {
     /// It has stopped cleanly, but its cache may run on.
     Stopped,
-    /// An operator says that it is off. That stands only until it is heard again.
-    GivenUp,
+    /// An operator said that it was off after its ask of this date, on its own clock. Any later ask undoes that.
+    OffAfter(Time),
     /// Its origin lease has ended for good.
     Ended,
+    /// Its server was retired so long ago. That is only for lists, since no wait may rest on two clocks.
+    Retired(Duration),
 }
 
 /// What no node can find out.
@@ -59,6 +63,15 @@ pub enum OperatorsWord {
 pub enum ServerName {
     Enrolled(EdgeId),
     Address(SocketAddr),
+}
+
+impl ServerName {
+    pub fn matches(self, edge: EdgeId, address: SocketAddr) -> bool {
+        match self {
+            Self::Enrolled(named) => named == edge,
+            Self::Address(named) => named == address,
+        }
+    }
 }
 
 /// Between intakes.

@@ -72,10 +72,12 @@ pub const SLOW_GOODBYE_RETRY: Duration = secs(2);
 /// How long an intake passes on an operator's word.
 pub const WORD_REPEATED_FOR: Duration = secs(5);
 /// An operator's word that servers are off is taken only after this long, when none of them can borrow a lease any more.
-pub const GIVE_UP_WAIT: Duration = secs(10);
+pub const RETIRE_WAIT: Duration = secs(10);
+/// How long every intake must have been in touch before the others forget that a server was retired.
+pub const RETIREMENT_KEPT_FOR: Duration = secs(3600);
 
 // The edge's clock may be a tenth slow, and the intake's a tenth fast.
-fits!(LEASE_BORROWED_WITHIN.saturating_mul(11) => GIVE_UP_WAIT.saturating_mul(9));
+fits!(LEASE_BORROWED_WITHIN.saturating_mul(11) => RETIRE_WAIT.saturating_mul(9));
 
 // Peers' clocks are remembered for no longer.
 fits!(ORIGIN_STEP => STALENESS_BOUND);

@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use larkspur_credentials::EdgeId;
+use larkspur_types::Time;
 use larkspur_types::position::Progress;
 use larkspur_wire::{ANY_TABLE, Departure, HolderId, OriginHolder, ServerName};
 
@@ -28,7 +30,9 @@ struct NotedLease {
     raised: u64,
     applied: Progress,
     /// By an operator. It is then neither waited for nor copied, until its process is heard again.
-    is_given_up: bool,
+    is_retired: bool,
+    /// The date of its process's latest ask. A copy or a file has none, and then only the next note gives one.
+    last_ask: Option<Time>,
 }
 
 #[derive(Default)]
@@ -49,13 +53,13 @@ impl Holders {
     }
 
     pub fn merge(&mut self, holder: OriginHolder) {
-        self.raise(holder);
+        self.raise(holder).last_ask = None;
     }
 
     /// Takes an entry of the file.
     pub fn recall(&mut self, holder: OriginHolder) {
         let entry = self.raise(holder);
-        entry.is_given_up = holder.steps == 0;
+        entry.is_retired = holder.steps == 0;
         // No majority has noted an earlier release's edges.
         if holder.address != EARLIER_RELEASE {
             entry.ends_by_others = 0;
@@ -80,7 +84,8 @@ impl Holders {
             writing: 0,
             raised: 0,
             applied: Progress::default(),
-            is_given_up: false,
+            is_retired: false,
+            last_ask: None,
         };
         let entry = self.entries.entry(id).or_insert(new);
         entry.raised = self.step;
@@ -90,23 +95,24 @@ impl Holders {
     }
 
     /// Starts or renews a lease. Returns whether the disk already covers that.
-    pub fn note(&mut self, holder: OriginHolder) -> bool {
+    pub fn note(&mut self, holder: OriginHolder, date: Time) -> bool {
         let step = self.step;
         let entry = self.raise(holder);
-        (entry.noted, entry.is_given_up) = (Some(step), false);
+        (entry.noted, entry.is_retired, entry.last_ask) = (Some(step), false, entry.last_ask.max(Some(date)));
         entry.stored >= holder.steps
     }
 
     /// The process has this version. It speaks for no other, since two machines can have the same keys and address.
-    /// Returns whether it had been given up.
-    pub fn advance(&mut self, id: HolderId, table: u64, applied: &Progress) -> bool {
+    /// Returns whether it had been retired.
+    pub fn advance(&mut self, id: HolderId, sent: Time, table: u64, applied: &Progress) -> bool {
         if let Some(entry) = self.entries.get_mut(&(id.0, 0)).filter(|it| it.address == EARLIER_RELEASE) {
             entry.table = u64::MAX;
         }
         self.entries.get_mut(&id).is_some_and(|entry| {
             entry.table = entry.table.max(table);
             entry.applied.raise_to(applied);
-            std::mem::take(&mut entry.is_given_up)
+            entry.last_ask = entry.last_ask.map(|last| last.max(sent));
+            std::mem::take(&mut entry.is_retired)
         })
     }
 
@@ -134,22 +140,24 @@ impl Holders {
             .is_some_and(|entry| std::mem::replace(&mut entry.table, u64::MAX) != u64::MAX)
     }
 
-    /// Returns whether that ends a wait.
-    pub fn give_up(&mut self, id: HolderId) -> bool {
-        let entry = self.entries.get_mut(&id).filter(|entry| entry.departure().is_none());
-        entry.map(|entry| entry.is_given_up = true).is_some()
+    /// Takes word that the process was off `after` its ask of that date. Returns whether that ends a wait.
+    pub fn retire(&mut self, id: HolderId, after: Time) -> bool {
+        let is_covered = |entry: &NotedLease| entry.last_ask.unwrap_or(Time::NEVER) <= after;
+        let entry = self.entries.get_mut(&id).filter(|it| it.departure().is_none() && is_covered(it));
+        entry.map(|entry| entry.is_retired = true).is_some()
     }
 
     pub fn departure(&self, id: HolderId) -> Option<Departure> {
         self.entries.get(&id)?.departure()
     }
 
-    /// Those that are given up are included, so that the operator's request can be repeated.
+    /// Those that are retired are included, so that the operator's request can be repeated.
     pub fn processes_of(&self, name: ServerName) -> Vec<HolderId> {
-        let named = self.entries.iter().filter(|(id, entry)| match name {
-            ServerName::Enrolled(edge) => id.0 == edge,
-            ServerName::Address(address) => entry.address == address,
-        });
+        let ids = match name {
+            ServerName::Enrolled(edge) => (edge, 0)..=(edge, u64::MAX),
+            ServerName::Address(_) => HolderId::default()..=(EdgeId(u64::MAX), u64::MAX),
+        };
+        let named = self.entries.range(ids).filter(|(id, entry)| name.matches(id.0, entry.address));
         named.filter(|(_, entry)| entry.table != u64::MAX).map(|(&id, _)| id).collect()
     }
 
@@ -164,7 +172,7 @@ impl Holders {
     pub fn from(&self, first: HolderId) -> impl Iterator<Item = OriginHolder> {
         self.entries
             .range(first..)
-            .filter(|(_, entry)| !entry.is_given_up)
+            .filter(|(_, entry)| !entry.is_retired)
             .map(|(&id, entry)| entry.holder(id, self.step))
     }
 
@@ -175,7 +183,7 @@ impl Holders {
     /// As [`Self::all`], with the version that each holds up. An agent holds up none, unless it may lack `resumed_at`, and
     /// so go by a grace that was lost.
     pub fn holding_up(&self, resumed_at: Option<u64>) -> impl Iterator<Item = OriginHolder> {
-        self.entries.iter().filter(|(_, entry)| !entry.is_given_up).map(move |(&id, entry)| {
+        self.entries.iter().filter(|(_, entry)| !entry.is_retired).map(move |(&id, entry)| {
             let is_behind = entry.table == ANY_TABLE && Some(entry.applied.table) < resumed_at;
             let table = if is_behind { entry.applied.table } else { entry.table };
             OriginHolder { table, ..entry.holder(id, self.step) }
@@ -185,7 +193,7 @@ impl Holders {
     /// What to store. A lease that was noted in the last `recent` steps is stored with `full` ones, which the next process
     /// counts from its own start. So renewals need no write.
     ///
-    /// One that is given up comes a second time with no steps, which means nothing to 0.5.0.
+    /// One that is retired comes a second time with no steps, which means nothing to 0.5.0.
     pub fn begin_write(&mut self, recent: u64, full: u32) -> Vec<OriginHolder> {
         let step = self.step;
         let store = |(&id, entry): (&HolderId, &mut NotedLease)| {
@@ -193,9 +201,9 @@ impl Holders {
             if entry.noted.is_some_and(|noted| step - noted <= recent) {
                 holder.steps = holder.steps.max(full);
             }
-            entry.writing = if entry.is_given_up { 0 } else { holder.steps };
+            entry.writing = if entry.is_retired { 0 } else { holder.steps };
             entry.stored = entry.stored.min(entry.writing);
-            std::iter::once(holder).chain(entry.is_given_up.then_some(OriginHolder { steps: 0, ..holder }))
+            std::iter::once(holder).chain(entry.is_retired.then_some(OriginHolder { steps: 0, ..holder }))
         };
         self.entries.iter_mut().flat_map(store).collect()
     }
@@ -209,7 +217,7 @@ impl NotedLease {
     fn departure(&self) -> Option<Departure> {
         (self.table == u64::MAX)
             .then_some(Departure::Ended)
-            .or(self.is_given_up.then_some(Departure::GivenUp))
+            .or(self.is_retired.then_some(Departure::OffAfter(self.last_ask.unwrap_or(Time::ZERO))))
     }
 
     fn holder(&self, id: HolderId, step: u64) -> OriginHolder {

@@ -87,7 +87,7 @@ pub struct OriginLeases {
     last_write: u64,
     rounds: Rounds,
     /// By the sender's index and the round.
-    unanswered: BTreeMap<(u8, u64), Vec<OriginHolder>>,
+    unanswered: BTreeMap<(u8, u64), Vec<(OriginHolder, Time)>>,
     /// Each intake's word, under these voters, that no lease which it has noted or will note covers an earlier version.
     released: BTreeMap<u8, u64>,
     /// The version that a majority has released. It only rises.
@@ -176,6 +176,11 @@ impl OriginLeases {
 
     fn full_steps(&self) -> u32 {
         steps_to_outlast(self.term)
+    }
+
+    /// How long it waits for a server that has fallen silent.
+    pub fn full_wait(&self) -> Duration {
+        ORIGIN_STEP * self.full_steps()
     }
 
     /// How many more steps a lease that it does not know of may last.
@@ -290,7 +295,7 @@ impl OriginLeases {
     /// Takes an ask that came to any intake, and as much of its progress as that intake has checked.
     pub fn hear_edge(&mut self, ask: &OriginAsk, applied: &Progress) {
         let has_left = ask.sent == Time::NEVER && ask.asks_origins;
-        self.has_news_for_disk |= self.holders.advance(ask.id, ask.table, applied);
+        self.has_news_for_disk |= self.holders.advance(ask.id, ask.sent, ask.table, applied);
         for ended in ask.predecessor.into_iter().chain(has_left.then_some(ask.id.1)) {
             self.has_news_for_disk |= self.holders.leave((ask.id.0, ended), ask.address);
         }
@@ -301,9 +306,9 @@ impl OriginLeases {
         self.has_news_for_disk |= self.holders.leave_if_known(id);
     }
 
-    /// Takes an operator's word that the process is off.
-    pub fn give_up(&mut self, id: HolderId) {
-        self.has_news_for_disk |= self.holders.give_up(id);
+    /// Takes an operator's word that the process was off `after` its ask of that date. An endless date means now.
+    pub fn retire(&mut self, id: HolderId, after: Time) {
+        self.has_news_for_disk |= self.holders.retire(id, after);
     }
 
     pub fn departure(&self, id: HolderId) -> Option<Departure> {
@@ -368,8 +373,11 @@ impl OriginLeases {
         }
     }
 
-    fn note(&mut self, now: Time, from: u8, round: u64, holders: Vec<OriginHolder>) {
-        if holders.iter().fold(true, |are_stored, &holder| self.holders.note(holder) & are_stored) {
+    fn note(&mut self, now: Time, from: u8, round: u64, holders: Vec<(OriginHolder, Time)>) {
+        if holders
+            .iter()
+            .fold(true, |are_stored, &(holder, date)| self.holders.note(holder, date) & are_stored)
+        {
             self.send(now, from, OriginTopic::Noted { round });
         } else if self.unanswered.len() < MAX_UNANSWERED {
             self.unanswered.insert((from, round), holders);

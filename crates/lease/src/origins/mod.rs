@@ -5,7 +5,7 @@
 //!
 //! 1. A lease is granted only once a majority of intakes has *noted* it on disk, and is adopted only by a confirmed edge.
 //! 2. An intake *releases* a version of the table once no edge without it can be confirmed, and each lease that it has
-//!    noted has run out, or its holder has the version, has said goodbye or has been given up by an operator.
+//!    noted has run out, or its holder has the version, has said goodbye or has been retired and not heard since.
 //!    Another process says that goodbye only with proof that the holder has ended.
 //! 3. An intake releases nothing until it knows every lease that its index has noted. It proves its file, or copies the
 //!    others', or else waits until they have run out or an operator vouches that it lists every server.

@@ -90,7 +90,7 @@ impl Rounds {
             }
             if round.next_send <= now {
                 round.next_send = now + ORIGIN_RETRY;
-                let holders = || round.holders.iter().map(|&(holder, _)| holder).collect();
+                let holders = || round.holders.clone();
                 let silent = outlook.processes.keys().filter(|&&index| !round.has_answered(index, outlook));
                 notes.extend(
                     silent.map(|&index| (index, OriginTopic::Note { round: number, holders: holders() })),

@@ -1,9 +1,9 @@
 //! Servers that are off the list, although nothing shows that they have no readers. Time takes none of them away: it
-//! takes word from the server, another server at its address, or an operator.
+//! takes word from the server, another server at its address, or an operator. Only autoscaled ones expire.
 
 use std::time::Duration;
 
-use larkspur_base::timing::{CITY_FORGOTTEN_AFTER, SERVER_SILENT_AFTER};
+use larkspur_base::timing::{CITY_FORGOTTEN_AFTER, RETIRE_WAIT, SERVER_SILENT_AFTER};
 use larkspur_credentials::EdgeId;
 use larkspur_types::Time;
 use larkspur_types::position::Position;
@@ -63,24 +63,58 @@ impl Fleet {
         self.changes += u64::from(self.absent.len() != before);
     }
 
-    /// Takes an operator's word that every server which is off the list is off.
-    pub fn forget_absent(&mut self) {
-        self.changes += u64::from(!self.absent.is_empty());
-        self.absent.retain(|_, it| it.0 == Absence::Remembered);
+    /// Takes the server off every list, unless it has been heard since it was retired or its cache holds receipts.
+    pub fn retire(&mut self, now: Time, edge: EdgeId, ago: Duration) {
+        let stays = |it: &KnownServer| {
+            it.holds_receipts || it.is_live(now) || it.is_first_hand && it.silence(now) < ago
+        };
+        if !self.last_process(edge).is_some_and(stays) {
+            self.remove(edge);
+            self.changes += u64::from(self.retirements.add(now, edge, ago));
+        }
     }
 
-    /// The processes of that server that are not heard, on the list or off it.
-    pub fn unheard_processes_of(&self, now: Time, name: ServerName) -> impl Iterator<Item = HolderId> {
-        let silent = self.listed().filter(move |(_, it)| !it.is_live(now));
-        let named = silent.chain(self.absent_for(|_| true)).filter(move |(edge, it)| match name {
-            ServerName::Enrolled(named) => **edge == named,
-            ServerName::Address(address) => it.about.address == address,
-        });
-        named.map(|(&edge, it)| (edge, it.nonce.incarnation))
+    /// Retires the autoscaled servers that have been silent for longer than any lease lasts, unless one `is_awaited`.
+    pub fn retire_expired(
+        &mut self,
+        now: Time,
+        longest_lease: Duration,
+        is_awaited: impl Fn(EdgeId) -> bool,
+    ) {
+        let all = self.listed().chain(self.absent_for(|_| true));
+        let expired = all.filter(|(_, it)| it.silence(now) > longest_lease && it.is_autoscaled());
+        for (edge, silence) in Vec::from_iter(expired.map(|(&edge, it)| (edge, it.silence(now)))) {
+            // Dated by its last word here, so that an intake which has heard it since keeps it.
+            if !is_awaited(edge) {
+                self.retire(now, edge, silence.saturating_sub(RETIRE_WAIT));
+            }
+        }
+    }
+
+    /// Takes an operator's word that every server which is off the list is off.
+    pub fn retire_absent(&mut self, now: Time) {
+        for edge in Vec::from_iter(self.absent_for(|why| why != Absence::Remembered).map(|it| *it.0)) {
+            self.retire(now, edge, Duration::ZERO);
+        }
+    }
+
+    /// The last processes of that name, on the list or off it. Each comes with its silence, if this intake heard it.
+    pub fn processes_of(&self, now: Time, name: ServerName) -> Vec<(HolderId, Option<Duration>)> {
+        let process = |edge, it: &KnownServer| {
+            ((edge, it.nonce.incarnation), it.is_first_hand.then(|| it.silence(now)))
+        };
+        if let ServerName::Enrolled(edge) = name {
+            return Vec::from_iter(self.last_process(edge).map(|it| process(edge, it)));
+        }
+        let all = self.listed().chain(self.absent_for(|_| true));
+        all.filter(|(edge, it)| name.matches(**edge, it.about.address))
+            .map(|(&edge, it)| process(edge, it))
+            .collect()
     }
 
     pub fn missing(&self, now: Time) -> Vec<MissingServer> {
-        let in_service = self.absent.values().filter(|(_, it)| !it.is_draining(&self.drains));
+        let in_service =
+            self.absent.values().filter(|(_, it)| !it.is_draining(&self.drains) && !it.is_autoscaled());
         let mut missing = Vec::from_iter(in_service.map(|(why, server)| MissingServer {
             name: server.name(),
             city: server.about.city.name.clone(),
@@ -119,7 +153,8 @@ impl Fleet {
     ) {
         for KeptServer { last_word: mut word, has_agent_stopped } in kept {
             let edge = word.edge;
-            if is_revoked(&edge) || self.homes.contains_key(&edge) || self.stopped.contains_key(&edge) {
+            let has_left = self.stopped.contains_key(&edge) || self.retirements.contains(edge);
+            if is_revoked(&edge) || self.homes.contains_key(&edge) || has_left {
                 continue;
             }
             // One that was live then may have been so until a moment ago.
@@ -145,7 +180,7 @@ impl Fleet {
 
     /// One that has long been silent stays off the list, or it would stop counting as missing until it left again.
     pub(super) fn insert_silent(&mut self, now: Time, edge: EdgeId, server: KnownServer) {
-        if server.silence(now) > CITY_FORGOTTEN_AFTER && !server.holds_receipts {
+        if server.silence(now) > CITY_FORGOTTEN_AFTER && !server.holds_receipts && !server.is_autoscaled() {
             self.changes += 1;
             self.absent.insert(edge, (Absence::LongSilent, server));
         } else {

@@ -1,12 +1,14 @@
 //! Ends the wait for a server that has gone. Silence ends none: it takes a goodbye, or an operator's word.
 //!
-//! An intake asks the others about each process that it has stopped hearing, so it learns of every goodbye that it missed.
+//! An intake asks the others about each process that it has stopped hearing, so it learns of every goodbye and
+//! retirement that it missed.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_base::Network;
-use larkspur_base::timing::{ABOUT_INTERVAL, ORIGIN_RETRY, WORD_REPEATED_FOR};
+use larkspur_base::timing::{ABOUT_INTERVAL, ORIGIN_RETRY, ORIGIN_STEP, WORD_REPEATED_FOR};
 use larkspur_delivery::send_to_intake;
 use larkspur_types::Time;
 use larkspur_wire::{
@@ -16,19 +18,46 @@ use larkspur_wire::{
 
 use super::Intake;
 use super::tellings::Telling;
+use crate::fleet::KeptRetirements;
+use crate::status::ServerTraces;
 
 /// To each intake at a time. When more servers are silent, they take turns.
 const IDS_IN_AN_INQUIRY: usize = 4 * IDS_IN_A_MESSAGE;
+/// Each is longer than an ID.
+const DEPARTURES_IN_A_MESSAGE: usize = IDS_IN_A_MESSAGE / 2;
 
 impl Intake {
-    /// The silent processes of that server that are shown or whose origin leases have not ended, and whether it hears another.
+    /// The processes of that server if it is silent, and whether it is heard.
     pub fn lease_holders(&self, now: Time, name: ServerName) -> (Vec<HolderId>, bool) {
-        let (heard, mut silent): (Vec<_>, _) =
-            self.origins.processes_of(name).into_iter().partition(|&id| self.fleet.hears(now, id));
-        let shown =
-            Vec::from_iter(self.fleet.unheard_processes_of(now, name).filter(|id| !silent.contains(id)));
-        silent.extend(shown);
+        let ids = self.traces_of(now, name).unwrap_or_default().processes;
+        let (heard, silent): (Vec<_>, _) = ids.into_iter().partition(|&id| self.fleet.hears(now, id));
         (silent, !heard.is_empty())
+    }
+
+    /// `None` if it knows of no such server.
+    pub fn traces_of(&self, now: Time, name: ServerName) -> Option<ServerTraces> {
+        let (listed, silences): (Vec<_>, Vec<_>) = self.fleet.processes_of(now, name).into_iter().unzip();
+        let holds = self.unguarded.last_words().filter(|it| name.matches(it.edge, it.about.address));
+        let mut processes =
+            BTreeSet::from_iter(holds.map(|it| (it.edge, it.nonce.incarnation)).chain(listed));
+        let leases = self.origins.processes_of(name);
+        let is_gone = processes.is_empty() && leases.iter().all(|&id| self.origins.departure(id).is_some());
+        processes.extend(leases);
+        let has_left =
+            |edge| self.fleet.retirements.contains(edge) || self.fleet.last_stopped(edge).is_some();
+        let is_known = !processes.is_empty() || matches!(name, ServerName::Enrolled(edge) if has_left(edge));
+        let silence = silences.into_iter().flatten().min();
+        is_known.then(|| ServerTraces { processes: Vec::from_iter(processes), silence, is_gone })
+    }
+
+    /// The host keeps them for [`Self::recall_retirements`].
+    pub fn retirements(&self, now: Time) -> KeptRetirements {
+        self.fleet.retirements.kept(now)
+    }
+
+    /// Takes those that the last process kept, `age` ago.
+    pub fn recall_retirements(&mut self, now: Time, kept: KeptRetirements, age: Duration) {
+        kept.into_iter().for_each(|(edge, ago)| self.fleet.retire(now, edge, ago.saturating_add(age)));
     }
 
     /// The processes whose origin leases have not ended, though it does not list their servers.
@@ -76,9 +105,10 @@ impl Intake {
         }
         match topic {
             DepartureTopic::Silent(ids) => {
-                let known = Vec::from_iter(ids.into_iter().filter_map(|id| Some((id, self.departure(id)?))));
-                if !known.is_empty() {
-                    self.tell_of_departures(now, index, DepartureTopic::Departed(known), network);
+                let known =
+                    ids.into_iter().flat_map(|id| self.departures_of(now, id).map(move |how| (id, how)));
+                for known in Vec::from_iter(known).chunks(DEPARTURES_IN_A_MESSAGE) {
+                    self.tell_of_departures(now, index, DepartureTopic::Departed(known.into()), network);
                 }
             }
             DepartureTopic::Departed(known) => {
@@ -102,11 +132,12 @@ impl Intake {
     fn heed(&mut self, now: Time, word: OperatorsWord) -> bool {
         match word {
             OperatorsWord::AreOff(ids) => {
-                ids.iter().for_each(|&id| self.note_departure(now, id, Departure::GivenUp));
-                !ids.iter().any(|&id| self.fleet.hears(now, id))
+                let silent = Vec::from_iter(ids.iter().filter(|&&id| !self.fleet.hears(now, id)));
+                silent.iter().for_each(|&&id| self.retire(now, id));
+                silent.len() == ids.len()
             }
             OperatorsWord::UnlistedAreOff => {
-                self.fleet.forget_absent();
+                self.fleet.retire_absent(now);
                 self.fleet.hears_all(now) && self.origins.trust_list(self.fleet.as_holders())
             }
             OperatorsWord::FilesAreCurrent => {
@@ -116,18 +147,43 @@ impl Intake {
         }
     }
 
-    fn departure(&self, id: HolderId) -> Option<Departure> {
-        self.origins.departure(id).or(self.fleet.has_stopped(id).then_some(Departure::Stopped))
+    /// Ends the hold and the wait as of the last ask that this intake has heard, so any later one begins them again.
+    fn retire(&mut self, now: Time, id @ (edge, _): HolderId) {
+        let hold = self.unguarded.last_words().find(|it| (it.edge, it.nonce.incarnation) == id);
+        if let Some(last) = hold.map(|word| word.nonce) {
+            self.hear_end_of_hold(edge, last);
+        }
+        self.origins.retire(id, Time::NEVER);
+        self.unlist(now, id);
+    }
+
+    /// Unless the list has another process of that server.
+    fn unlist(&mut self, now: Time, id @ (edge, _): HolderId) {
+        if self.fleet.processes_of(now, ServerName::Enrolled(edge)).iter().all(|listed| listed.0 == id) {
+            self.fleet.retire(now, edge, Duration::ZERO);
+        }
+    }
+
+    fn departures_of(
+        &self,
+        now: Time,
+        id @ (edge, incarnation): HolderId,
+    ) -> impl Iterator<Item = Departure> {
+        let stopped = (self.fleet.last_stopped(edge) == Some(incarnation)).then_some(Departure::Stopped);
+        let retired = self.fleet.retirements.age(now, edge).map(Departure::Retired);
+        self.origins.departure(id).or(stopped).into_iter().chain(retired)
     }
 
     fn note_departure(&mut self, now: Time, id: HolderId, departure: Departure) {
         match departure {
-            Departure::GivenUp if self.fleet.hears(now, id) => return,
-            Departure::GivenUp => self.origins.give_up(id),
-            Departure::Ended => self.origins.end_lease(id),
-            Departure::Stopped => {}
+            Departure::OffAfter(date) => self.origins.retire(id, date),
+            Departure::Retired(ago) => self.fleet.retire(now, id.0, ago),
+            Departure::Ended => {
+                self.origins.end_lease(id);
+                self.fleet.forget(id);
+            }
+            Departure::Stopped => self.fleet.forget(id),
         }
-        self.fleet.forget(id, departure);
     }
 
     pub(super) fn tick_departures(&mut self, now: Time, network: &mut impl Network) {
@@ -150,13 +206,32 @@ impl Intake {
                     .extend(self.overlay.other_intakes().map(|to| (to, DepartureTopic::Silent(ids.into()))));
             }
         }
+        if self.departures.next_expiry <= now {
+            self.departures.next_expiry = now + ORIGIN_STEP;
+            self.expire_servers(now);
+        }
         topics.into_iter().for_each(|(to, topic)| self.tell_of_departures(now, to, topic, network));
+    }
+
+    fn expire_servers(&mut self, now: Time) {
+        if self.fleet.hears_all(now) {
+            let is_awaited = |edge| !self.origins.processes_of(ServerName::Enrolled(edge)).is_empty();
+            self.fleet.retire_expired(now, self.origins.full_wait(), is_awaited);
+        }
+        let in_touch = self.replication.quorum().in_touch(now).count();
+        self.fleet.retirements.review(now, in_touch >= self.overlay.other_intakes().count());
     }
 
     /// Those whose turn it is to be asked about.
     fn take_silent(&mut self, now: Time) -> Vec<HolderId> {
         let mut silent = BTreeSet::from_iter(self.fleet.silent_processes(now));
-        silent.retain(|&id| self.origins.departure(id).inspect(|&how| self.fleet.forget(id, how)).is_none());
+        silent.retain(|&id| {
+            let has_ended = self.origins.departure(id) == Some(Departure::Ended);
+            if has_ended {
+                self.fleet.forget(id);
+            }
+            !has_ended
+        });
         silent
             .extend(self.origins.lacking(u64::MAX).map(|it| it.id).filter(|&id| !self.fleet.hears(now, id)));
         let mut rest = silent.range(self.departures.first_id..).copied();

@@ -12,7 +12,7 @@ use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions, Progress};
 use larkspur_types::work::Work;
 use larkspur_wire::{
-    Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, Departure, Fence, FleetNews, Glimpse, Grant,
+    Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, Fence, FleetNews, Glimpse, Grant,
     GrantBatch, LeaseAsk, Nonce, Pulse, ShortGrant, Sighting, Sightings, SignedAsk, SignedGrant, Wants,
     in_datagrams,
 };
@@ -259,8 +259,7 @@ impl Intake {
     }
 
     pub fn recall_servers(&mut self, now: Time, servers: SilentServers) {
-        let is_given_up = |id| self.origins.departure(id) == Some(Departure::GivenUp);
-        self.fleet.recall(now, servers, |edge| self.node.cx.revoked.contains(edge), is_given_up);
+        self.fleet.recall(now, servers, |edge| self.node.cx.revoked.contains(edge));
     }
 
     /// Takes the servers that the last process kept, `age` ago.

@@ -19,6 +19,7 @@ pub(super) struct Departures {
     pub tellings: BTreeMap<u64, Telling>,
     pub next_telling: Time,
     pub next_inquiry: Time,
+    pub next_expiry: Time,
     /// Where the next inquiry goes on.
     pub first_id: HolderId,
 }

@@ -195,7 +195,7 @@ fn a_server_that_leaves_the_list_is_missing_until_it_is_back_or_given_up() {
     assert_eq!((servers(&net, 0), missing(&net, 0).len()), (2, 1));
     assert_eq!(servers(&net, 2) as usize + missing(&net, 2).len(), 3);
     let name = ServerName::Address(net.intake_status(0).missing[0].name.parse().unwrap());
-    let (ids, _) = net.with_intake(0, |intake, now, _| intake.lease_holders(now, name));
+    let ids = net.with_intake(0, |intake, now, _| intake.traces_of(now, name)).unwrap().processes;
     net.with_intake(0, |intake, now, _| intake.take_word(now, 1, OperatorsWord::AreOff(ids)));
     net.run(secs(2));
     assert_eq!([0, 1, 2].map(|intake| (servers(&net, intake), missing(&net, intake).len())), [(2, 0); 3]);
@@ -249,10 +249,8 @@ fn a_new_process_learns_of_an_agent_that_stopped_before_it_began() {
     }
 }
 
-/// A give-up is kept for as long as the server's origin lease would have lasted.
 #[test]
-#[should_panic(expected = "it is listed again")]
-fn known_issue_a_long_absent_intake_lists_a_given_up_server_if_all_restart_as_it_returns() {
+fn a_long_absent_intake_lists_no_retired_server_if_all_restart_as_it_returns() {
     let mut net = Net::new(3);
     let [gone, _] = net.add_city("north");
     net.run(secs(3));
@@ -260,13 +258,18 @@ fn known_issue_a_long_absent_intake_lists_a_given_up_server_if_all_restart_as_it
     [2, gone].into_iter().for_each(|node| net.crash(node));
     net.run(secs(10));
     let name = ServerName::Enrolled(crate::network::edge_keys(gone).id);
-    let (ids, _) = net.with_intake(0, |intake, now, _| intake.lease_holders(now, name));
+    let ids = net.with_intake(0, |intake, now, _| intake.traces_of(now, name)).unwrap().processes;
     net.with_intake(0, |intake, now, _| intake.take_word(now, 1, OperatorsWord::AreOff(ids)));
     net.run(secs(2));
     assert_eq!([0, 1].map(|intake| servers(&net, intake)), [1; 2]);
     net.step = ms(50);
     net.run(secs(90 * 60));
-    (0..3).for_each(|intake| net.restart(intake));
+    for at in 0..2 {
+        let retired = net.with_intake(at, |intake, now, _| intake.retirements(now));
+        net.restart(at);
+        net.with_intake(at, |intake, now, _| intake.recall_retirements(now, retired, secs(1)));
+    }
+    net.restart(2);
     net.with_intake(2, |intake, now, _| intake.remember_servers(now, kept, secs(90 * 60)));
     net.run(secs(10));
     net.with_intake(2, |intake, now, _| intake.settle_servers(now, false));

@@ -2,6 +2,7 @@
 
 mod departures;
 mod graces;
+mod retirements;
 
 use std::time::Duration;
 

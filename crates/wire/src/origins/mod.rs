@@ -14,7 +14,7 @@ pub use knowledge::{Knowledge, Recall};
 pub use rungs::{GraceReport, RUNGS_S, Rungs};
 
 /// So many fit a datagram.
-pub const HOLDERS_IN_A_MESSAGE: usize = 20;
+pub const HOLDERS_IN_A_MESSAGE: usize = 17;
 
 /// An agent's version, since its cache has origins of its own.
 pub const ANY_TABLE: u64 = u64::MAX - 1;
@@ -45,10 +45,10 @@ pub struct OriginMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OriginTopic {
-    /// These processes are about to get leases.
+    /// These processes are about to get leases, which have these dates on their own clocks.
     Note {
         round: u64,
-        holders: Vec<OriginHolder>,
+        holders: Vec<(OriginHolder, Time)>,
     },
     /// The sender's disk has them.
     Noted {

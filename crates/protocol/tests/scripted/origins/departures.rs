@@ -9,7 +9,7 @@ fn listed(net: &Net, intake: NodeId) -> u32 {
     net.intake_status(intake).cities.iter().map(|city| city.servers).sum()
 }
 
-fn is_heeded(net: &mut Net, word: OperatorsWord) -> bool {
+pub fn is_heeded(net: &mut Net, word: OperatorsWord) -> bool {
     let number = net.now().as_millis() as u64;
     (0..20).any(|_| {
         net.run(ms(200));
@@ -91,10 +91,8 @@ fn an_operator_can_give_up_only_a_silent_server_and_only_until_it_is_heard_again
     net.run(secs(6));
     net.isolate(&[edge]);
     net.run(secs(4));
-    assert_eq!(
-        net[0].intake().unwrap().lease_holders(net[0].now(), ServerName::Enrolled(id.0)),
-        (vec![id], false)
-    );
+    let traces = net[0].intake().unwrap().traces_of(net[0].now(), ServerName::Enrolled(id.0)).unwrap();
+    assert!(traces.processes == [id] && traces.silence > Some(secs(3)), "{traces:?}");
     net[2].is_paused = true;
     net.excused.push(edge);
     assert!(is_heeded(&mut net, OperatorsWord::AreOff(vec![id])));

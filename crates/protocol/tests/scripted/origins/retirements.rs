@@ -1,0 +1,168 @@
+//! Retired servers stay retired until they are heard again, and autoscaled ones expire.
+
+use std::time::Duration;
+
+use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, OperatorsWord, ServerName, Symptom};
+
+use super::departures::is_heeded;
+use super::{MINUTE, assert_change_is_done_within, assert_change_waits_for, network};
+use crate::network::{Net, NodeId, edge_keys, intake_keys, ms, secs};
+
+fn rename(net: &mut Net, edge: NodeId, name: &str) -> EdgeId {
+    let keys = EdgeKeys { name: name.into(), ..intake_keys().enrol(EdgeId::named(name)) };
+    net.leave(edge);
+    net[edge].config.credentials = Credentials::Edge(keys);
+    net.restart(edge);
+    net.run(secs(2));
+    EdgeId::named(name)
+}
+
+fn autoscale(net: &mut Net, edge: NodeId) -> EdgeId {
+    rename(net, edge, &larkspur_types::joined_name(&format!("n{edge}"), 0, Some("0123456789ab")))
+}
+
+fn retire(net: &mut Net, edge: EdgeId) {
+    let traces = net.with_intake(0, |intake, now, _| intake.traces_of(now, ServerName::Enrolled(edge)));
+    assert!(is_heeded(net, OperatorsWord::AreOff(traces.unwrap().processes)));
+}
+
+/// On the list or off it.
+fn shown(net: &Net, intake: NodeId) -> u32 {
+    let status = net.intake_status(intake);
+    status.cities.iter().map(|it| it.servers + it.autoscaled_down).sum::<u32>() + status.missing.len() as u32
+}
+
+fn is_purge_done_within(net: &mut Net, limit: Duration) -> bool {
+    let ticket = net.acknowledged_purge(1);
+    let id = net.outcome(ticket).unwrap().unwrap();
+    let says_done =
+        |net: &Net, at: NodeId| net[at].intake().unwrap().receipt(net[at].now(), id, None, 0).done;
+    net.time_until(limit, |net| (0..3).any(|at| says_done(net, at))).is_some()
+}
+
+#[test]
+fn an_intake_that_was_cut_off_learns_of_a_retirement() {
+    let (mut net, [edge, _]) = network(3);
+    net.run(secs(1));
+    net.isolate(&[2]);
+    net.run(secs(2));
+    net.crash(edge);
+    net.run(secs(10));
+    retire(&mut net, edge_keys(edge).id);
+    net.run(secs(10));
+    net.heal();
+    net.run(secs(5));
+    assert_eq!(shown(&net, 2), 1);
+    net.crash(1);
+    assert_change_is_done_within(&mut net, 0, secs(12));
+}
+
+#[test]
+fn an_intake_that_missed_a_servers_return_does_not_retire_it_again() {
+    for renews in [false, true] {
+        let (mut net, [edge, _]) = network(3);
+        net.isolate(&[edge]);
+        net.run(secs(10));
+        net.excused.push(edge);
+        retire(&mut net, edge_keys(edge).id);
+        net.heal();
+        net.isolate(&[2]);
+        net.run(if renews { secs(70) } else { secs(5) });
+        net.excused.clear();
+        net.isolate(&[edge]);
+        net.run(secs(5));
+        net.heal();
+        net.isolate(&[edge]);
+        net.run(secs(5));
+        assert_eq!(shown(&net, 0), 2);
+        assert_change_waits_for(&mut net, 0, edge);
+    }
+}
+
+#[test]
+fn a_retirement_ends_the_hold_of_an_unguarded_cache_until_it_is_heard_again() {
+    let (mut net, [edge, _]) = network(3);
+    let id = rename(&mut net, edge, "bare");
+    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.run(secs(1));
+    net.isolate(&[edge]);
+    assert!(!is_purge_done_within(&mut net, secs(20)));
+    net.excused.push(edge);
+    net[2].is_paused = true;
+    retire(&mut net, id);
+    net.run(secs(6));
+    net[2].is_paused = false;
+    net.run(secs(5));
+    assert!(is_purge_done_within(&mut net, secs(2)));
+    assert_eq!([0, 1, 2].map(|intake| shown(&net, intake)), [1; 3]);
+
+    net.heal();
+    net.isolate(&[2]);
+    net.run(secs(3));
+    net.heal();
+    net.isolate(&[edge]);
+    net.run(secs(1));
+    assert!(!is_purge_done_within(&mut net, secs(20)));
+}
+
+#[test]
+fn a_server_stays_retired_after_an_intake_was_cut_off_for_longer_than_its_lease() {
+    let (mut net, [edge, _]) = network(3);
+    net.step = ms(50);
+    net.crash(edge);
+    net.run(secs(10));
+    net.isolate(&[2]);
+    retire(&mut net, edge_keys(edge).id);
+    net.run(85 * MINUTE);
+    net.heal();
+    net.run(secs(10));
+    assert_eq!([0, 1, 2].map(|intake| shown(&net, intake)), [1; 3]);
+}
+
+#[test]
+fn a_dead_autoscaled_server_counts_against_its_city_only_if_all_of_that_is_silent() {
+    let mut net = Net::new(3);
+    let [dead, also_dead, last] = net.add_city("north");
+    [dead, also_dead, last].into_iter().for_each(|edge| _ = autoscale(&mut net, edge));
+    let figures = |net: &Net| {
+        let city = net.intake_status(0).cities.remove(0);
+        (city.servers, city.barred, city.silent.len(), city.autoscaled_down)
+    };
+    [dead, also_dead].into_iter().for_each(|edge| net.crash(edge));
+    net.run(secs(15));
+    assert_eq!(figures(&net), (1, 0, 0, 2));
+    net.isolate(&[last]);
+    net.run(secs(15));
+    assert_eq!(figures(&net), (1, 1, 1, 2));
+}
+
+#[test]
+fn a_silent_autoscaled_server_leaves_once_its_origin_lease_is_over_unless_its_cache_is_unguarded() {
+    let (mut net, [cut_off, _]) = network(3);
+    let [unguarded, stopped] = net.add_city("east");
+    let ids = [cut_off, unguarded].map(|edge| autoscale(&mut net, edge));
+    net[stopped].uses_origins = false;
+    net.leave(unguarded);
+    net[unguarded].uses_origins = false;
+    net.restart(unguarded);
+    autoscale(&mut net, stopped);
+    net[unguarded].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.run(secs(1));
+    net.leave(stopped);
+    net.crash(unguarded);
+    net.isolate(&[cut_off]);
+    net.step = ms(50);
+    let version = net.acknowledged_change(0, b"b");
+    let is_listed = |net: &Net, edge| {
+        let traces = net[0].intake().unwrap().traces_of(net[0].now(), ServerName::Enrolled(edge));
+        !traces.unwrap().is_gone
+    };
+    net.run_while(70 * MINUTE, |net| net.routes_done() < version && is_listed(net, ids[0]));
+    assert_eq!(shown(&net, 0), 3);
+    assert!(!net.intake_status(0).missing.iter().any(|it| it.name.contains('-')));
+    net.run_until(12 * MINUTE, |net| net.routes_done() >= version && !is_listed(net, ids[0]));
+    net.run(MINUTE);
+    assert_eq!([0, 1, 2].map(|intake| shown(&net, intake)), [2; 3]);
+    assert_eq!(net.with_intake(0, |intake, now, _| intake.retirements(now)).len(), 2);
+    assert!(is_listed(&net, ids[1]) && !is_purge_done_within(&mut net, secs(20)));
+}
