@@ -99,6 +99,7 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [stolen-edge](stolen-edge.md) | Give each edge its own keys, and let the intakes revoke it. | |
 | [signed-frames](signed-frames.md) | Sign each run of frames, beside the frames, so that no server can forge a purge. | |
+| [one-check-for-a-run](one-check-for-a-run.md) | Check only the newest signature of each run, once a turn, and pass on no other. | |
 | [replacing-the-intake-key](replacing-the-intake-key.md) | Replace the intake key in three steps, with no lease lost. | |
 | [demands-name-frames](demands-name-frames.md) | A child names its frames by their hashes, so no liar can make a shield meet a demand falsely. | |
 | [true-frames](true-frames.md) | Each frame names the hash of the one before, so no relay can pass off a false one. | |

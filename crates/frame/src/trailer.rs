@@ -9,7 +9,7 @@
 //!
 //! Frames from logs of releases 0.1.0 and 0.2.0 have no trailer, and their length shows that.
 
-use std::ops::RangeInclusive;
+use std::ops::{Deref, RangeInclusive};
 
 use larkspur_credentials::{MacKey, digest};
 use larkspur_types::position::Position;
@@ -36,6 +36,33 @@ impl Tip {
     /// Whether the frame is a chunk's last, so that its signature serves the whole chunk.
     pub fn ends_chunk(self) -> bool {
         self.position.0.is_multiple_of(CHUNK_FRAMES)
+    }
+}
+
+/// A frame with its own link, so that it is hashed and copied only once on its way through a node.
+#[derive(Clone, PartialEq)]
+pub struct HashedFrame {
+    pub frame: Frame,
+    pub link: Link,
+}
+
+impl HashedFrame {
+    pub fn tip(&self) -> Tip {
+        Tip { position: self.frame.position, link: self.link }
+    }
+}
+
+impl From<FrameRef<'_>> for HashedFrame {
+    fn from(frame: FrameRef<'_>) -> Self {
+        Self { frame: frame.owned(), link: frame.tip().link }
+    }
+}
+
+impl Deref for HashedFrame {
+    type Target = Frame;
+
+    fn deref(&self) -> &Frame {
+        &self.frame
     }
 }
 

@@ -12,10 +12,12 @@ use std::time::Duration;
 use larkspur_base::timing::HOUSEKEEPING_INTERVAL;
 use larkspur_base::{Config, Counters, Event, Network, NetworkId, RosterProof, TAG_BYTES};
 use larkspur_delivery::{Meter, Multicast, Overlay, Role};
+use larkspur_frame::signature::Signature;
+use larkspur_frame::trailer::HashedFrame;
 use larkspur_lease::{Lease, PeerClocks};
 use larkspur_push::{PullReason, PullSource};
 use larkspur_replication::Stored;
-use larkspur_streams::{Arrival, Streams, Via};
+use larkspur_streams::{Arrival, Streams, Suspect, Via};
 use larkspur_table::{Replica, TableContent};
 use larkspur_types::position::Progress;
 use larkspur_types::{STALENESS_BOUND, Time};
@@ -47,6 +49,8 @@ pub(crate) struct Node {
     pub remembered: Option<(NetworkId, RosterProof)>,
     /// Present from when it has taken a roster until the edge or intake has followed: the indexes with new addresses.
     moved_intakes: Option<Vec<u8>>,
+    /// True frames on their way out of quarantine, newest first. It is empty between calls, and kept for its memory.
+    released: Vec<(Suspect, Option<Signature>)>,
     /// New frames, which the edge applies or the intake saves.
     arrivals: Vec<Arrival>,
     largest_digest_bytes: usize,
@@ -85,6 +89,7 @@ impl Node {
             rival: None,
             remembered: None,
             moved_intakes: None,
+            released: Vec::new(),
             arrivals: Vec::new(),
             largest_digest_bytes: 0,
             was_confirmed: false,
@@ -234,7 +239,10 @@ impl Node {
                 self.streams.keep_signature(chunk.stream, tip, signature);
             }
             match is_true {
-                true => self.admit(now, None, (frame, tip), signature, Via::Chunk),
+                true => {
+                    let frame = HashedFrame { frame: frame.owned(), link: tip.link };
+                    self.admit(now, Suspect { frame, from: None, via: Via::Chunk }, signature);
+                }
                 false => _ = self.offer(now, None, frame, None, Via::Chunk),
             }
         }

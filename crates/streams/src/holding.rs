@@ -8,11 +8,9 @@ use larkspur_frame::trailer::{Link, Tip};
 use larkspur_types::position::Position;
 use larkspur_types::span::Span;
 
-use crate::proof::Proof;
+use crate::proof::{MAX_FRAMES_READ, Proof};
 
 pub const MAX_LINKED_RUNS: usize = 4;
-/// Bounds the work for each frame during a catch-up.
-const MAX_FRAMES_READ: usize = 2048;
 
 /// Frames that have been applied, each of which names the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,25 +64,23 @@ impl Holding<'_> {
 
     /// Runs that together have every true frame that has been applied, but for those that will be applied again.
     pub fn runs(self) -> ArrayVec<LinkedRun, MAX_LINKED_RUNS> {
-        match self.proof.only_tip() {
-            _ if self.applying > self.proven() => [self.all()].into_iter().collect(),
-            Some(tip) => {
-                [LinkedRun { after: None, through: tip.position, link: Some(tip.link) }].into_iter().collect()
-            }
-            None => self.broken_runs().unwrap_or_else(|| [self.all()].into_iter().collect()),
-        }
+        let runs = if self.applying > self.proven() { None } else { self.linked_runs() };
+        runs.unwrap_or_else(|| [self.all()].into_iter().collect())
     }
 
-    /// `None` if they are too many or too long.
-    fn broken_runs(self) -> Option<ArrayVec<LinkedRun, MAX_LINKED_RUNS>> {
-        let highest = self.proof.proven().highest();
-        let proven = LinkedRun { after: None, through: highest, link: self.proof.link_at_end(highest) };
+    /// `None` if they are too many or too long. It reads only the frames above the first gap.
+    fn linked_runs(self) -> Option<ArrayVec<LinkedRun, MAX_LINKED_RUNS>> {
+        let (highest, link) = match (self.proof.sole_claim(), self.proof.proven().highest()) {
+            (Some(claim), _) => (claim.position, Some(claim.link)),
+            (None, highest) => (highest, self.proof.link_at_end(highest)),
+        };
+        let unbroken = LinkedRun { after: None, through: highest, link };
         let as_run = |(span, tip, follows): (Span, Tip, _)| {
             (LinkedRun { after: Some(span.after), through: span.through, link: Some(tip.link) }, follows)
         };
         let doubted = self.proof.doubted().rev().map(as_run).take_while(|(run, _)| run.through > highest);
         let (mut runs, mut named) = (ArrayVec::<LinkedRun, _>::new(), None);
-        for (read, (run, follows)) in doubted.chain([(proven, None)]).enumerate() {
+        for (read, (run, follows)) in doubted.chain([(unbroken, None)]).enumerate() {
             match runs.last_mut() {
                 _ if read == MAX_FRAMES_READ => return None,
                 Some(last) if last.after == Some(run.through) && named.is_some() && named == run.link => {

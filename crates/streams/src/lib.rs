@@ -37,9 +37,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_base::timing::{CLOCK_LEAP, FRAME_SHARED_WITHIN};
-use larkspur_frame::FrameRef;
 use larkspur_frame::signature::{Signature, Signer};
-use larkspur_frame::trailer::Tip;
+use larkspur_frame::trailer::{HashedFrame, Link, Tip};
+use larkspur_frame::{Frame, FrameRef};
 use larkspur_types::Time;
 use larkspur_types::position::{PerIntake, Position, Positions};
 use larkspur_wire::{ClockReading, Digest, StreamDigest, StreamTime, Vouch};
@@ -113,8 +113,21 @@ impl Streams {
     }
 
     /// `None` if the frame is not new, or is false.
-    pub fn accept(&mut self, now: Time, frame: FrameRef<'_>, via: Via, check: Check) -> Option<Arrival> {
+    pub fn accept(
+        &mut self,
+        now: Time,
+        frame: impl Into<HashedFrame>,
+        via: Via,
+        check: Check,
+    ) -> Option<Arrival> {
+        let frame = frame.into();
         self.streams[usize::from(frame.stream)].accept(now, frame, via, check, self.pool.as_deref())
+    }
+
+    /// The frames at a position that are in the history or in quarantine, with their links.
+    pub fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (&Frame, Link)> {
+        let waiting = self.quarantine.at(stream, position).map(|it| (&it.frame, it.link));
+        self.get(stream).history.rivals(position).chain(waiting)
     }
 
     /// Whether an intake has signed this frame. If so, the signature is kept for this edge's peers.
@@ -140,12 +153,38 @@ impl Streams {
         self.streams[usize::from(stream)].signatures.insert_lasting(tip, signature);
     }
 
-    /// Puts a frame in quarantine, unless another is known to belong in its place.
-    pub fn suspect(&mut self, now: Time, tip: Tip, suspect: Suspect) {
+    /// Checks the signatures in quarantine, newest first, and lets out the runs that they prove. A signature is skipped
+    /// once a later one has proved its frame, so a run costs one check, and a false signature hides no true one.
+    ///
+    /// The frames come newest first, each with its signature only if that was checked. Returns how many were.
+    pub fn release_signed(
+        &mut self,
+        signer: Signer<'_>,
+        released: &mut Vec<(Suspect, Option<Signature>)>,
+    ) -> u64 {
+        let (mut unchecked, mut checks) = (std::mem::take(&mut self.quarantine.unchecked), 0);
+        unchecked.sort_unstable_by_key(|&(name, signature)| (name, signature.0));
+        unchecked.dedup();
+        for (name @ (stream, tip), signature) in unchecked.drain(..).rev() {
+            if self.quarantine.has(name) {
+                checks += 1;
+                if self.verify(signer, stream, tip, signature) {
+                    let mut signature = Some(signature);
+                    released
+                        .extend(self.quarantine.release(stream, Some(tip)).map(|it| (it, signature.take())));
+                }
+            }
+        }
+        self.quarantine.unchecked = unchecked;
+        checks
+    }
+
+    /// Puts a frame in quarantine with its unchecked signature, unless another is known to belong in its place.
+    pub fn suspect(&mut self, now: Time, suspect: Suspect, signature: Option<Signature>) {
         let proof = &mut self.streams[usize::from(suspect.frame.stream)].proof;
-        if proof.wants(tip.position) {
+        if proof.wants(suspect.frame.position) {
             proof.notice_lies(now, 1);
-        } else if !self.quarantine.insert(now, tip, suspect) {
+        } else if !self.quarantine.insert(now, suspect, signature) {
             // Its peers drop the signatures. A wary edge reads the logs instead, which sign every chunk.
             proof.grow_wary(now);
         }

@@ -31,6 +31,9 @@ const MAX_STRAYS: usize = 2 * CHUNK_FRAMES as usize;
 /// More than two confirmed intakes differ by.
 const RECENT_LINKS: usize = 512;
 
+/// Bounds the work for each turn during a catch-up.
+pub(super) const MAX_FRAMES_READ: usize = 2048;
+
 /// More would let a liar flood the network, since each new frame is passed on.
 const MAX_RIVALS: usize = 3;
 
@@ -166,10 +169,12 @@ impl Proof {
         self.wanted.contains_key(&position)
     }
 
-    /// The claim, if the links lead from it through every frame in doubt to the end of all that is proven.
-    pub(super) fn only_tip(&self) -> Option<Tip> {
+    /// The claim, if the links lead from it through every frame in doubt up to there to the end of all that is proven.
+    pub(super) fn sole_claim(&self) -> Option<Tip> {
         let (claim, end, (&first, _)) = (self.claim?, self.end()?, self.doubted.first_key_value()?);
-        let has_no_other = self.doubted.len() as u64 == claim.position.0 - end.position.0;
+        let later =
+            self.doubted.keys().rev().take(MAX_FRAMES_READ).take_while(|it| it.position > claim.position);
+        let has_no_other = (self.doubted.len() - later.count()) as u64 == claim.position.0 - end.position.0;
         (has_no_other && self.proven.highest() == end.position && self.before(first) == Some(end))
             .then_some(claim)
     }
@@ -365,7 +370,11 @@ impl Proof {
             self.note_stray(Tip { position: doubted.after, link }, &run);
             doubted = run;
         }
+        let named = doubted.follows.map(|link| Tip { position: tip.position.previous(), link });
+        let goes_on =
+            is_newest && named.is_some() && named == self.claim && doubted.after.next() == tip.position;
         self.doubted.insert(tip, doubted);
+        self.claim = if goes_on { Some(tip) } else { self.claim };
         self.extend_claim();
         Reception::New
     }
@@ -398,18 +407,17 @@ impl Proof {
             let found = self.doubted.remove(&tip);
             let rivals = self.forget(Tip::all_at(tip.position), |_, _| true);
             self.notice_lies(now, rivals);
-            let Some(Doubted { after, follows, .. }) = found else {
+            let Some(found) = found else {
                 self.want(now, tip);
                 break;
             };
+            let (after, follows) = self.take_run(tip, &found);
             self.wanted.extract_if(after.next()..=tip.position, |_, _| true).count();
             if let Some(link) = follows.filter(|_| self.proven.contains(Span::at(after))) {
                 let own = self.link_at_end(after);
                 self.junctions.push(Junction { tip: Tip { position: after, link }, own, is_covered: true });
             }
             self.add_proven(after, tip);
-            self.recent_links.resize(RECENT_LINKS, [0; _]);
-            self.recent_links[tip.position.0 as usize % RECENT_LINKS].copy_from_slice(&tip.link.0[..4]);
             match follows {
                 Some(link) => tip = Tip { position: after, link },
                 None => {
@@ -419,6 +427,29 @@ impl Proof {
             }
         }
         self.tidy();
+    }
+
+    /// Takes the frames before a true one out of doubt, so that one step proves them all. It stops at a position that has
+    /// a rival, or is wanted or proven. Returns the position before the run, and the link that the run gives for that.
+    fn take_run(&mut self, last: Tip, frame: &Doubted) -> (Position, Option<Link>) {
+        self.recent_links.resize(RECENT_LINKS, [0; _]);
+        let (mut first, mut frame) = (last, frame);
+        let mut earlier = self.doubted.range(..last).rev().peekable();
+        loop {
+            self.recent_links[first.position.0 as usize % RECENT_LINKS].copy_from_slice(&first.link.0[..4]);
+            if let Some((&tip, before)) = earlier.next()
+                && (tip.position, Some(tip.link)) == (frame.after, frame.follows)
+                && earlier.peek().is_none_or(|(next, _)| next.position < tip.position)
+                && !self.wanted.contains_key(&tip.position)
+                && !self.proven.contains(Span::at(tip.position))
+            {
+                (first, frame) = (tip, before);
+            } else {
+                let start = (frame.after, frame.follows);
+                self.doubted.extract_if(first..last, |_, _| true).count();
+                return start;
+            }
+        }
     }
 
     /// Makes room for a true frame, so that repair and catch-up see a gap there.

@@ -1,14 +1,14 @@
-//! Where an edge keeps the frames that it cannot yet tell from forgeries.
+//! Where an edge keeps the frames that it cannot yet tell from forgeries, and the signatures that it has yet to check.
 //!
-//! Most wait for microseconds, until the signed frame that ends their run has been read. None is applied, passed on or
+//! Most wait until the end of the turn, when the newest signature of each run is checked. None is applied, passed on or
 //! counted as held, so a liar who fills the quarantine only makes the edge fetch some true frames again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use larkspur_base::timing::QUARANTINED_FOR;
-use larkspur_frame::Frame;
-use larkspur_frame::trailer::{Link, Tip};
+use larkspur_frame::signature::Signature;
+use larkspur_frame::trailer::{HashedFrame, Link, Tip};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
 
@@ -17,79 +17,101 @@ use crate::stream::Via;
 const MAX_BYTES: usize = 4 << 20;
 /// What a frame's entries cost beside its payload.
 const ENTRY_BYTES: usize = 256;
+/// More than the largest frame takes with its entries and a signature.
+const LAST_ROOM_BYTES: usize = 2048;
 
 type Name = (u8, Tip);
 
 /// A frame, and how it came.
 pub struct Suspect {
-    pub frame: Frame,
+    pub frame: HashedFrame,
     pub from: Option<SocketAddr>,
     pub via: Via,
 }
 
 #[derive(Default)]
 pub struct Quarantine {
-    suspects: BTreeMap<Name, Suspect>,
+    /// Each with the time when it came.
+    suspects: BTreeMap<Name, (Time, Suspect)>,
     /// Oldest first. Some have left already.
     order: VecDeque<(Time, Name)>,
+    /// A frame may have several, since a liar can send a true frame with a false signature.
+    pub(super) unchecked: Vec<(Name, Signature)>,
     payload_bytes: usize,
 }
 
 impl Quarantine {
+    /// Whether the next frame may push out an older one. Check the signatures first, or a flood could hide a true run.
+    pub fn is_full(&self) -> bool {
+        self.bytes() + LAST_ROOM_BYTES > MAX_BYTES
+    }
+
     /// Returns false if older frames had to make room.
-    pub fn insert(&mut self, now: Time, tip: Tip, suspect: Suspect) -> bool {
-        let name = (suspect.frame.stream, tip);
-        if !self.suspects.contains_key(&name) {
+    pub(super) fn insert(&mut self, now: Time, suspect: Suspect, signature: Option<Signature>) -> bool {
+        let name = (suspect.frame.stream, suspect.frame.tip());
+        self.suspects.entry(name).or_insert_with(|| {
             self.payload_bytes += suspect.frame.payload.len();
-            self.suspects.insert(name, suspect);
             self.order.push_back((now, name));
-        }
+            (now, suspect)
+        });
+        self.unchecked.extend(signature.map(|signature| (name, signature)));
         let fits = self.bytes() <= MAX_BYTES;
-        self.trim(now);
+        self.drop_oldest(|quarantine, _| quarantine.bytes() > MAX_BYTES);
         fits
     }
 
-    pub fn at(&self, stream: u8, position: Position) -> impl Iterator<Item = (&Frame, Link)> {
+    pub fn at(&self, stream: u8, position: Position) -> impl Iterator<Item = &HashedFrame> {
         let (first, last) = Tip::all_at(position).into_inner();
-        self.suspects.range((stream, first)..=(stream, last)).map(|((_, tip), it)| (&it.frame, tip.link))
+        self.suspects.range((stream, first)..=(stream, last)).map(|(_, (_, suspect))| &suspect.frame)
+    }
+
+    pub(super) fn has(&self, name: Name) -> bool {
+        self.suspects.contains_key(&name)
     }
 
     /// Lets out a frame that has turned out true, and each that the links lead back to. They come newest first.
-    pub fn release(&mut self, stream: u8, mut named: Option<Tip>) -> Vec<(Tip, Suspect)> {
-        let mut released = Vec::new();
-        while let Some(tip) = named
-            && let Some(suspect) = self.remove((stream, tip))
-        {
-            named = suspect.frame.borrowed().named();
-            released.push((tip, suspect));
-        }
-        released
+    pub fn release(&mut self, stream: u8, mut named: Option<Tip>) -> impl Iterator<Item = Suspect> {
+        std::iter::from_fn(move || {
+            self.remove((stream, named?)).inspect(|suspect| named = suspect.frame.borrowed().named())
+        })
     }
 
     /// Drops the other frames at a true frame's position, and returns how many there were.
     pub(super) fn drop_rivals(&mut self, stream: u8, Tip { position, link }: Tip) -> u64 {
-        let all = Vec::from_iter(self.at(stream, position).map(|(_, link)| link));
+        let all: Vec<Link> = self.at(stream, position).map(|frame| frame.link).collect();
         all.iter().for_each(|&link| _ = self.remove((stream, Tip { position, link })));
         all.iter().filter(|&&other| other != link).count() as u64
     }
 
     fn remove(&mut self, name: Name) -> Option<Suspect> {
-        self.suspects.remove(&name).inspect(|suspect| self.payload_bytes -= suspect.frame.payload.len())
+        let (_, suspect) = self.suspects.remove(&name)?;
+        self.payload_bytes -= suspect.frame.payload.len();
+        // Every frame passes through here, and one that stays must not keep the entries of all that came after it.
+        if self.suspects.is_empty() {
+            self.order.clear();
+        } else if self.order.len() > 2 * self.suspects.len() + 64 {
+            self.order.retain(|(came, name)| self.suspects.get(name).is_some_and(|it| it.0 == *came));
+        }
+        Some(suspect)
     }
 
     pub(super) fn trim(&mut self, now: Time) {
+        self.drop_oldest(|_, came| now - came > QUARANTINED_FOR);
+    }
+
+    fn drop_oldest(&mut self, is_due: impl Fn(&Self, Time) -> bool) {
         while let Some(&(came, name)) = self.order.front()
-            && (self.bytes() > MAX_BYTES
-                || now - came > QUARANTINED_FOR
-                || !self.suspects.contains_key(&name))
+            && is_due(self, came)
         {
             self.order.pop_front();
-            self.remove(name);
+            if self.suspects.get(&name).is_some_and(|it| it.0 == came) {
+                self.remove(name);
+            }
         }
     }
 
     pub(super) fn bytes(&self) -> usize {
-        Self::bytes_for(self.order.len(), self.payload_bytes)
+        Self::bytes_for(self.suspects.len(), self.payload_bytes) + size_of_val(&self.unchecked[..])
     }
 
     pub fn bytes_for(frames: usize, payload_bytes: usize) -> usize {
@@ -99,6 +121,8 @@ impl Quarantine {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_frame::Frame;
+
     use super::*;
 
     #[test]
@@ -107,11 +131,8 @@ mod tests {
         for position in (1..=50_000).map(Position) {
             let frame: Frame =
                 Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload: [7; 800].into() };
-            quarantine.insert(
-                Time::ZERO,
-                frame.borrowed().tip(),
-                Suspect { frame, from: None, via: Via::Push },
-            );
+            let suspect = Suspect { frame: frame.borrowed().into(), from: None, via: Via::Push };
+            quarantine.insert(Time::ZERO, suspect, None);
         }
         assert!((MAX_BYTES / 2..=MAX_BYTES).contains(&quarantine.bytes()));
         assert_eq!([1, 50_000].map(|position| quarantine.at(0, Position(position)).count()), [0, 1]);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larkspur_base::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR, LONG_HISTORY};
 use larkspur_credentials::MacKey;
-use larkspur_frame::trailer::Tip;
+use larkspur_frame::trailer::{HashedFrame, Link, Tip};
 use larkspur_frame::{Frame, FrameRef};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
@@ -176,31 +176,39 @@ impl Stream {
             && frame.position > self.proof.vouched()
     }
 
+    fn is_fresh(&self, now: Time, frame: FrameRef<'_>, via: Via) -> bool {
+        // Only fresh frames are pushed, so the sender's judgement stands in for a clock that is unknown.
+        let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us);
+        age.map_or(via == Via::Push, |age| age < FRAME_FRESH_FOR)
+    }
+
+    /// Whether the stream has no use for the frame, whose own `link` is given.
+    pub fn has(&self, now: Time, frame: FrameRef<'_>, link: Link, via: Via) -> bool {
+        // A late frame may be part of a run in doubt, so it cannot be told from a rival. It is fetched again if need be.
+        self.held.contains(frame.span())
+            && (self.history.rivals(frame.position).any(|(_, kept)| kept == link)
+                || self.proof.proven().contains(frame.span())
+                || !self.is_fresh(now, frame, via))
+    }
+
     pub(super) fn accept(
         &mut self,
         now: Time,
-        frame: FrameRef<'_>,
+        hashed: HashedFrame,
         via: Via,
         check: Check,
         pool: Option<&dyn PayloadPool>,
     ) -> Option<Arrival> {
-        let span = frame.span();
-        if self.proof.proven().contains(span) {
+        let (frame, tip) = (hashed.borrowed(), hashed.tip());
+        if self.has(now, frame, tip.link, via) {
             return None;
         }
-        let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us);
-        // Only fresh frames are pushed, so the sender's judgement stands in for a clock that is unknown.
-        let is_fresh = age.map_or(via == Via::Push, |age| age < FRAME_FRESH_FOR);
-        // A late frame may be part of a run in doubt, so it cannot be told from a rival. It is fetched again if need be.
-        let is_kept = || self.history.get(frame.position).is_some_and(|kept| kept.borrowed() == frame);
-        if self.held.contains(span) && (!is_fresh || is_kept()) {
-            return None;
-        }
+        let (span, epoch, is_fresh) = (frame.span(), frame.position.epoch(), self.is_fresh(now, frame, via));
+        let age = self.clock.age(now, epoch, frame.stamp_us);
         let overtook = Span { after: self.held.highest(), through: span.after };
         if !overtook.is_empty() && self.held.above().len() >= MAX_HOLES {
             return None;
         }
-        let (tip, epoch) = (frame.tip(), frame.position.epoch());
         let came = self.proof.first_came(tip).unwrap_or(now);
         let dates = self.mentions.date(now, frame, age.unwrap_or_default(), came);
         let reception = match check {
@@ -223,7 +231,7 @@ impl Stream {
         if reception == Reception::Refused {
             return None;
         }
-        let frame = pool.map_or_else(|| frame.owned(), |pool| frame.with(pool.share(frame)));
+        let frame = pool.map(|pool| frame.with(pool.share(frame))).unwrap_or(hashed.frame);
         if is_fresh || self.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
             self.history.insert(frame.clone(), tip.link, pool);
         } else {

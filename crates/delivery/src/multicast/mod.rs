@@ -20,7 +20,7 @@ use larkspur_push::{
     Direct, FrameStock, Outgoing, Overflow, PullReason, PullSource, Puller, PushSender, Receiver, Spacing,
     Subscriber, Subscription,
 };
-use larkspur_streams::{Arrival, Streams};
+use larkspur_streams::{Arrival, Streams, Via};
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position};
 use larkspur_types::span::{Span, SpanSet};
@@ -52,6 +52,8 @@ pub struct Multicast {
     least_room: u32,
     /// For how much longer the queue counts as deep.
     deep_queue_ticks: u8,
+    /// What this turn's packets have said of the next. The puller hears it after their frames, which wait for a check.
+    announced: Vec<(Time, SocketAddr, u8)>,
     puller: Puller,
     responder: Responder,
 }
@@ -70,6 +72,7 @@ impl Multicast {
             spare_bytes_per_s: None,
             least_room: 0,
             deep_queue_ticks: 0,
+            announced: Vec::new(),
             puller: Puller::default(),
             responder: Responder::new(&config.tuning),
         }
@@ -191,25 +194,34 @@ impl Multicast {
         self.push.hurry(now);
     }
 
-    /// A push has brought these new frames, and has said when the next is due.
-    pub fn notice_push(
+    /// A new frame has come from that node.
+    pub fn notice_arrival(
         &mut self,
         now: Time,
         from: SocketAddr,
-        new: &[Arrival],
-        next_ms: u8,
+        via: Via,
+        new: &Arrival,
         streams: &Streams,
     ) {
-        new.iter().for_each(|it| self.notice_gap(now, from, it.frame.stream, it.overtook, streams));
+        let Arrival { frame, dates, is_fresh, overtook } = new;
+        if via != Via::Push {
+            return self.puller.hear_repaired(now, from, frame.stream, frame.position, *is_fresh);
+        }
+        self.notice_gap(now, from, frame.stream, *overtook, streams);
         if self.puller.is_in_overlay && !self.push.is_near(from) {
-            for Arrival { frame, dates, .. } in new {
-                self.overflow.hear_frame(now, frame.stream, frame.stamp_us, now - dates.drop_by);
-            }
+            self.overflow.hear_frame(now, frame.stream, frame.stamp_us, now - dates.drop_by);
+        }
+    }
+
+    /// A packet of the push has come, and has said when the next is due.
+    pub fn notice_push(&mut self, now: Time, from: SocketAddr, next_ms: u8) {
+        if self.puller.is_in_overlay && !self.push.is_near(from) {
             self.overflow.hear_packet(from, self.receiver.last_packet.0, self.receiver.last_packet.1);
         }
         // The other feeder probes for itself, and a thin link has no room for both answers.
         let next_ms = if self.spare_bytes_per_s.is_some() && self.push.is_near(from) { 0 } else { next_ms };
-        self.puller.hear_packet(now, from, next_ms, &HeldFrames(streams));
+        self.announced.pop_if(|&mut (_, last, _)| last == from);
+        self.announced.push((now, from, next_ms));
     }
 
     /// A push has passed over these frames, which may be none.
@@ -217,12 +229,9 @@ impl Multicast {
         self.puller.hear_pushed(now, from, stream, gap, &HeldFrames(streams));
     }
 
-    pub fn notice_repair(&mut self, now: Time, from: SocketAddr, bytes: usize, new: &[Arrival]) {
+    pub fn notice_repair(&mut self, now: Time, from: SocketAddr, bytes: usize) {
         if !self.push.is_near(from) {
             self.puller.hear_far_bytes(now, bytes);
-        }
-        for Arrival { frame, is_fresh, .. } in new {
-            self.puller.hear_repaired(now, from, frame.stream, frame.position, *is_fresh);
         }
     }
 
@@ -257,6 +266,9 @@ impl Multicast {
         cx: &mut Context,
         network: &mut impl Network,
     ) -> usize {
+        for (came, from, next_ms) in self.announced.drain(..) {
+            self.puller.hear_packet(came, from, next_ms, &HeldFrames(streams));
+        }
         let mut pushed_bytes = 0;
         if self.push.due() <= now {
             let packet_bytes = MAX_WHOLE_BYTES - cx.outbox.encode(&Body::Push, &[]).len();

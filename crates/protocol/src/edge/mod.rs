@@ -55,6 +55,8 @@ pub struct Edge {
     inherited: Positions,
     past: Past,
     pool: Option<std::sync::Arc<dyn larkspur_streams::PayloadPool>>,
+    /// The parent on its own way has pushed since the last poll.
+    is_hurried: bool,
     next_tick: Time,
     /// What the last poll returned.
     next_poll: Time,
@@ -90,6 +92,7 @@ impl Edge {
             start: Start::new(now, node.streams.count(), bookmark),
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
             next_poll: Time::NEVER,
+            is_hurried: false,
             leaves_by: Time::NEVER,
             node,
         }
@@ -117,7 +120,11 @@ impl Edge {
             None => return,
         };
         let (node, city) = (&mut self.node, &mut self.city);
-        let is_on_own_way = matches!(body, Body::Push) && city.hear_push(now, from);
+        if matches!(body, Body::Push) {
+            self.is_hurried |= city.hear_push(now, from);
+            node.handle_transfer(now, Message { from, body, tail }, host);
+            return self.apply_arrivals(host);
+        }
         match body {
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
             Body::Answer(answer) => self.handle_answer(now, from, *answer, host),
@@ -154,10 +161,6 @@ impl Edge {
                 }
             }
             body => node.handle_transfer(now, Message { from, body, tail }, host),
-        }
-        // A relay sends in step with the parent on its own way, and so adds no wait to that one's.
-        if is_on_own_way {
-            self.node.multicast.hurry(now);
         }
         self.apply_arrivals(host);
         self.adopt_confirmation(now, host);
@@ -268,8 +271,16 @@ impl Edge {
         }
     }
 
-    /// Does what is due, and returns when to call again. It is cheap when nothing is due.
+    /// Applies the frames that have come, does what is due, and returns when to call again. Call it after each batch of
+    /// messages. It is cheap when nothing is due.
     pub fn poll(&mut self, now: Time, host: &mut impl EdgeHost) -> Time {
+        self.node.check_signatures(now);
+        self.apply_arrivals(host);
+        self.adopt_confirmation(now, host);
+        // A relay sends in step with the parent on its own way, and so adds no wait to that one's.
+        if std::mem::take(&mut self.is_hurried) {
+            self.node.multicast.hurry(now);
+        }
         if self.next_poll < now {
             self.city.woke_late(now - self.next_poll);
         }

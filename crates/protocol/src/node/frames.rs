@@ -1,7 +1,8 @@
 //! How frames enter a node. Pushed, pulled or sealed here, each goes through `accept_from`, which offers it to the
 //! streams, queues it for this node's subscribers, and leaves it for the edge to apply or the intake to save.
 //!
-//! Invariant: an edge accepts only a frame that has a true signature, or that a vouch or an accepted frame names.
+//! Invariant: an edge accepts only a frame that has a true signature, or that a vouch or an accepted frame names. It
+//! keeps and passes on only the signatures that it has checked.
 
 use std::net::SocketAddr;
 
@@ -9,7 +10,7 @@ use larkspur_base::Network;
 use larkspur_base::timing::FRAME_FRESH_FOR;
 use larkspur_frame::FrameRef;
 use larkspur_frame::signature::Signature;
-use larkspur_frame::trailer::{Link, Tip};
+use larkspur_frame::trailer::{HashedFrame, Link, Tip};
 use larkspur_push::batch::whole_frames;
 use larkspur_push::{FrameConsumer, PushPacket, Receiver};
 use larkspur_streams::{Check, Suspect, Via};
@@ -24,7 +25,7 @@ use super::Node;
 impl Node {
     /// Ignores a message that neither brings frames nor asks for any.
     pub(super) fn handle_frames(&mut self, now: Time, message: Message, network: &mut impl Network) {
-        let (from, tail, first) = (message.from, message.tail, self.arrivals.len());
+        let (from, tail) = (message.from, message.tail);
         match message.body {
             Body::Push => {
                 let Some(packet) = PushPacket::decode(tail) else {
@@ -33,11 +34,18 @@ impl Node {
                 let is_well_formed =
                     self.receive(now, from, |receiver, door| receiver.take(now, from, &packet, door));
                 self.cx.counters.malformed_messages += u64::from(!is_well_formed);
-                self.multicast.notice_push(now, from, &self.arrivals[first..], packet.next_ms, &self.streams);
+                self.multicast.notice_push(now, from, packet.next_ms);
             }
             Body::Repair => {
-                self.cx.counters.frames_repaired += self.accept_all(now, from, tail, Via::Repair);
-                self.multicast.notice_repair(now, from, tail.len(), &self.arrivals[first..]);
+                for frame in whole_frames(tail, self.streams.count()) {
+                    match frame {
+                        Some((frame, signature)) => {
+                            _ = self.offer(now, Some(from), frame, signature, Via::Repair)
+                        }
+                        None => self.cx.counters.malformed_messages += 1,
+                    }
+                }
+                self.multicast.notice_repair(now, from, tail.len());
                 self.receive(now, from, |receiver, door| receiver.link_up(door));
             }
             Body::Pull(pull) => {
@@ -63,31 +71,14 @@ impl Node {
         result
     }
 
-    /// Takes a batch of whole frames. Returns how many were new.
-    fn accept_all(&mut self, now: Time, from: SocketAddr, batch: &[u8], via: Via) -> u64 {
-        let before = self.arrivals.len();
-        for frame in whole_frames(batch, self.streams.count()) {
-            match frame {
-                Some((frame, signature)) => _ = self.offer(now, Some(from), frame, signature, via),
-                None => self.cx.counters.malformed_messages += 1,
-            }
-        }
-        (self.arrivals.len() - before) as u64
-    }
-
-    /// The link of a frame that is in the history, which spares hashing it again.
-    fn kept_link(&self, frame: FrameRef<'_>) -> Option<Link> {
-        let mut rivals = self.streams.get(frame.stream).history.rivals(frame.position);
-        rivals.find_map(|(kept, link)| (kept.borrowed() == frame).then_some(link))
-    }
-
     /// Signs a frame that this intake has sealed, and takes it.
     pub fn publish(&mut self, now: Time, frame: FrameRef<'_>) {
         let tip = frame.tip();
         let signature = self.cx.signer().sign(frame.stream, tip).expect("an intake has the intakes' keys");
         self.cx.counters.signatures_made += 1;
         self.streams.keep_own_signature(frame.stream, tip, signature);
-        self.admit(now, None, (frame, tip), Some(signature), Via::Push);
+        let frame = HashedFrame { frame: frame.owned(), link: tip.link };
+        self.admit(now, Suspect { frame, from: None, via: Via::Push }, Some(signature));
     }
 
     /// Takes a frame that anyone may have made, and returns its link.
@@ -100,46 +91,63 @@ impl Node {
         via: Via,
     ) -> Link {
         Work::OfferedFrame.count(1);
-        let (kept, proof) = (self.kept_link(frame), &self.streams.get(frame.stream).proof);
-        let tip = kept.map_or_else(|| frame.tip(), |link| Tip { position: frame.position, link });
-        let is_held = kept.is_some() && self.streams.get(frame.stream).held.contains(frame.span());
-        if is_held || proof.proven().contains(frame.span()) {
+        let known = self.streams.find(frame.stream, frame.position).find(|(it, _)| it.borrowed() == frame);
+        let (link, stream) =
+            (known.map_or_else(|| frame.tip().link, |it| it.1), self.streams.get(frame.stream));
+        if stream.has(now, frame, link, via) {
             self.cx.counters.frames_duplicated += 1;
-        } else if self.cx.intake_keys().is_some() {
-            self.accept_from(now, from, (frame, tip), signature, via);
-        } else {
-            let is_named = proof.names(tip);
-            self.cx.counters.signatures_checked += u64::from(signature.is_some());
-            let signature =
-                signature.filter(|&it| self.streams.verify(self.cx.signer(), frame.stream, tip, it));
-            match is_named || signature.is_some() {
-                true => self.admit(now, from, (frame, tip), signature, via),
-                false => self.streams.suspect(now, tip, Suspect { frame: frame.owned(), from, via }),
+            return link;
+        }
+        let frame = HashedFrame { frame: known.map_or_else(|| frame.owned(), |it| it.0.clone()), link };
+        let (tip, suspect) = (frame.tip(), Suspect { frame, from, via });
+        if self.cx.intake_keys().is_some() {
+            self.accept_from(now, suspect, signature);
+            return link;
+        }
+        let is_named = stream.proof.names(tip);
+        if !is_named && !tip.ends_chunk() {
+            self.suspect(now, suspect, signature);
+            return link;
+        }
+        // Peers need the signature of a chunk's end, and of a frame that this edge cannot prove to them by the next.
+        let is_needed = tip.ends_chunk() || !stream.held.contains(Span::at(tip.position.next()));
+        let signature = signature.filter(|_| is_needed);
+        self.cx.counters.signatures_checked += u64::from(signature.is_some());
+        match signature.filter(|&it| self.streams.verify(self.cx.signer(), suspect.frame.stream, tip, it)) {
+            None if !is_named => self.suspect(now, suspect, None),
+            signature => self.admit(now, suspect, signature),
+        }
+        link
+    }
+
+    fn suspect(&mut self, now: Time, suspect: Suspect, signature: Option<Signature>) {
+        if self.streams.quarantine.is_full() {
+            self.check_signatures(now);
+            if self.streams.get(suspect.frame.stream).proof.names(suspect.frame.tip()) {
+                return self.admit(now, suspect, None);
             }
         }
-        tip.link
+        self.streams.suspect(now, suspect, signature);
+    }
+
+    /// Accepts the runs whose signatures have come since the last call. The later it is called, the less each frame costs.
+    pub fn check_signatures(&mut self, now: Time) {
+        self.cx.counters.signatures_checked +=
+            self.streams.release_signed(self.cx.signer(), &mut self.released);
+        self.accept_released(now);
     }
 
     /// Accepts a true frame, and those in quarantine that its links lead back to.
-    pub(super) fn admit(
-        &mut self,
-        now: Time,
-        from: Option<SocketAddr>,
-        (frame, tip): (FrameRef<'_>, Tip),
-        signature: Option<Signature>,
-        via: Via,
-    ) {
-        if self.streams.get(frame.stream).proof.is_wary(now) {
-            self.accept_from(now, from, (frame, tip), signature, via);
-            self.release(now, frame.stream, frame.named());
-        } else {
-            self.release(now, frame.stream, frame.named());
-            self.accept_from(now, from, (frame, tip), signature, via);
-        }
+    pub(super) fn admit(&mut self, now: Time, suspect: Suspect, signature: Option<Signature>) {
+        let (stream, named) = (suspect.frame.stream, suspect.frame.borrowed().named());
+        self.released.push((suspect, signature));
+        self.release(now, stream, named);
     }
 
     /// Takes what an intake said after this edge `asked`. The frames that it names become arrivals.
     pub fn hear_vouch(&mut self, asked: Time, now: Time, vouch: &Vouch) {
+        // A frame that the vouch let out would be passed on without its signature.
+        self.check_signatures(now);
         self.streams.hear_vouch(asked, now, vouch);
         for (stream, vouch) in (0..self.streams.count() as u8).zip(&vouch.0) {
             self.release(now, stream, vouch.link.map(|link| Tip { position: vouch.position, link }));
@@ -147,30 +155,37 @@ impl Node {
     }
 
     fn release(&mut self, now: Time, stream: u8, named: Option<Tip>) {
-        let mut released = self.streams.quarantine.release(stream, named);
-        // Oldest first, no frame seems to overtake another. But a wary edge takes each only after the next.
-        if !self.streams.get(stream).proof.is_wary(now) {
-            released.reverse();
+        self.released.extend(self.streams.quarantine.release(stream, named).map(|suspect| (suspect, None)));
+        self.accept_released(now);
+    }
+
+    fn accept_released(&mut self, now: Time) {
+        let mut released = std::mem::take(&mut self.released);
+        // Oldest first, no frame seems to overtake another. But a wary edge takes a vouched frame only after the next.
+        let needs_next = |(Suspect { frame, .. }, _): &mut (Suspect, _)| {
+            let proof = &self.streams.get(frame.stream).proof;
+            proof.is_wary(now) && frame.position <= proof.vouched()
+        };
+        let vouched = Vec::from_iter(released.extract_if(.., needs_next));
+        for (suspect, signature) in released.drain(..).rev().chain(vouched) {
+            self.accept_from(now, suspect, signature);
         }
-        for (tip, Suspect { frame, from, via }) in released {
-            self.accept_from(now, from, (frame.borrowed(), tip), None, via);
-        }
+        self.released = released;
     }
 
     fn accept_from(
         &mut self,
         now: Time,
-        from: Option<SocketAddr>,
-        (frame, tip): (FrameRef<'_>, Tip),
+        Suspect { frame, from, via }: Suspect,
         signature: Option<Signature>,
-        via: Via,
     ) {
+        let tip = frame.tip();
         self.streams.drop_suspects(frame.stream, tip);
         // After a heal, peers push on what they have just fetched, and that may be seconds old.
         let is_prompt = via == Via::Push && self.lease.age(now).is_some_and(|age| age < FRAME_FRESH_FOR);
         let check = match self.cx.intake_keys() {
             // It is asked for again.
-            None if !is_prompt && self.streams.awaits_clock(now, frame) => return,
+            None if !is_prompt && self.streams.awaits_clock(now, frame.borrowed()) => return,
             None => Check::Links,
             Some(_) if via == Via::Chunk => Check::Done,
             // Just after the intake key was replaced, the frames that it has yet to copy have tags under the old one.
@@ -183,8 +198,13 @@ impl Node {
         // So that no wrong clock can stop the push.
         arrival.is_fresh |= via == Via::Push;
         Work::AcceptedFrame.count(1);
-        Work::AcceptedPurge.count(frame.purges().len());
-        self.cx.counters.purges_received += frame.purges().len() as u64;
+        Work::AcceptedPurge.count(arrival.frame.purges().len());
+        self.cx.counters.purges_received += arrival.frame.purges().len() as u64;
+        if let Some(from) = from {
+            self.cx.counters.frames_pushed += u64::from(via == Via::Push);
+            self.cx.counters.frames_repaired += u64::from(via == Via::Repair);
+            self.multicast.notice_arrival(now, from, via, &arrival, &self.streams);
+        }
         if let Some(meter) = &mut self.meter {
             meter.count(now, &arrival, &self.streams);
         }
@@ -207,17 +227,11 @@ impl FrameConsumer for FrameSink<'_> {
     }
 
     fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (u64, Link)> {
-        let streams = &self.node.streams;
-        let frames =
-            streams.get(stream).history.rivals(position).chain(streams.quarantine.at(stream, position));
-        frames.map(|(frame, link)| (frame.stamp_us, link))
+        self.node.streams.find(stream, position).map(|(frame, link)| (frame.stamp_us, link))
     }
 
     fn take(&mut self, frame: FrameRef, signature: Option<Signature>) -> Link {
-        let before = self.node.arrivals.len();
-        let link = self.node.offer(self.now, Some(self.from), frame, signature, Via::Push);
-        self.node.cx.counters.frames_pushed += (self.node.arrivals.len() - before) as u64;
-        link
+        self.node.offer(self.now, Some(self.from), frame, signature, Via::Push)
     }
 
     fn miss(&mut self, stream: u8, through: Position) {

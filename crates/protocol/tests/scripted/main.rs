@@ -33,6 +33,7 @@ mod repair;
 mod repeats;
 mod rosters;
 mod routes;
+mod signed_runs;
 mod starts;
 mod successions;
 mod table;

@@ -1,0 +1,145 @@
+//! An edge checks one signature for a run of frames, and a lying relay gains nothing by that.
+
+use larkspur_frame::signature::Signature;
+use larkspur_protocol::{Credentials, Frame, Position, Signer};
+use larkspur_push::batch::Batches;
+
+use crate::network::{Net, NodeId, intake_keys, kind, ms, secs};
+
+const FALSE: [Signature; 2] = [Signature([0; _]), Signature([0xff; _])];
+
+/// A city has missed a run of full frames, and a relay is about to give them to its head.
+struct MissedRun {
+    net: Net,
+    head: NodeId,
+    member: NodeId,
+    header: Vec<u8>,
+    frames: Vec<Frame>,
+    checked: u64,
+}
+
+impl MissedRun {
+    fn new() -> Self {
+        let mut net = Net::new(3);
+        let ([head, member], [relay]) = (net.add_city("north"), net.add_city("south"));
+        let of_relay = net.record(|net| net.run(secs(1))).into_iter().find(|it| it.from == relay).unwrap();
+        net.drop_if(move |packet| packet.to == head || packet.to == member);
+        let before = net[relay].host.applied().count();
+        let purges = net.submit(0, 12 * 128);
+        net.run_until(ms(100), |net| net.has_applied(relay, purges));
+        net.run(ms(5));
+        let frames = Vec::from_iter(net[relay].host.applied().skip(before).cloned());
+        assert!(frames.len() == 12 && frames.iter().all(|it| !it.borrowed().tip().ends_chunk()));
+        let checked = net.status(head).counters.signatures_checked;
+        Self { net, head, member, header: of_relay.header().to_vec(), frames, checked }
+    }
+
+    fn signature(&self, frame: &Frame) -> Signature {
+        let (network, credentials) = (self.net.status(0).network.0, &Credentials::Intake(intake_keys()));
+        Signer { network, credentials }.sign(frame.stream, frame.borrowed().tip()).unwrap()
+    }
+
+    /// One datagram, which the head reads without ending its turn.
+    fn give(&mut self, frame: &Frame, signature: Option<Signature>) {
+        let mut batches = Batches::new(usize::MAX);
+        batches.add_whole(frame.borrowed(), |_| signature);
+        let batch = batches.finish().next().unwrap();
+        self.net.inject(self.head, &[&self.header[..], &[kind::REPAIR, 0], &batch].concat());
+    }
+
+    fn give_truly_signed(&mut self) {
+        for frame in self.frames.clone() {
+            self.give(&frame, Some(self.signature(&frame)));
+        }
+    }
+
+    /// False frames that go on from the true ones, each naming the one before.
+    fn sequel(&self, length: usize) -> Vec<Frame> {
+        let next = |last: &Frame| {
+            let payload = [9; 1024 + 8].into_iter().chain(last.borrowed().tip().link.0).collect();
+            Some(Frame { position: Position(last.position.0 + 1), ..last.with(payload) })
+        };
+        std::iter::successors(self.frames.last().cloned(), next).skip(1).take(length).collect()
+    }
+
+    fn has_exactly_the_run(&self, edge: NodeId) -> bool {
+        let first = self.frames[0].position;
+        let is_since = |it: &&Frame| it.stream == 0 && it.position >= first;
+        let mut applied = Vec::from_iter(self.net[edge].host.applied().filter(is_since).cloned());
+        applied.sort_by_key(|it| it.position);
+        applied == self.frames
+    }
+
+    /// Ends the head's turn, in which it must apply the true frames and no other. Returns how many checks it has made.
+    fn end_turn(&mut self) -> u64 {
+        self.net.advance();
+        assert!(self.has_exactly_the_run(self.head));
+        self.net.status(self.head).counters.signatures_checked - self.checked
+    }
+}
+
+#[test]
+fn a_run_costs_one_check_however_many_datagrams_and_copies_bring_it() {
+    let mut run = MissedRun::new();
+    (0..2).for_each(|_| run.give_truly_signed());
+    assert_eq!(run.end_turn(), 1);
+    run.give_truly_signed();
+    assert_eq!(run.end_turn(), 1);
+}
+
+#[test]
+fn false_newer_frames_hide_no_true_run_and_cost_one_check_each() {
+    let mut run = MissedRun::new();
+    run.give_truly_signed();
+    let stolen = run.signature(&run.frames[11]);
+    for frame in run.sequel(5) {
+        (0..3).for_each(|_| run.give(&frame, Some(stolen)));
+    }
+    assert_eq!(run.end_turn(), 5 + 1);
+    assert_eq!(run.end_turn(), 5 + 1);
+}
+
+#[test]
+fn a_false_signature_on_a_true_frame_hides_no_true_one() {
+    for is_lie_first in [true, false] {
+        let mut run = MissedRun::new();
+        let lie = |run: &mut MissedRun| FALSE.map(|it| run.give(&run.frames[11].clone(), Some(it)));
+        is_lie_first.then(|| lie(&mut run));
+        run.give_truly_signed();
+        lie(&mut run);
+        assert!(run.end_turn() <= 3);
+    }
+}
+
+#[test]
+fn a_flood_in_the_same_turn_pushes_no_true_run_out_of_quarantine() {
+    let mut run = MissedRun::new();
+    run.give_truly_signed();
+    run.sequel(5000).iter().for_each(|frame| run.give(frame, None));
+    assert_eq!(run.end_turn(), 1);
+}
+
+/// The member loses the datagram with the one signature that the head has checked, and every sum that could rebuild it.
+#[test]
+fn an_edge_passes_on_no_signature_that_it_has_not_checked_and_can_still_prove_its_run() {
+    let mut run = MissedRun::new();
+    for (place, frame) in run.frames.clone().iter().enumerate() {
+        run.give(frame, Some(if place == 11 { run.signature(frame) } else { FALSE[0] }));
+    }
+    let (head, member, mut pushes) = (run.head, run.member, 0);
+    run.net.heal();
+    run.net.drop_if(move |packet| {
+        let is_push = (packet.from, packet.to, packet.kind()) == (head, member, kind::PUSH);
+        pushes += usize::from(is_push);
+        let is_local = [packet.from, packet.to].iter().all(|node| [head, member].contains(node));
+        !is_local || is_push && pushes > 8
+    });
+    assert_eq!(run.end_turn(), 1);
+    let sent = run.net.record(|net| net.run(ms(100)));
+    assert!(
+        sent.iter().any(|it| (it.to, it.kind()) == (member, kind::REPAIR)),
+        "the script has missed its aim"
+    );
+    assert!(run.has_exactly_the_run(member));
+    assert_eq!(run.net.status(member).counters.false_frames, 0);
+}
