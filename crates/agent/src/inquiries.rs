@@ -14,7 +14,8 @@ pub type Look = Arc<dyn Fn(&RequestedPage) -> PageState + Send + Sync>;
 pub fn answer(node: &BoundNode, look: Option<Look>, copies: Arc<Mutex<TableCopies>>) {
     let (own, keys) = (node.name.clone(), node.keys.clone());
     node.questions.answer_with(move |question| {
-        let (own, look, enrolled_as) = (own.clone(), look.clone(), keys.borrow().node.enrolled_as.clone());
+        let (own, look, enrolled_as) =
+            (own.clone(), look.clone(), keys.borrow().node.enrolled_as().map(String::from));
         let copies = Arc::clone(&copies);
         // The cache may have to read its disk.
         let answer = tokio::task::spawn_blocking(move || {

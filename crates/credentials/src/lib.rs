@@ -6,6 +6,8 @@
 //! Every proof names its *purpose*, and is worthless for any other.
 
 mod cipher;
+mod exchange;
+mod key_tag;
 mod mac;
 mod roles;
 mod short_mac;
@@ -13,8 +15,10 @@ mod signature;
 mod verifier;
 
 pub use cipher::Cipher;
+pub use exchange::KeyExchange;
+pub use key_tag::{HeldKeys, KeyTag};
 pub use mac::{Mac, MacKey};
-pub use roles::{Credentials, EdgeId, EdgeKeys, IntakeKeys};
+pub use roles::{Credentials, EdgeId, EdgeKeys, IntakeKeys, KeyGeneration};
 pub use short_mac::{ShortKey, ShortMac, Subject};
 pub use signature::{PublicKey, Signature};
 

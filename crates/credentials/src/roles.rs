@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::signature::SigningKey;
-use crate::{Cipher, MacKey, PublicKey, Secret, Signature, digest};
+use crate::{Cipher, HeldKeys, KeyTag, MacKey, PublicKey, Secret, Signature, digest};
 
 /// Stands for the name under which an edge was enrolled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,6 +66,34 @@ fn key_name(public_key: [u8; 32]) -> String {
     format!("intake-key-{:016x}", u64::from_be_bytes(*public_key.first_chunk().expect("a key is longer")))
 }
 
+/// One intake key. An intake has two while one replaces the other.
+pub struct KeyGeneration {
+    /// By which it is revoked.
+    pub id: EdgeId,
+    pub public_key: [u8; 32],
+    root: MacKey,
+}
+
+impl KeyGeneration {
+    fn new(key: &Secret) -> Self {
+        let public_key = signing_key(key).public_key().0;
+        Self { id: EdgeId::named(&key_name(public_key)), public_key, root: MacKey::new(key) }
+    }
+
+    /// What goes into the edge's file.
+    pub fn edge_secret(&self, id: EdgeId) -> Secret {
+        self.root.derive("edge key", &id)
+    }
+
+    fn tag(&self) -> KeyTag {
+        KeyTag::of(self.public_key)
+    }
+}
+
+fn signing_key(intake_key: &Secret) -> SigningKey {
+    SigningKey::new(&MacKey::new(intake_key).derive("signing key", &()))
+}
+
 /// The same on every intake. A clone is cheap.
 #[derive(Clone)]
 pub struct IntakeKeys(Arc<Derived>);
@@ -76,8 +104,9 @@ struct Derived {
     cipher: Cipher,
     signing: SigningKey,
     public_key: PublicKey,
-    /// What the packet key follows from: the first of these whose name has not been revoked, or else the last.
-    packet_roots: Vec<(EdgeId, MacKey)>,
+    former: Option<KeyGeneration>,
+    present: KeyGeneration,
+    next: Option<KeyGeneration>,
 }
 
 impl IntakeKeys {
@@ -87,19 +116,37 @@ impl IntakeKeys {
 
     /// They prove with `intake_key`, and accept the `former` one or the `next` too.
     pub fn between(former: Option<&Secret>, intake_key: &Secret, next: Option<&Secret>) -> Self {
-        let signing_key = |key| SigningKey::new(&MacKey::new(key).derive("signing key", &()));
-        let public = |key| signing_key(key).public_key().0;
-        let packet_root = |key| (EdgeId::named(&key_name(public(key))), MacKey::new(key));
         let root = MacKey::new(intake_key).also_accepting(former.or(next));
         let shared = root.child("key between intakes", &());
+        let (former, present, next) =
+            (former.map(KeyGeneration::new), KeyGeneration::new(intake_key), next.map(KeyGeneration::new));
         Self(Arc::new(Derived {
             cipher: Cipher::new(&shared),
             root,
             shared,
             signing: signing_key(intake_key),
-            public_key: PublicKey(public(intake_key), former.or(next).map(public)),
-            packet_roots: [former, Some(intake_key), next].into_iter().flatten().map(packet_root).collect(),
+            public_key: PublicKey(
+                present.public_key,
+                former.as_ref().or(next.as_ref()).map(|it| it.public_key),
+            ),
+            former,
+            present,
+            next,
         }))
+    }
+
+    /// The former key, the one in use, and the next.
+    pub fn generations(&self) -> [Option<&KeyGeneration>; 3] {
+        [self.0.former.as_ref(), Some(&self.0.present), self.0.next.as_ref()]
+    }
+
+    pub fn newest(&self) -> KeyTag {
+        self.0.next.as_ref().unwrap_or(&self.0.present).tag()
+    }
+
+    /// Whether an edge with those keys has come as far as these.
+    pub fn is_abreast(&self, held: HeldKeys) -> bool {
+        held.has(self.newest()) && (held.uses(self.0.present.tag()) || held.uses(self.newest()))
     }
 
     /// For what only intakes make and only intakes check.
@@ -125,11 +172,6 @@ impl IntakeKeys {
         self.0.public_key
     }
 
-    /// What goes into the edge's file.
-    pub fn edge_secret(&self, id: EdgeId) -> Secret {
-        self.0.root.derive("edge key", &id)
-    }
-
     /// The keys that the edge holds, whether or not it has been revoked.
     pub fn enrol(&self, id: EdgeId) -> EdgeKeys {
         EdgeKeys {
@@ -140,11 +182,11 @@ impl IntakeKeys {
         }
     }
 
-    /// The key of every node's datagrams while just these edges are revoked.
+    /// The key of every node's datagrams while just these edges are revoked. It follows from the oldest key that is not.
     pub fn packet_key(&self, revoked: &std::collections::BTreeSet<EdgeId>) -> Secret {
-        let roots = &self.0.packet_roots;
-        let (_, root) = roots.iter().find(|(id, _)| !revoked.contains(id)).unwrap_or(&roots[roots.len() - 1]);
-        root.derive("packet key", revoked)
+        let all = || self.generations().into_iter().flatten();
+        let key = all().find(|key| !revoked.contains(&key.id)).or(all().last()).expect("one is in use");
+        key.root.derive("packet key", revoked)
     }
 }
 

@@ -146,7 +146,13 @@ impl Daemon {
             node.clock.clone(),
             protocol.clone(),
         );
-        let desk = OperatorDesk::open(config, intake_config.index, editor, settings.data.join(TABLE_FOLDER));
+        let desk = OperatorDesk::open(
+            config,
+            intake_config.index,
+            node.fingerprint_key,
+            editor,
+            settings.data.join(TABLE_FOLDER),
+        );
         let recorder = start_recorder(settings, intake_config.index, &node)?;
         let peers = OtherIntakes {
             questions: node.questions.clone(),

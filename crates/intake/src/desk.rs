@@ -35,7 +35,8 @@ pub struct OperatorDesk {
     pub watcher: Arc<Watcher>,
     pub roster: RosterRules,
     pub city: String,
-    pub secrets: PathBuf,
+    /// For servers that join.
+    pub fingerprint_key: larkspur_service::SecretKey,
     /// Lists read the whole table, and so take one core at most.
     pub listing: tokio::sync::Mutex<()>,
     /// A version of the table, and a time by which every confirmed server had installed it.
@@ -56,6 +57,7 @@ impl OperatorDesk {
     pub fn open(
         config: &NodeConfig<IntakeSettings>,
         seat: u8,
+        fingerprint_key: [u8; 32],
         editor: Arc<TableEditor>,
         folder: PathBuf,
     ) -> Arc<Self> {
@@ -73,7 +75,7 @@ impl OperatorDesk {
             editor,
             roster: RosterRules::of(config),
             city: config.city.clone(),
-            secrets: config.secrets.clone(),
+            fingerprint_key: larkspur_service::SecretKey(fingerprint_key),
             listing: ().into(),
             installed_by: Mutex::default(),
             local_token,

@@ -27,6 +27,7 @@ use crate::bulk::{Bulk, BulkWork, ChunkHost};
 use crate::calls::Calls;
 use crate::files::FileWatch;
 use crate::memory::Memory;
+use crate::node_keys::KeyFiles;
 use crate::rekeying::{self, Rekeyer};
 use crate::reload::Reloader;
 use crate::stopwatch::{ClockReader, Stopwatch};
@@ -105,9 +106,12 @@ impl BoundNode {
             bulk: None,
         };
         let publishers = LivePublishers::default();
+        let (traded, trades) = mpsc::channel(1);
         let reloader = Reloader {
             publishers: publishers.clone(),
-            file: secrets_file,
+            files: KeyFiles::of(config),
+            watch: secrets_file,
+            trades,
             keys: keys.clone(),
             error: watch::Sender::default(),
         };
@@ -119,6 +123,7 @@ impl BoundNode {
             publishers: publishers.clone(),
             keys: keys.clone(),
             inbox,
+            traded,
         };
         let admin = http::listen(config.admin).context("for `admin`")?;
         tracing::info!(
@@ -219,10 +224,8 @@ impl BoundNode {
 /// own, and would not tell `explain` where to ask.
 fn default_name<S>(config: &NodeConfig<S>, secrets: &NodeKeys) -> String {
     let start = format!("{}-", city_in_name(&config.city)).to_ascii_lowercase();
-    if let Some(name) =
-        secrets.enrolled_as.as_ref().filter(|name| name.to_ascii_lowercase().starts_with(&start))
-    {
-        return name.clone();
+    if let Some(name) = secrets.enrolled_as().filter(|name| name.to_ascii_lowercase().starts_with(&start)) {
+        return name.into();
     }
     let key = hmac::Key::new(hmac::HMAC_SHA256, &secrets.fingerprint_key.0);
     let hash = hmac::sign(&key, format!("larkspur node name {}", config.address).as_bytes());

@@ -100,7 +100,7 @@ mod tests {
 
     use super::*;
     use crate::Secrets;
-    use crate::secrets::{NodeKeys, SecretKey};
+    use crate::{NodeKeys, SecretKey};
 
     const URL: &[u8] = b"https://shop.example/private";
     const PATIENCE: Duration = Duration::from_secs(9);
@@ -137,7 +137,7 @@ mod tests {
 
     fn node(address: SocketAddr, credentials: Credentials) -> Questions {
         let key = SecretKey::generate();
-        let keys = NodeKeys { credentials, enrolled_as: None, fingerprint_key: key, first_packet_key: key };
+        let keys = NodeKeys { credentials, edge: None, fingerprint_key: key, first_packet_key: key };
         let (_, keys) = watch::channel(KeysInForce::new(keys, key));
         Questions {
             calls: Calls::new(address, larkspur_runtime::BulkThread::new().unwrap()),

@@ -1,21 +1,24 @@
-//! Takes up edits to the secrets file. A broken edit leaves the last good keys in force.
+//! Takes up edits to the secrets file, and keys that an edge has traded for. A failure leaves the last good keys in force.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_runtime::{Machine, Protocol};
 use larkspur_types::STALENESS_BOUND;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use crate::files::FileWatch;
-use crate::{KeysInForce, LivePublishers, NodeKeys};
+use crate::node_keys::{KeyFiles, TradedKeys};
+use crate::{KeysInForce, LivePublishers};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const BUSY: &str = "the protocol thread is busy";
 
 pub(crate) struct Reloader {
-    pub file: FileWatch,
+    pub files: KeyFiles,
+    pub watch: FileWatch,
+    pub trades: mpsc::Receiver<TradedKeys>,
     pub keys: watch::Sender<KeysInForce>,
     pub publishers: LivePublishers,
     /// Why the file is not in force.
@@ -24,12 +27,19 @@ pub(crate) struct Reloader {
 
 impl Reloader {
     pub async fn run<M: Machine>(mut self, protocol: Protocol<M>) {
+        let mut unsaved = None;
         loop {
-            sleep(INTERVAL).await;
-            if !self.file.settled_change().await && self.error.borrow().is_none() {
+            tokio::select! {
+                Some(traded) = self.trades.recv() => unsaved = Some(traded),
+                () = sleep(INTERVAL) => {}
+            }
+            if self.watch.settled_change().await {
+                unsaved = None;
+            } else if unsaved.is_none() && self.error.borrow().is_none() {
                 continue;
             }
-            let error = self.reload(&protocol).await.err().map(|error| format!("{error:#}"));
+            let outcome = self.save(&mut unsaved).await.and(self.reload(&protocol).await);
+            let error = outcome.err().map(|error| format!("{error:#}"));
             let last_error = self.error.send_replace(error.clone());
             match &error {
                 None => tracing::info!("reloaded the secrets"),
@@ -39,10 +49,20 @@ impl Reloader {
         }
     }
 
+    /// Keys count only once they are on disk, since the intakes then take it that this edge has them for good.
+    async fn save(&self, unsaved: &mut Option<TradedKeys>) -> Result<()> {
+        if let Some((traded, folder)) = unsaved.clone().zip(self.files.trades.clone()) {
+            let saving = tokio::task::spawn_blocking(move || traded.save(&folder));
+            saving.await?.context("cannot keep the keys that follow from the next intake key")?;
+            *unsaved = None;
+        }
+        Ok(())
+    }
+
     /// All that can change is which edge this is, and from which intake keys its own follow.
     async fn reload<M: Machine>(&self, protocol: &Protocol<M>) -> Result<()> {
-        let (path, old) = (&self.file.path, self.keys.borrow().node.clone());
-        let new = NodeKeys::load(path, old.credentials.intake().is_some())?;
+        let (path, old) = (&self.files.secrets, self.keys.borrow().node.clone());
+        let new = self.files.load()?;
         ensure!(
             new.fingerprint_key == old.fingerprint_key,
             "the fingerprint key in {} is not the one that this node started with",
@@ -55,7 +75,8 @@ impl Reloader {
             path.display()
         );
         // A server that a rekey has missed has no key in common with its new file, and no working key to lose.
-        if after.accepted().all(|key| key != before.0) {
+        let next = old.edge.as_ref().and_then(|edge| edge.secrets.next).map(|it| it.intakes_public_key.0);
+        if after.accepted().all(|key| key != before.0 && Some(key) != next) {
             ensure!(
                 is_unconfirmed(protocol).await?,
                 "{} follows from another intake key than the one under which this server is confirmed",
@@ -63,23 +84,21 @@ impl Reloader {
             );
         }
         let [was_drained, is_drained] = [&old, &new].map(|keys| {
-            keys.enrolled_as
-                .as_ref()
-                .is_some_and(|name| self.publishers.current().drains.servers.contains(name))
+            keys.enrolled_as().is_some_and(|name| self.publishers.current().drains.servers.contains(name))
         });
         // A server whose keys no longer work could never hear of the new drain.
         ensure!(
             is_drained || !was_drained || self.keys.borrow().is_revoked || is_unconfirmed(protocol).await?,
             "this server is drained, and the name in {} is not: run `larkspur node drain --unlisted {}`",
             path.display(),
-            new.enrolled_as.as_deref().unwrap_or_default()
+            new.enrolled_as().unwrap_or_default()
         );
         if let Some(keys) = new.credentials.edge().cloned() {
             let replace = move |machine: &mut M, _| machine.set_edge_keys(keys);
             protocol.call(replace).await.context(BUSY)?;
         }
         self.keys.send_modify(|keys| {
-            keys.is_revoked &= new.enrolled_as == old.enrolled_as;
+            keys.is_revoked &= new.enrolled_as() == old.enrolled_as();
             keys.node = new;
         });
         Ok(())

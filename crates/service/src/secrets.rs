@@ -5,12 +5,12 @@ use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use larkspur_credentials::{Credentials, EdgeId, EdgeKeys, IntakeKeys, MacKey, PublicKey};
+use larkspur_credentials::{EdgeId, EdgeKeys, IntakeKeys, KeyGeneration, MacKey, PublicKey};
 use larkspur_publishers::{TokenHash, check_edge_name};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeConfig, RoleSettings, files};
+use crate::files;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SecretKey(#[serde(with = "hex")] pub [u8; 32]);
@@ -77,16 +77,37 @@ pub struct EdgeSecrets {
     pub fingerprint_key: SecretKey,
     /// The network's when it was enrolled. Once another edge is revoked, this one asks the intakes for the next.
     pub packet_key: SecretKey,
-    /// If it was enrolled while the intake key was being replaced.
-    pub former: Option<FormerKeys>,
+    /// While the intake key is being replaced, one of these is accepted too.
+    pub former: Option<EdgeShare>,
+    pub next: Option<EdgeShare>,
 }
 
-/// What an edge accepts too, until the former intake key is revoked.
+/// What an edge has of one intake key.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct FormerKeys {
-    edge_key: SecretKey,
-    intakes_public_key: SecretKey,
+pub struct EdgeShare {
+    pub(crate) edge_key: SecretKey,
+    pub(crate) intakes_public_key: SecretKey,
+}
+
+/// An edge's share of each key that an intake has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EdgeRing {
+    former: Option<EdgeShare>,
+    present: EdgeShare,
+    next: Option<EdgeShare>,
+}
+
+impl EdgeRing {
+    pub fn new(keys: &IntakeKeys, edge: EdgeId, is_revoked: impl Fn(EdgeId) -> bool) -> Self {
+        let share = |key: &KeyGeneration| EdgeShare {
+            edge_key: SecretKey(key.edge_secret(edge)),
+            intakes_public_key: SecretKey(key.public_key),
+        };
+        let [former, present, next] = keys.generations();
+        let [former, next] = [former, next].map(|key| key.filter(|key| !is_revoked(key.id)).map(share));
+        Self { former, present: share(present.expect("one is in use")), next }
+    }
 }
 
 impl Secrets {
@@ -151,27 +172,52 @@ impl Secrets {
         self.enrol_after(name, &BTreeSet::new())
     }
 
-    /// The file gets a packet key that none of the `revoked` has.
+    /// The file uses the newest key at once, so it lasts through a change even where the edge can keep no other.
     pub fn enrol_after(&self, name: &str, revoked: &BTreeSet<EdgeId>) -> Result<EdgeSecrets> {
-        check_edge_name(name)?;
-        let keys = IntakeKeys::new(&self.next_intake_key.unwrap_or(self.intake_key).0);
-        let former = self.next_intake_key.map_or(self.former_intake_key, |_| Some(self.intake_key));
-        let former = former.map(|key| IntakeKeys::new(&key.0)).map(|keys| FormerKeys {
-            edge_key: SecretKey(keys.edge_secret(EdgeId::named(name))),
-            intakes_public_key: SecretKey(keys.public_key().0),
-        });
-        Ok(EdgeSecrets {
-            name: name.into(),
-            edge_key: SecretKey(keys.edge_secret(EdgeId::named(name))),
-            intakes_public_key: SecretKey(keys.public_key().0),
-            fingerprint_key: self.fingerprint_key,
-            packet_key: SecretKey(self.keys().packet_key(revoked)),
-            former,
-        })
+        let ahead = if self.next_intake_key.is_some() { self.next_step() } else { self.clone() };
+        EdgeSecrets::new(name, &ahead.keys(), self.fingerprint_key, revoked)
     }
 }
 
 impl EdgeSecrets {
+    /// At the same step as `keys`, and with a packet key that none of the `revoked` has.
+    pub fn new(
+        name: &str,
+        keys: &IntakeKeys,
+        fingerprint_key: SecretKey,
+        revoked: &BTreeSet<EdgeId>,
+    ) -> Result<Self> {
+        check_edge_name(name)?;
+        let EdgeRing { former, present: EdgeShare { edge_key, intakes_public_key }, next } =
+            EdgeRing::new(keys, EdgeId::named(name), |id| revoked.contains(&id));
+        let packet_key = SecretKey(keys.packet_key(revoked));
+        Ok(Self {
+            name: name.into(),
+            edge_key,
+            intakes_public_key,
+            fingerprint_key,
+            packet_key,
+            former,
+            next,
+        })
+    }
+
+    pub(crate) fn with(self, EdgeRing { former, present, next }: EdgeRing) -> Self {
+        Self {
+            edge_key: present.edge_key,
+            intakes_public_key: present.intakes_public_key,
+            former,
+            next,
+            ..self
+        }
+    }
+
+    /// The key in use, and any next one. A former key may have leaked since, so nothing is traded under it.
+    pub(crate) fn trading_keys(&self) -> Vec<MacKey> {
+        let keys = [self.edge_key].into_iter().chain(self.next.map(|next| next.edge_key));
+        keys.map(|key| MacKey::new(&key.0)).collect()
+    }
+
     pub fn load(path: &Path) -> Result<Self> {
         let file = SecretsFile::read(path)?;
         ensure!(
@@ -191,48 +237,13 @@ impl EdgeSecrets {
     }
 
     pub fn keys(&self) -> EdgeKeys {
+        let other = self.former.as_ref().or(self.next.as_ref());
         EdgeKeys {
             id: EdgeId::named(&self.name),
             name: self.name.clone(),
-            key: MacKey::new(&self.edge_key.0).also_accepting(self.former.as_ref().map(|it| &it.edge_key.0)),
-            intakes: PublicKey(self.intakes_public_key.0, self.former.map(|it| it.intakes_public_key.0)),
+            key: MacKey::new(&self.edge_key.0).also_accepting(other.map(|it| &it.edge_key.0)),
+            intakes: PublicKey(self.intakes_public_key.0, other.map(|it| it.intakes_public_key.0)),
         }
-    }
-}
-
-/// What a node of either role takes from its file.
-#[derive(Clone)]
-pub struct NodeKeys {
-    pub credentials: Credentials,
-    /// An edge's.
-    pub enrolled_as: Option<String>,
-    pub fingerprint_key: SecretKey,
-    pub first_packet_key: SecretKey,
-}
-
-impl NodeKeys {
-    pub fn of<S: RoleSettings>(config: &NodeConfig<S>) -> Result<Self> {
-        Self::load(&config.secrets, S::SECTION == "intake")
-    }
-
-    pub(crate) fn load(path: &Path, is_intake: bool) -> Result<Self> {
-        if is_intake {
-            let secrets = Secrets::load(path)?;
-            let keys = secrets.keys();
-            return Ok(Self {
-                first_packet_key: SecretKey(keys.packet_key(&BTreeSet::new())),
-                credentials: Credentials::Intake(keys),
-                enrolled_as: None,
-                fingerprint_key: secrets.fingerprint_key,
-            });
-        }
-        let secrets = EdgeSecrets::load(path)?;
-        Ok(Self {
-            credentials: Credentials::Edge(secrets.keys()),
-            enrolled_as: Some(secrets.name),
-            fingerprint_key: secrets.fingerprint_key,
-            first_packet_key: secrets.packet_key,
-        })
     }
 }
 
@@ -240,13 +251,13 @@ fn write(secrets: &impl Serialize, path: &Path) -> Result<()> {
     files::replace(path, toml::to_string(secrets)?.as_bytes(), files::PRIVATE)
 }
 
-struct SecretsFile<'a> {
+pub(crate) struct SecretsFile<'a> {
     path: &'a Path,
     text: String,
 }
 
 impl<'a> SecretsFile<'a> {
-    fn read(path: &'a Path) -> Result<Self> {
+    pub fn read(path: &'a Path) -> Result<Self> {
         Ok(Self { path, text: files::read_text(path)? })
     }
 
@@ -265,7 +276,7 @@ impl<'a> SecretsFile<'a> {
         Ok(())
     }
 
-    fn parse<T: DeserializeOwned>(&self, fields: &str) -> Result<T> {
+    pub fn parse<T: DeserializeOwned>(&self, fields: &str) -> Result<T> {
         // The parser's own message would quote the line, and so the key.
         toml::from_str(&self.text).map_err(|error| {
             let before = &self.text.as_bytes()[..error.span().map_or(0, |span| span.start)];

@@ -16,7 +16,7 @@ use crate::network::{Net, NodeId, Packet, intake_keys, kind, ms, secs};
 
 /// The same three intakes and two edges at the same addresses and in the same network, under the best key that an edge has.
 fn impostors() -> Net {
-    let keys = IntakeKeys::new(&intake_keys().edge_secret(EdgeId(3)));
+    let keys = IntakeKeys::new(&intake_keys().generations()[1].unwrap().edge_secret(EdgeId(3)));
     let mut net = Net::new(3);
     let edges = [net.add_edge("north"), net.add_edge("north")];
     for node in net.ids() {

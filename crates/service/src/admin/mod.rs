@@ -153,8 +153,7 @@ impl<M: Machine> Port<M> {
             return Err(unavailable("the protocol thread does not answer"));
         };
         let (keys, publishers) = (self.keys.borrow().clone(), self.publishers.current());
-        let draining =
-            keys.node.enrolled_as.as_ref().is_some_and(|name| publishers.drains.cover(name, &self.city));
+        let draining = keys.node.enrolled_as().is_some_and(|name| publishers.drains.cover(name, &self.city));
         let uptime = boot_time() - self.started;
         let awaits_lease = report.node().awaits_origin_lease && uptime < ORIGIN_LEASE_PATIENCE;
         let details = (self.role.details)();
@@ -195,7 +194,7 @@ impl<M: Machine> Port<M> {
             publishers_lost_after: publishers.lost_after().filter(|_| is_intake),
             publishers_await_approval: is_intake && publishers.awaits_approval(),
             packet_keys: keys.packet_keys_id(),
-            enrolled_as: keys.node.enrolled_as,
+            enrolled_as: keys.node.enrolled_as().map(String::from),
             reload_errors: (self.role.file_error)()
                 .into_iter()
                 .chain(secrets_error)

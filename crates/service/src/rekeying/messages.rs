@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_credentials::{Cipher, EdgeId, Mac, MacKey};
+use larkspur_credentials::{Cipher, EdgeId, HeldKeys, Mac, MacKey};
 use larkspur_protocol::{NetworkId, SignedRoster};
 use larkspur_runtime::REKEYING_MARK;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ const GRANT: &str = "grant of the packet key";
 #[derive(Serialize, Deserialize)]
 pub enum RekeyMessage {
     Ask(KeyRequest, Mac),
-    /// A [`KeyGrant`], encrypted for the one who asked.
+    /// A [`KeyGrant`] or an offer of new keys, encrypted for the one who asked.
     Grant(Vec<u8>),
     /// A grant on its way back, which has the nodes of `trail` still to pass, the next one last. This and
     /// [`Self::PassOn`] travel under the packet key, so that no stranger can aim one.
@@ -47,6 +47,15 @@ pub struct KeyRequest {
     pub from: SocketAddr,
     /// The first node to pass the ask on, in case no intake can be reached directly.
     pub via: Option<SocketAddr>,
+    pub bid: Option<Bid>,
+}
+
+/// What an edge says in order to trade its keys.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Bid {
+    pub held: HeldKeys,
+    /// The public half of its X25519 key.
+    pub exchange: [u8; 32],
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,16 +2,18 @@
 //!
 //! The key follows from the intake key and the table's list of revoked edges, so each intake works it out. Any other
 //! node asks one for it: when that list changes, and whenever it goes unconfirmed, since it may have missed a change.
+//! An edge also asks every few seconds, which is how it learns of [a new intake key](trade).
 //! The key only keeps strangers out, so a node that is late with it loses time and never a right answer.
 
 mod contacts;
 mod messages;
 mod schedule;
+mod trade;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_credentials::{Credentials, EdgeId, IntakeKeys, Mac, MacKey, Secret};
+use larkspur_credentials::{Credentials, EdgeId, HeldKeys, IntakeKeys, Mac, MacKey, Secret};
 use larkspur_protocol::{Network, NetworkId, NodeStatus, SignedRoster, TableEntry};
 use larkspur_publishers::{Publishers, RevokedEdges};
 use larkspur_runtime::{Keyring, Machine, Protocol, Unsealed};
@@ -21,13 +23,17 @@ use tokio::time::{Instant, sleep_until};
 use self::contacts::{Contacts, in_turn};
 use self::messages::{GOODBYE, KeyGrant, KeyRequest, RekeyMessage};
 use self::schedule::{KeySchedule, Notice};
+use self::trade::Trader;
 use crate::memory::Memory;
+use crate::node_keys::TradedKeys;
 use crate::{LivePublishers, NodeKeys, SecretKey, random_u64};
 
 /// How often a node looks whether it is confirmed.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// Each try goes to another intake, so it need not wait for a round trip.
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
+/// An intake of the largest fleet then answers a few hundred asks a second.
+const ROUTINE_INTERVAL: Duration = Duration::from_secs(10);
 /// Confirmations come several times as often.
 const STARVED_AFTER_MS: u64 = 1500;
 /// A member, and a feeder in each city of the longest way to an intake.
@@ -70,6 +76,7 @@ pub(crate) struct RekeyerParts {
     pub publishers: LivePublishers,
     pub keys: watch::Sender<KeysInForce>,
     pub inbox: mpsc::Receiver<Unsealed>,
+    pub traded: mpsc::Sender<TradedKeys>,
 }
 
 pub(crate) struct Rekeyer<M: Machine> {
@@ -93,6 +100,9 @@ pub(crate) struct Rekeyer<M: Machine> {
     /// New after each grant, so that none counts twice.
     nonce: u64,
     unanswered: usize,
+    /// When an edge next asks without cause.
+    routine_due: Instant,
+    trader: Trader,
 }
 
 impl<M: Machine> Rekeyer<M> {
@@ -112,6 +122,8 @@ impl<M: Machine> Rekeyer<M> {
             revoked_as: None,
             nonce: random_u64(),
             unanswered: 0,
+            routine_due: Instant::now(),
+            trader: Trader::new(),
         }
     }
 
@@ -171,6 +183,10 @@ impl<M: Machine> Rekeyer<M> {
             Credentials::Intake(keys) => (None, keys.shared().clone()),
             Credentials::Edge(keys) => (Some(keys.id), keys.key),
         }
+    }
+
+    fn edge_keys(&self) -> Option<TradedKeys> {
+        self.parts.keys.borrow().node.edge.clone()
     }
 
     fn table(&self) -> std::sync::Arc<Publishers> {
@@ -249,16 +265,22 @@ impl<M: Machine> Rekeyer<M> {
         }
         self.say_goodbye_if_revoked().await;
         let is_behind = self.version < self.wanted_version && !self.parts.keys.borrow().is_revoked;
-        if !(is_behind || self.is_starved) {
+        let (edge, key) = self.own_key();
+        let is_routine = edge.is_some() && self.routine_due <= Instant::now();
+        if !(is_behind || self.is_starved || is_routine) {
             self.unanswered = 0;
             return REVIEW_INTERVAL;
         }
-        let (edge, key) = self.own_key();
-        let ask = KeyRequest { edge, nonce: self.nonce, from: self.parts.address, via: None };
+        let bid = edge.map(|_| self.trader.bid(HeldKeys::of(self.credentials().intakes_public_key())));
+        let ask = KeyRequest { edge, nonce: self.nonce, from: self.parts.address, via: None, bid };
         let turn = self.nonce as usize / 2 + self.unanswered;
-        self.send_unsealed(self.contacts.intake(turn), &RekeyMessage::ask(ask, &key)).await;
-        for peer in self.contacts.go_betweens(turn).filter(|_| self.unanswered > 1) {
-            self.send_unsealed(peer, &RekeyMessage::ask(KeyRequest { via: Some(peer), ..ask }, &key)).await;
+        // The intakes may have dropped the key in use while this edge was away.
+        for key in self.edge_keys().map_or(vec![key], |keys| keys.secrets.trading_keys()) {
+            self.send_unsealed(self.contacts.intake(turn), &RekeyMessage::ask(ask, &key)).await;
+            for peer in self.contacts.go_betweens(turn).filter(|_| self.unanswered > 1) {
+                self.send_unsealed(peer, &RekeyMessage::ask(KeyRequest { via: Some(peer), ..ask }, &key))
+                    .await;
+            }
         }
         if let Some((network, signed)) = self.roster.clone().filter(|_| edge.is_some() && self.unanswered > 1)
         {
@@ -296,7 +318,8 @@ impl<M: Machine> Rekeyer<M> {
         let (edge, key) = self.own_key();
         for &intake in self.contacts.silent_intakes.iter().filter(|_| !self.revoked.is_empty()) {
             // No grant is wanted, and none counts with this nonce.
-            let ask = KeyRequest { edge, nonce: random_u64(), from: self.parts.address, via: None };
+            let ask =
+                KeyRequest { edge, nonce: random_u64(), from: self.parts.address, via: None, bid: None };
             self.send_unsealed(intake, &RekeyMessage::ask(ask, &key)).await;
         }
     }
@@ -334,7 +357,10 @@ impl<M: Machine> Rekeyer<M> {
             Some(RekeyMessage::PassOn { ask, mac, trail }) if *has_packet_key => {
                 self.handle_ask(ask, mac, trail).await
             }
-            Some(RekeyMessage::Grant(sealed)) => self.handle_grant(&sealed),
+            Some(RekeyMessage::Grant(sealed)) => {
+                self.handle_offer(&sealed);
+                self.handle_grant(&sealed)
+            }
             Some(RekeyMessage::PassBack { to, grant, trail }) if *has_packet_key => {
                 self.pass_back(to, grant, trail).await
             }
@@ -366,8 +392,11 @@ impl<M: Machine> Rekeyer<M> {
         };
         match (self.credentials(), revoked) {
             (Credentials::Intake(keys), Some(revoked)) => {
-                if let Some(grant) = self.grant(ask, mac, &keys, revoked) {
-                    self.pass_back(ask.from, grant, trail).await;
+                // An intake that is out of touch may have missed a revocation.
+                let is_current = knows_revoked && !self.is_starved;
+                let offer = is_current.then(|| trade::offer(&ask, &mac, &keys, revoked)).flatten();
+                for reply in offer.into_iter().chain(self.grant(ask, mac, &keys, revoked)) {
+                    self.pass_back(ask.from, reply, trail.clone()).await;
                 }
             }
             _ if trail.len() < MOST_HOPS && (ask.via == Some(self.parts.address) || !trail.is_empty()) => {
@@ -395,11 +424,23 @@ impl<M: Machine> Rekeyer<M> {
         ask.is_proven(&mac, &key).then(|| grant.seal(&key))
     }
 
+    fn handle_offer(&mut self, sealed: &[u8]) {
+        let Some(held) = self.edge_keys() else { return };
+        if let Some(ring) = self.trader.accept(sealed, &held.secrets.trading_keys()) {
+            // If the last one is still being saved, a later ask brings this again.
+            _ = self.parts.traded.try_send(held.for_ring(ring));
+        }
+    }
+
     fn handle_grant(&mut self, sealed: &[u8]) {
         let (edge, key) = self.own_key();
         let Some(grant) = KeyGrant::open(sealed, &key).filter(|grant| grant.nonce == self.nonce) else {
             return;
         };
+        if grant.is_current {
+            // Edges that started together drift apart.
+            self.routine_due = Instant::now() + ROUTINE_INTERVAL - Duration::from_millis(random_u64() % 2000);
+        }
         // Versions fall only if the intakes have lost their disks, and then nobody confirms this node.
         if grant.version < self.version && !(self.is_starved && grant.is_current) {
             return;
@@ -452,7 +493,8 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let ring = |secrets: &Secrets| {
             secrets.write(file.path()).unwrap();
-            let keys = NodeKeys::load(file.path(), true).unwrap();
+            let keys =
+                crate::node_keys::KeyFiles { secrets: file.path().into(), trades: None }.load().unwrap();
             KeysInForce::new(keys.clone(), keys.first_packet_key).keyring()
         };
         let secrets = Secrets::generate();

@@ -8,7 +8,7 @@ use larkspur_protocol::{
 use larkspur_publishers::{AuditAction, Operation, OperatorRole, check_edge_name};
 use larkspur_runtime::{CoreReport, Machine};
 use larkspur_service::servers::{ServerPage, ServerQuery, page_size};
-use larkspur_service::{IntakeEntry, Secrets, random_u64};
+use larkspur_service::{EdgeSecrets, IntakeEntry, random_u64};
 use larkspur_types::{Drain, DrainKind, Time};
 use serde::Deserialize;
 use serde_json::json;
@@ -57,15 +57,8 @@ pub async fn join(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result
     let name = format!("{prefix}-{:012x}", random_u64() >> 16);
     // The keys are given only once a majority has the record, and has found the token not revoked.
     let revoked = visit.note(AuditAction::JoinEdge, name.clone()).await?.revoked_edges().ids();
-    let path = desk.secrets.clone();
-    let secrets =
-        tokio::task::spawn_blocking(move || Secrets::load(&path)?.enrol_after(&name, &revoked)).await;
-    let text = "this intake cannot read its secrets; try another intake";
-    let secrets = secrets.ok().and_then(Result::ok).ok_or(ApiError::Other(
-        StatusCode::SERVICE_UNAVAILABLE,
-        "unavailable",
-        text.into(),
-    ))?;
+    let secrets = EdgeSecrets::new(&name, &visit.service.keys, desk.fingerprint_key, &revoked)
+        .map_err(|error| ApiError::BadRequest(error.to_string()))?;
     Ok(json_reply(
         StatusCode::OK,
         &JoinedServer { secrets, intakes, seen_at: visit.head.peer.to_canonical() },

@@ -27,7 +27,7 @@ fn check_role<S: RoleSettings>(path: &Path, check_files: fn(&S) -> Result<()>) -
     let config = crate::config::load::<S>(path)?;
     check_files(&config.role)?;
     let keys = NodeKeys::of(&config)?;
-    let enrolled = keys.enrolled_as.map(|name| format!(", enrolled as {name}")).unwrap_or_default();
+    let enrolled = keys.enrolled_as().map(|name| format!(", enrolled as {name}")).unwrap_or_default();
     let file = config.publishers.exists().then(|| publishers_file::read(&config.publishers)).transpose()?;
     file.iter().try_for_each(|file| file.publishers.check_limits())?;
     let publishers = file.map_or("from the network".into(), |file| file.publishers.len().to_string());
@@ -67,9 +67,7 @@ fn take_step(old: &Path, new: &Path) -> Result<()> {
     let after = before.next_step();
     let (step, then) = match former_name(&after) {
         Some(name) => (2, format!(" Then run `larkspur node revoke {name} --unlisted`.")),
-        None if after.next_intake_key.is_some() => {
-            (1, " Then enrol each edge again from it, and replace its file.".into())
-        }
+        None if after.next_intake_key.is_some() => (1, " Servers then fetch their new keys.".into()),
         None => (3, String::new()),
     };
     after.write(new)?;
