@@ -206,6 +206,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [stalls-in-the-simulator](stalls-in-the-simulator.md) | Model shared cores and stalls, and let a pause excuse only its own length. | |
 | [counted-work](counted-work.md) | Charge for operations that the product counts, at prices that one command measures. | |
 | [crowded-machines](crowded-machines.md) | Put simulated servers on the real runs' machines. Bursts fail alike, and the collapse after a heal does not. | |
+| [where-the-time-goes](where-the-time-goes.md) | Measure the main job on 4,000 real servers before and after each large change. | |
 | [the-probe](the-probe.md) | Split each late purge among hops and queues, with no hook in the sender. | |
 | [latency-accounting](latency-accounting.md) | Account for latency by frame, not by purge. | |
 | [link-emulator](link-emulator.md) | Delay a datagram in its receiver between cities, and in its sender inside one. | |

@@ -12,12 +12,12 @@ use larkspur_world::{Role, World};
 
 use crate::blueprint::Addresses;
 
-/// Costs in CPU, where an edge that only receives costs 1.
-const INTAKE_COST: f64 = 50.0;
-const FEEDER_COST: f64 = 15.0;
+/// Costs in CPU, where a city's mean member costs 1. They are as measured on 4,000 servers, with the kernel's share.
+const INTAKE_COST: f64 = 20.0;
+const FEEDER_COST: f64 = 3.0;
 const LONG_SPLIT_US: Micros = 40 * SECOND;
 /// What each of a city's servers adds to each of its feeders.
-const FEEDER_COST_PER_SERVER: f64 = 0.05;
+const FEEDER_COST_PER_SERVER: f64 = 0.01;
 /// How many of a city's edges feed it.
 const FEEDERS: usize = 2;
 /// With this many parts for each intake, part 0 only keeps time and each intake has a part to itself.
@@ -187,10 +187,18 @@ mod tests {
         let cores = [vec![4; 8], vec![2; 180], vec![1; 812]].concat();
         let parts = place(&world, &cores, |_| false);
         let nodes = nodes_on_each(&parts, 1000);
-        assert!(nodes[188..].iter().all(|nodes| (4..=5).contains(nodes)), "{nodes:?}");
+        assert!(nodes[188..].iter().all(|nodes| (3..=5).contains(nodes)), "{nodes:?}");
         for feeder in (7..4007).filter(|&node| starts_first(&world, node)) {
-            assert_eq!((cores[parts[feeder]], nodes[parts[feeder]]), (2, 1));
+            assert_eq!(cores[parts[feeder]], 2);
+            assert!(nodes[parts[feeder]] <= 5, "{nodes:?}");
         }
+    }
+
+    #[test]
+    fn no_machine_of_two_hundred_gets_far_more_than_twenty_servers() {
+        let world = World::open(None, Some(4000)).unwrap();
+        let nodes = nodes_on_each(&place(&world, &[4; 200], |_| false), 200);
+        assert!(nodes[8..].iter().all(|nodes| (18..=25).contains(nodes)), "{nodes:?}");
     }
 
     #[test]
