@@ -51,7 +51,7 @@ On these machines plain `burst` collapsed, so `long-split` would have begun in a
 | 2 to 4 | Intakes' signings, from 2,900 to 16,400 a second, and their repairs to 3.5 MB/s | Each repair was signed again, on the thread that pushes |
 | 4 | Intakes' sockets drop 4,000 datagrams a second, and then 12,000 | Asks for leases are lost with them |
 | 5 to 7 | Short asks fall from 18,000 a second to 2,600, and full asks double. Pulls reach 130 a second on every server | Servers whose grants are late ask for themselves. 3,226 catch-ups began |
-| 6 on | Each feeder changes 10 to 18 routes a second. Roles changed 3,250 times, and 397 links were judged anew | A slow host passes for a slow path or a thin link. New peers get fragments, which triple the datagrams |
+| 6 on | Each feeder changes 10 to 18 routes a second. Roles changed 3,250 times, and 397 links were judged anew | A slow host passes for a slow path or a thin link. A large message to a new peer goes as four fragments |
 
 **Wrong guess.** I expected gossip and leases to be a large part of the traffic. In a simulated `lossy` on 1,000 servers, the push was 92% of the datagrams that a leaf got, and 83% of a feeder's.
 
