@@ -13,6 +13,13 @@ pub fn load<S: RoleSettings>(path: &Path) -> Result<NodeConfig<S>> {
     Ok(config)
 }
 
+/// For a server that is about to run, and so may ask the intakes where it is.
+pub fn load_and_locate<S: RoleSettings>(path: &Path) -> Result<NodeConfig<S>> {
+    let config = load(path)?;
+    larkspur_service::find_address(&config)?
+        .map_or(Ok(config), |found| NodeConfig::load_at(path, Some(found)))
+}
+
 #[cfg(feature = "lab")]
 fn check_lab<S>(config: &NodeConfig<S>) -> Result<()> {
     larkspur_emulator::LabConfig::of(config).map(drop)

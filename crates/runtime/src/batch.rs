@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use socket2::SockAddr;
+use socket2::{SockAddr, SockAddrStorage};
 
 use crate::trains::Trains;
 
@@ -38,6 +38,7 @@ pub(crate) struct ReceiveBatch {
     bytes: Vec<u8>,
     _controls: Vec<Controls>,
     _pieces: Vec<libc::iovec>,
+    sources: Vec<libc::sockaddr_in6>,
     headers: Vec<libc::mmsghdr>,
     /// How many slots are filled.
     pub count: usize,
@@ -51,18 +52,33 @@ impl ReceiveBatch {
         let piece = |slot: &mut [u8]| libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
         let mut pieces: Vec<_> = bytes.chunks_mut(SLOT_BYTES).map(piece).collect();
         let mut headers: Vec<_> = pieces.chunks_mut(1).map(header_for).collect();
-        for (header, controls) in headers.iter_mut().zip(&mut controls) {
+        // SAFETY: so are addresses, and one of IPv4 is shorter.
+        let mut sources: Vec<libc::sockaddr_in6> = vec![unsafe { zeroed() }; RECEIVE_BATCH];
+        for ((header, controls), source) in headers.iter_mut().zip(&mut controls).zip(&mut sources) {
+            header.msg_hdr.msg_name = std::ptr::from_mut(source).cast();
             header.msg_hdr.msg_control = std::ptr::from_mut(controls).cast();
         }
-        Self { bytes, _controls: controls, _pieces: pieces, headers, count: RECEIVE_BATCH }
+        Self { bytes, _controls: controls, _pieces: pieces, sources, headers, count: RECEIVE_BATCH }
     }
 
     /// Ready for the kernel to fill.
     pub fn headers(&mut self) -> &mut [libc::mmsghdr] {
         for header in &mut self.headers[..self.count] {
             header.msg_hdr.msg_controllen = size_of::<Controls>() as _;
+            header.msg_hdr.msg_namelen = size_of::<libc::sockaddr_in6>() as _;
         }
         &mut self.headers
+    }
+
+    /// Where one of [`Self::datagrams`] came from.
+    pub fn source_of(&self, datagram: &[u8]) -> Option<SocketAddr> {
+        let slot = datagram.as_ptr().addr().checked_sub(self.bytes.as_ptr().addr())? / SLOT_BYTES;
+        let (&source, mut storage) = (self.sources.get(slot)?, SockAddrStorage::zeroed());
+        // SAFETY: the storage has room for any address, and the kernel gave this one's family and length.
+        unsafe {
+            *storage.view_as() = source;
+            SockAddr::new(storage, self.headers[slot].msg_hdr.msg_namelen).as_socket()
+        }
     }
 
     /// Each with the time at which the kernel took it in, if the socket notes that.

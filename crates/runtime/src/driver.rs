@@ -168,7 +168,8 @@ fn deliver(
     if datagram.first() == Some(&REKEYING_MARK) && datagram.len() <= MAX_DATAGRAM_BYTES {
         let opened = outbox.wire.keyring.open(datagram);
         let message = opened.unwrap_or(datagram).to_vec();
-        _ = unsealed.try_send(Unsealed { message, has_packet_key: opened.is_some() });
+        let source = outbox.wire.unsealed_source.take();
+        _ = unsealed.try_send(Unsealed { message, has_packet_key: opened.is_some(), source });
     } else if let Some(message) = outbox.open(real, datagram) {
         machine.handle_message(now, came, &message, outbox);
     }

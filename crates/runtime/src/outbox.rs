@@ -107,6 +107,9 @@ impl SocketOutbox {
                 None => Some((came, datagram)),
             };
             if let Some((came, datagram)) = taken {
+                if datagram.first() == Some(&crate::seal::REKEYING_MARK) {
+                    self.wire.unsealed_source = inbox.source_of(datagram);
+                }
                 deliver(self, came, datagram);
             }
         }
@@ -143,6 +146,8 @@ pub(crate) struct Wire {
     pub(crate) keyring: Keyring,
     pub(crate) transport: Option<Box<dyn Transport>>,
     pub(crate) traffic: Traffic,
+    /// Of the unsealed datagram that is being delivered. Others say who sent them.
+    pub(crate) unsealed_source: Option<SocketAddr>,
     batch: SendBatch,
     sealed: Vec<u8>,
 }
@@ -154,6 +159,7 @@ impl Wire {
             keyring,
             transport,
             traffic: Traffic::default(),
+            unsealed_source: None,
             batch: SendBatch::default(),
             sealed: Vec::new(),
         }

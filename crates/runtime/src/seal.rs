@@ -14,6 +14,8 @@ pub struct Unsealed {
     pub message: Vec<u8>,
     /// Whether it had a true tag.
     pub has_packet_key: bool,
+    /// The address in its IP header, unless an emulated link has held it back.
+    pub source: Option<std::net::SocketAddr>,
 }
 
 /// The key that seals, and any others that are accepted while it is being replaced.

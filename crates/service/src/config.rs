@@ -1,14 +1,17 @@
 //! A node's TOML file.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, bail, ensure};
 use larkspur_protocol::{MAX_CITY_NAME_BYTES, MAX_INTAKES, Tuning};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::intake_entry::{any_ip_like, socket_to};
 use crate::{IntakeEntry, files};
 
 const MAX_NAME_BYTES: usize = 160;
@@ -31,10 +34,13 @@ pub trait RoleSettings: Serialize + DeserializeOwned {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, bound = "S: RoleSettings")]
 pub struct NodeConfig<S> {
-    /// The UDP address at which other nodes reach this one. An edge's file may leave it to be found at each start.
+    /// The UDP address at which other nodes reach this one. An edge's file may leave it to be found.
     #[serde(default = "no_address", skip_serializing_if = "is_no_address")]
     pub address: SocketAddr,
-    /// The local UDP address, if it differs, as behind one-to-one NAT.
+    /// An edge behind one-to-one NAT asks the intakes for its address. `address` then counts only while none answers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub nat: bool,
+    /// The local UDP address, if it differs.
     pub bind: Option<SocketAddr>,
     pub city: String,
     /// What an edge calls itself in its replies. The default is its city and a hash of its address.
@@ -66,6 +72,12 @@ pub struct NodeConfig<S> {
     /// Why some intakes' names have no address.
     #[serde(skip)]
     pub warnings: Vec<String>,
+    /// Every address of the listed intakes, unless this node's own address is fixed.
+    #[serde(skip)]
+    pub ways_in: Vec<SocketAddr>,
+    /// Set as the node shuts down, if it should start again at a new address.
+    #[serde(skip)]
+    pub has_moved: Arc<AtomicBool>,
     /// Where the file is. Paths in `lab` are relative to it.
     #[serde(skip)]
     pub folder: PathBuf,
@@ -109,6 +121,7 @@ impl<S: RoleSettings> NodeConfig<S> {
     pub fn new(address: SocketAddr, city: impl Into<String>, intakes: Vec<IntakeEntry>, role: S) -> Self {
         Self {
             address,
+            nat: false,
             bind: None,
             city: city.into(),
             name: None,
@@ -124,6 +137,8 @@ impl<S: RoleSettings> NodeConfig<S> {
             protocol: Tuning::default(),
             lab: None,
             warnings: Vec::new(),
+            ways_in: Vec::new(),
+            has_moved: Arc::default(),
             folder: PathBuf::new(),
             path: None,
             role,
@@ -131,26 +146,33 @@ impl<S: RoleSettings> NodeConfig<S> {
     }
 
     pub fn load(path: &Path) -> Result<Self> {
-        let config = Self::parse(&files::read_text(path)?, files::folder_of(path))
+        Self::load_at(path, None)
+    }
+
+    /// For an edge that has [found its address](crate::find_address).
+    pub fn load_at(path: &Path, found: Option<IpAddr>) -> Result<Self> {
+        let config = Self::parse_at(&files::read_text(path)?, files::folder_of(path), found)
             .with_context(|| format!("in {}", path.display()))?;
         Ok(Self { path: Some(path.into()), ..config })
     }
 
     pub fn parse(text: &str, folder: &Path) -> Result<Self> {
+        Self::parse_at(text, folder, None)
+    }
+
+    fn parse_at(text: &str, folder: &Path, found: Option<IpAddr>) -> Result<Self> {
         let role = S::SECTION;
         ensure!(
             text.parse::<toml::Table>()?.contains_key(role),
             "there is no [{role}] section, so this is not an {role}'s config"
         );
         let mut config: Self = toml::from_str(text)?;
-        if is_no_address(&config.address) {
-            ensure!(role != "intake", "an intake needs an `address`");
-            let ip = config.intakes.iter().find_map(IntakeEntry::local_ip);
-            config.address = (
-                ip.context("this machine has no route to any of [[intakes]], so give its `address`")?,
-                EDGE_UDP_PORT,
-            )
-                .into();
+        if is_no_address(&config.address) || config.nat {
+            ensure!(
+                role != "intake",
+                "an intake needs an `address`, and behind NAT a `bind` in place of `nat`"
+            );
+            config.settle_address(found)?;
         }
         config.resolve_intakes()?;
         config.check()?;
@@ -160,6 +182,25 @@ impl<S: RoleSettings> NodeConfig<S> {
         config.folder = folder.to_owned();
         config.role.resolve(folder).with_context(|| format!("in [{role}]"))?;
         Ok(config)
+    }
+
+    fn settle_address(&mut self, found: Option<IpAddr>) -> Result<()> {
+        let given = Some(self.address).filter(|address| !is_no_address(address));
+        self.ways_in = std::thread::scope(|scope| {
+            let lookups = Vec::from_iter(self.intakes.iter().map(|it| scope.spawn(|| it.addresses())));
+            lookups.into_iter().flat_map(|lookup| lookup.join().expect("a lookup does not panic")).collect()
+        });
+        // Any address that the file spells out shows the network's family. Otherwise the first guess is IPv4.
+        let spelt = self.intakes.iter().filter(|it| it.name.is_none()).map(|it| it.address);
+        let known = spelt.chain(self.seeds.iter().copied()).chain(self.bind).chain(given).next();
+        self.ways_in.retain(|way| known.is_none_or(|known| known.is_ipv4() == way.is_ipv4()));
+        self.ways_in.sort_by_key(SocketAddr::is_ipv6);
+        let local = || self.ways_in.iter().find_map(|&way| Some(socket_to(way)?.local_addr().ok()?.ip()));
+        let ip = found.or(given.map(|it| it.ip())).or_else(local);
+        let ip = ip.context("this machine has no route to any of [[intakes]], so give its `address`")?;
+        self.address = (ip, given.map_or(EDGE_UDP_PORT, |it| it.port())).into();
+        self.bind = self.bind.or(self.nat.then(|| (any_ip_like(self.address), self.address.port()).into()));
+        Ok(())
     }
 
     /// The names are looked up side by side, so that a dead DNS server costs one timeout.

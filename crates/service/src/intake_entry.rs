@@ -31,13 +31,10 @@ impl IntakeEntry {
         self.name.is_some() && self.address.port() == 0
     }
 
-    /// The address from which this machine would send to it. Nothing is sent.
-    pub(crate) fn local_ip(&self) -> Option<IpAddr> {
-        let to = self.name.as_ref().map_or(Some(self.address), |name| name.to_socket_addrs().ok()?.min())?;
-        let any: IpAddr =
-            if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-        let socket = UdpSocket::bind((any, 0)).ok()?;
-        socket.connect(to).and_then(|()| socket.local_addr()).ok().map(|own| own.ip())
+    /// Of either family.
+    pub(crate) fn addresses(&self) -> Vec<SocketAddr> {
+        let look_up = |name: &String| name.to_socket_addrs().into_iter().flatten().collect();
+        self.name.as_ref().map_or(vec![self.address], look_up)
     }
 
     /// Takes the name's address of the same family as `own`. If there is none, it takes one to which nothing can
@@ -70,6 +67,15 @@ impl TryFrom<Written> for IntakeEntry {
         );
         Ok(Self { name: Some(address), ..Self::new(city, (Ipv4Addr::UNSPECIFIED, 0)) })
     }
+}
+
+pub(crate) fn any_ip_like(address: SocketAddr) -> IpAddr {
+    if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
+/// Its local address is the one from which this machine would send there. Nothing is sent.
+pub(crate) fn socket_to(address: SocketAddr) -> Option<UdpSocket> {
+    UdpSocket::bind((any_ip_like(address), 0)).ok().filter(|socket| socket.connect(address).is_ok())
 }
 
 /// A last label that is a number makes it a mistyped IP address.

@@ -41,6 +41,7 @@ pub use publishers::{Installer, LivePublishers, apply_entries, file as publisher
 pub use questions::Questions;
 pub use redact::redact;
 pub use rekeying::KeysInForce;
+pub use rekeying::whereabouts::find_address;
 pub use secrets::{EdgeSecrets, SecretKey, Secrets, has_token_form, new_token, random_u64};
 pub use stopwatch::Stopwatch;
 pub use tls::TlsFiles;

@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -28,6 +29,7 @@ use crate::calls::Calls;
 use crate::files::FileWatch;
 use crate::memory::Memory;
 use crate::node_keys::KeyFiles;
+use crate::rekeying::whereabouts::Whereabouts;
 use crate::rekeying::{self, Rekeyer};
 use crate::reload::Reloader;
 use crate::stopwatch::{ClockReader, Stopwatch};
@@ -76,6 +78,7 @@ struct Unstarted {
     work: BulkWork,
     reloader: Reloader,
     rekeying: rekeying::RekeyerParts,
+    whereabouts: Option<Whereabouts>,
     admin: TcpListener,
     intakes: watch::Sender<Vec<(u8, SocketAddr)>>,
 }
@@ -85,12 +88,13 @@ impl BoundNode {
     pub fn start<S: RoleSettings>(config: &NodeConfig<S>, seams: Seams) -> Result<Self> {
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-        let shutdown = on_signals()?;
+        let shutdown = on_signals(Arc::clone(&config.has_moved))?;
 
         let secrets_file = FileWatch::new(&config.secrets);
         let secrets = NodeKeys::of(config)?;
 
         let memory = Memory::open(config, &secrets);
+        let whereabouts = Whereabouts::of(config, &memory);
         let remembered_table = memory.table();
         let remembered_roster = memory.roster().map(|roster| (memory.network(), roster.clone()));
         let mut protocol = protocol_config(config, &secrets, seams.machine.map_or_else(this_machine, Ok)?);
@@ -171,7 +175,7 @@ impl BoundNode {
             shutdown,
             observer: wiring.seams.observer.clone(),
             registry: Registry::with_prefix(METRIC_PREFIX),
-            idle: Some(Unstarted { wiring, work, reloader, rekeying, admin, intakes }),
+            idle: Some(Unstarted { wiring, work, reloader, rekeying, whereabouts, admin, intakes }),
         })
     }
 
@@ -188,7 +192,7 @@ impl BoundNode {
         machine: M,
         admin: Admin,
     ) -> Result<Protocol<M>> {
-        let Unstarted { mut wiring, mut work, reloader, rekeying, admin: listener, intakes } =
+        let Unstarted { mut wiring, mut work, reloader, rekeying, whereabouts, admin: listener, intakes } =
             self.idle.take().context("this node is already running")?;
         let woken = protocol.clone();
         (work.host, work.wake_protocol) = (self.chunk_host.take(), Box::new(move || woken.wake()));
@@ -213,6 +217,14 @@ impl BoundNode {
         let rekeyer = Rekeyer::new(rekeying, protocol.clone());
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(rekeyer.run(stored_table)));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(follow_status(protocol.clone(), intakes)));
+        if let Some(whereabouts) = whereabouts {
+            let keys = self.keys.clone();
+            tokio::spawn(whereabouts.watch(
+                protocol.clone(),
+                move || keys.borrow().node.clone(),
+                self.shutdown.clone(),
+            ));
+        }
         if let Some(observer) = self.observer.clone() {
             tokio::spawn(protocol.stopped().run_until_cancelled_owned(keep_flushing(observer)));
         }
@@ -278,7 +290,8 @@ fn protocol_config<S>(config: &NodeConfig<S>, keys: &NodeKeys, machine: u64) -> 
     }
 }
 
-fn on_signals() -> Result<CancellationToken> {
+/// A signal also calls off any start at a new address.
+fn on_signals(has_moved: Arc<AtomicBool>) -> Result<CancellationToken> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let shutdown = CancellationToken::new();
     let token = shutdown.clone();
@@ -289,6 +302,7 @@ fn on_signals() -> Result<CancellationToken> {
         }
         tracing::info!("shutting down");
         token.cancel();
+        has_moved.store(false, Ordering::Relaxed);
     });
     Ok(shutdown)
 }

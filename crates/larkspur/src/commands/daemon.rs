@@ -1,6 +1,7 @@
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 
@@ -37,6 +38,12 @@ enum AfterRun {
     StartAgain,
 }
 
+impl AfterRun {
+    fn of_server<S>(config: &larkspur_service::NodeConfig<S>) -> Self {
+        if config.has_moved.load(Ordering::Relaxed) { Self::StartAgain } else { Self::Exit }
+    }
+}
+
 impl DaemonCommand {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let log = larkspur_service::LogGuard::start()?;
@@ -63,16 +70,16 @@ impl DaemonCommand {
                 }
             }
             Self::Agent { config } => {
-                let config = config::load(&config)?;
+                let config = config::load_and_locate(&config)?;
                 match larkspur_agent::run(&config, config::seams(&config)?)? {
-                    larkspur_agent::AgentExit::Stopped => AfterRun::Exit,
+                    larkspur_agent::AgentExit::Stopped => AfterRun::of_server(&config),
                     larkspur_agent::AgentExit::GateDeleted => AfterRun::StartAgain,
                 }
             }
             Self::Edge { config } => {
-                let config = config::load(&config)?;
+                let config = config::load_and_locate(&config)?;
                 larkspur_proxy::run(&config, config::seams(&config)?)?;
-                AfterRun::Exit
+                AfterRun::of_server(&config)
             }
         })
     }

@@ -109,7 +109,7 @@ pub(super) fn in_turn(peers: &[SocketAddr], turn: usize) -> Option<SocketAddr> {
     Some(peers[turn.checked_rem(peers.len())?])
 }
 
-fn present_in(roster: &Roster) -> Vec<SocketAddr> {
+pub(super) fn present_in(roster: &Roster) -> Vec<SocketAddr> {
     let present = roster.members.iter().filter(|member| member.standing != Standing::Removed);
     present.map(|member| member.address).collect()
 }

@@ -1,6 +1,6 @@
 //! How a node asks an intake for the packet key. It may have none that is accepted, so its own key is the only proof.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use larkspur_credentials::{Cipher, EdgeId, HeldKeys, Mac, MacKey};
 use larkspur_protocol::{NetworkId, SignedRoster};
@@ -11,6 +11,8 @@ use super::schedule::Notice;
 
 const ASK: &str = "ask for the packet key";
 pub const GOODBYE: &str = "goodbye of a revoked edge";
+pub const WHERE_AM_I: &str = "ask for an edge's own address";
+pub const SEEN_AT: &str = "an edge's own address";
 const GRANT: &str = "grant of the packet key";
 
 #[derive(Serialize, Deserialize)]
@@ -37,6 +39,9 @@ pub enum RekeyMessage {
     Roster(NetworkId, Box<SignedRoster>),
     /// This process of a revoked edge has given up its leases. No intake hears it by any other way.
     Goodbye((EdgeId, u64), Mac),
+    /// With a nonce. The answer goes to where this came from, and is no longer.
+    WhereAmI(EdgeId, u64, Mac),
+    SeenAt(IpAddr, Mac),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

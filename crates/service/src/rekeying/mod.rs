@@ -9,6 +9,7 @@ mod contacts;
 mod messages;
 mod schedule;
 mod trade;
+pub(crate) mod whereabouts;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -348,7 +349,7 @@ impl<M: Machine> Rekeyer<M> {
         }
     }
 
-    async fn handle(&mut self, Unsealed { message, has_packet_key }: &Unsealed) {
+    async fn handle(&mut self, Unsealed { message, has_packet_key, source }: &Unsealed) {
         match RekeyMessage::decode(message) {
             Some(RekeyMessage::Ask(ask, mac)) => {
                 self.note_asker(ask, mac);
@@ -372,6 +373,13 @@ impl<M: Machine> Rekeyer<M> {
                     self.protocol
                         .call(move |machine, _| machine.hear_revoked_goodbye(edge, incarnation))
                         .await;
+                }
+            }
+            Some(RekeyMessage::WhereAmI(edge, nonce, mac)) => {
+                if let (Credentials::Intake(keys), Some(source)) = (self.credentials(), *source)
+                    && let Some(answer) = whereabouts::seen_at(source.ip(), (edge, nonce, mac), &keys)
+                {
+                    self.send_unsealed(source, &answer).await;
                 }
             }
             Some(RekeyMessage::Roster(network, signed)) if self.is_starved => {

@@ -29,7 +29,7 @@ pub struct JoinArgs {
     /// Write agent.toml and agent.secrets.toml, for your own Varnish, nginx or Traffic Server
     #[arg(long)]
     agent: bool,
-    /// It is behind one-to-one NAT, so give others the address that the intake saw
+    /// It is behind one-to-one NAT, so it must ask the intakes for its address
     #[arg(long)]
     nat: bool,
     #[command(flatten)]
@@ -88,9 +88,10 @@ impl JoinArgs {
             let any = if is_v4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
             let mut config =
                 NodeConfig::new((Ipv4Addr::UNSPECIFIED, 0).into(), &self.city, intakes, role(any)?);
-            if self.nat {
-                (config.address, config.bind) =
-                    ((seen_at, EDGE_UDP_PORT).into(), Some((any, EDGE_UDP_PORT).into()));
+            config.nat = self.nat;
+            // The request may have gone by the other family than the network's.
+            if self.nat && seen_at.is_ipv4() == is_v4 {
+                config.address = (seen_at, EDGE_UDP_PORT).into();
             }
             config.location =
                 larkspur_cities::location(&self.city).map(|(lat, lon)| (lat as f32, lon as f32));
