@@ -101,6 +101,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} revalidates every read"
           runbook: docs/operators/alerts.md#servers
+      # Dead autoscaled servers count only if their whole city is silent.
       - alert: LarkspurCityBarred
         expr: min by (city) (larkspur_city_barred_servers / larkspur_city_servers) > 0.25
         for: 1m

@@ -94,7 +94,7 @@ class Nginx(Site):
         name = json.loads(send(self.admin, "GET", "/status", {}).body)["enrolled_as"]
         self.await_disk()
         self.shut_down(signal.SIGKILL)
-        words = [str(LARKSPUR), "node", "give-up", name]
+        words = [str(LARKSPUR), "node", "retire", name]
         eventually(
             "it is given up",
             lambda: subprocess.run(words, cwd=self.folder, capture_output=True, check=False).returncode == 0,

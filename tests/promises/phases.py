@@ -265,7 +265,7 @@ class Phases:
                 self.faults.restart_edges(cities, 0.5),
             )
             await self.table.larkspur(self.clients.intakes[0], "publisher", "approve")
-            await self.table.larkspur(self.clients.intakes[0], "node", "give-up", "--unlisted")
+            await self.table.larkspur(self.clients.intakes[0], "node", "retire", "--unlisted")
             await self.clients.settle()
             await asyncio.sleep(5)
 

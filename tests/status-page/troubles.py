@@ -99,11 +99,11 @@ def check_unguarded_cache(page: Page, cluster: Cluster) -> None:
     status, text = purge(cluster, WATCHER)
     receipt = json.loads(text)
     assert (status, receipt["done"], receipt["servers"]["pending"]) == (202, False, 1), receipt
+    retire = [cluster.larkspur, "node", "retire", edge["name"], "--dir", str(cluster.folder)]
+    said = subprocess.run(retire, capture_output=True, text=True, check=False)
+    assert said.returncode != 0 and "have been heard" in said.stderr, said
     cluster.fault("pause", 20, where=edge["name"])
     expect(row(page, edge["city"]).locator("td").last).to_have_text(edge["name"])
-    give_up = [cluster.larkspur, "node", "give-up", edge["name"], "--dir", str(cluster.folder)]
-    said = subprocess.run(give_up, capture_output=True, text=True, check=False)
-    assert said.returncode != 0 and f"node revoke {edge['name']}" in said.stderr, said
     subprocess.check_output([*varnishadm, "vcl.use", "boot"])
     check_all_well(page, cluster)
     assert purge(cluster, WATCHER)[0] == 200

@@ -396,7 +396,7 @@ impl Running {
         if tokio::join!(self.hand_over(), tokio::time::timeout(GOODBYE_TIMEOUT, heard)).1.is_err() {
             tracing::warn!(
                 "no majority of intakes has answered this server's goodbye, so changes of origin may wait for it. \
-                 Start it again, or use `larkspur node give-up`"
+                 Start it again, or use `larkspur node retire`"
             );
         } else if let Some(folder) = &self.folder_in_memory
             && self.protocol.call(|machine, _| machine.core.owes_earlier_goodbyes()).await == Some(false)

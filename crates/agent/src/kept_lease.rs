@@ -3,7 +3,7 @@
 //! The intakes still wait for that process, until this one has a lease of its own and says its goodbye. They may have
 //! heard of any version of the table that it had. So the lease is used only with a table of the same network that is as new.
 //!
-//! An operator may have given up a server that stayed off for longer than [`LEASE_BORROWED_WITHIN`], so it borrows nothing.
+//! An operator may have retired a server that stayed off for longer than [`LEASE_BORROWED_WITHIN`], so it borrows nothing.
 //!
 //! The lease is kept in `/dev/shm`, where a write does not wait and no reboot leaves it. The table is kept on disk.
 

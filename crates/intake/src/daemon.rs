@@ -23,6 +23,7 @@ use tokio::task::JoinHandle;
 use crate::admission::Admission;
 use crate::desk::OperatorDesk;
 use crate::disk::DiskFailure;
+use crate::health::drains;
 use crate::health::fleet_file::FleetFile;
 use crate::health::record::HealthRecord;
 use crate::health::watch::watch;
@@ -161,6 +162,9 @@ impl Daemon {
         };
         let (failure, health) = (DiskFailure::default(), Arc::new(HealthRecord::new(intake_config.index)));
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(watch(Arc::clone(&health), peers.clone())));
+        let drains =
+            drains::end_for_the_gone(Arc::clone(&desk), protocol.clone(), intake_config.origin_lease);
+        tokio::spawn(protocol.stopped().run_until_cancelled_owned(drains));
         let history = History::start(recorder.clone(), &node, &peers);
         let spool = settings.data.join(HISTORY_FOLDER).join(SPOOL_FOLDER);
         let (witnessing, witness_queues) =
@@ -225,7 +229,8 @@ impl Daemon {
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(crate::holds::keep(holds, peers.clone())));
         let fleet_file =
             FleetFile::new(settings.data.join(HISTORY_FOLDER).join(FLEET_FILE), protocol.clone());
-        let (servers, age) = fleet_file.recall();
+        let (servers, retired, age) = fleet_file.recall();
+        intake.recall_retirements(node.clock.now(), retired, age);
         intake.remember_servers(node.clock.now(), servers, age);
         tokio::spawn(protocol.stopped().run_until_cancelled_owned(Arc::clone(&fleet_file).keep()));
         if let Some(record) = last_votes {

@@ -25,7 +25,7 @@ impl Service {
         if self.desk.is_local(hash, head.peer) {
             return Ok(Some(OperatorToken { token: (*hash).into(), role: OperatorRole::Administrator }));
         }
-        match self.publishers()?.operator(hash) {
+        match self.publishers()?.working_operator(hash) {
             Some(_) if !self.desk.takes_operators_from(head) => Err(ApiError::Forbidden(NEEDS_TLS.into())),
             Some(operator) if let Err(refusal) = require_unexpired(&operator.token) => Err(refusal),
             Some(operator) if operator.role < least => Err(ApiError::Forbidden(least.is_needed())),

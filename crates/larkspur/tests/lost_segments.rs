@@ -235,7 +235,7 @@ fn lose(intakes: &str, count: usize, place: Place, damage: fn(&Victim)) -> Site 
     site.await_intakes();
     if has_lost_tables {
         signal(&site.edge(), Signal::CONT);
-        site.operate(&["node", "give-up", "--unlisted"]);
+        site.operate(&["node", "retire", "--unlisted"]);
     }
     site.wake_and_check(&id);
     site.cluster().intakes().take(count).for_each(|intake| site.assert_damage_is_reported(intake));

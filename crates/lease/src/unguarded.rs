@@ -1,5 +1,5 @@
 //! No lease bars a cache that skips the gate, so receipts wait from when its agent reports it until that server says
-//! otherwise, or is revoked. Silence ends no such *hold*, since the cache serves on without its agent.
+//! otherwise, or is retired or revoked. Silence ends no such *hold*, since the cache serves on without its agent.
 //!
 //! Such an agent is a leaseholder that applies nothing, so no intake calls a purge settled. Every intake hears its asks
 //! too, and meanwhile does not count on leases running out. Once it is silent, each intake repeats its last word to the

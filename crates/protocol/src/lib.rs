@@ -66,8 +66,7 @@ mod node;
 mod status;
 
 pub use larkspur_base::timing::{
-    BEAT, BULK_BURST, GOODBYE_TIMEOUT, LEASE_BORROWED_WITHIN, RETIRE_WAIT, RETIRE_WAIT as GIVE_UP_WAIT,
-    next_beat,
+    BEAT, BULK_BURST, GOODBYE_TIMEOUT, LEASE_BORROWED_WITHIN, RETIRE_WAIT, next_beat,
 };
 pub use larkspur_base::{
     BULK_MARKS, City, Config, Counters, Event, EventCursor, Events, HeadCause, InNetwork, IntakeConfig,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::checksum::append;
 
 const PAGE_BYTES: usize = 64 << 10;
-/// What publishers do has pages of its own, so that none of them can push out what operators did.
+/// What publishers and autoscalers do has pages of its own, so that none of them can push out what operators did.
 const PAGES_KEPT: [usize; 2] = [256, 64];
 pub const MAX_AUDIT_BYTES: usize = (PAGES_KEPT[0] + PAGES_KEPT[1]) * PAGE_BYTES;
 
@@ -39,6 +39,8 @@ pub enum AuthorKind {
     Publisher,
     Local,
     File,
+    /// Its own token, or a join token that it has made.
+    Autoscaler,
 }
 
 /// It is stored, so variants keep their order.
@@ -63,6 +65,7 @@ pub enum AuditAction {
     JoinEdge,
     /// What a server's copy of a lost table had.
     TakeCopy,
+    RetireEdges,
 }
 
 /// Pages of entries in Postcard, oldest first. A copy shares them.
@@ -76,7 +79,7 @@ impl AuditLog {
     pub fn note(&mut self, version: u64, entry: &AuditEntry) {
         self.count += 1;
         let bytes = append(Vec::new(), &AuditEntry { number: self.count, version, ..entry.clone() });
-        let shelf = usize::from(entry.by == AuthorKind::Publisher);
+        let shelf = usize::from(matches!(entry.by, AuthorKind::Publisher | AuthorKind::Autoscaler));
         let pages = &mut self.pages[shelf];
         match pages.back_mut().filter(|page| page.len() + bytes.len() <= PAGE_BYTES) {
             Some(page) => Arc::make_mut(page).extend(bytes),

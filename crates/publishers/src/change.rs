@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use larkspur_types::Drain;
+use larkspur_types::{Drain, DrainKind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::{Map, Value};
 use url::Url;
@@ -66,9 +66,15 @@ pub enum Operation {
 }
 
 impl Operation {
-    pub fn is_open_to(&self, role: OperatorRole) -> bool {
-        role >= self.role()
-            || role == OperatorRole::Join && matches!(self, Self::Note(AuditAction::JoinEdge, _))
+    pub fn is_open_to(&self, operator: &OperatorToken) -> bool {
+        use OperatorRole::{Autoscaler, Join};
+        match (operator.role, self) {
+            (Join | Autoscaler, Self::Note(AuditAction::JoinEdge, _))
+            | (Autoscaler, Self::Note(AuditAction::RetireEdges, _) | Self::RevokeOperator { .. }) => true,
+            (Autoscaler, Self::AddOperator(new)) => new.role == Join,
+            (Autoscaler, Self::Drain(it)) => it.kind == DrainKind::Server && operator.manages(&it.name),
+            (role, _) => role >= self.role(),
+        }
     }
 
     /// Whether it can be needed again once it has been made. Revocations are for good.

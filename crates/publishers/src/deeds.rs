@@ -25,6 +25,7 @@ impl Publishers {
     ) -> Vec<AuditEntry> {
         let (by, token, city) = match &author.credential {
             Credential::Token(hash) => match self.operator(hash) {
+                Some(it) if it.autoscaler().is_some() => (AuthorKind::Autoscaler, Some(&it.token), None),
                 Some(operator) => (AuthorKind::Operator, Some(&operator.token), None),
                 None => (AuthorKind::Publisher, self.token(hash).map(|found| found.1), None),
             },

@@ -21,10 +21,10 @@ use crate::revoked_edges::MAX_NAME_BYTES;
 use crate::table::{revoked_for_good, taken, unknown};
 use crate::{
     AuditAction, Author, Change, ChangeRequest, Credential, Operation, OperatorRole, OperatorToken,
-    Publisher, Publishers, Token, TokenHash,
+    Publisher, Publishers, Token, TokenHash, TokenTerms,
 };
 
-/// What a publisher can make of its own record. An operator is held only to the table's limits.
+/// What a publisher can make of its own record, and an autoscaler of the operators' tokens. Any other operator is held only to the table's limits.
 const MAX_OWN_TOKENS: usize = 100;
 const MAX_OWN_BYTES: usize = 128 << 10;
 const MAX_DRAINS: usize = 20_000;
@@ -32,7 +32,9 @@ const MAX_DRAINS: usize = 20_000;
 const MAX_CLOCK_LEAD_MS: u64 = 60_000;
 
 enum Rights<'a> {
-    Operator(OperatorRole),
+    /// A file, or a command beside an intake.
+    All,
+    Operator(&'a OperatorToken),
     /// A publisher's ID, and the token that it showed.
     Own(&'a str, &'a Token),
 }
@@ -76,15 +78,16 @@ impl Draft<'_> {
 
     fn rights(&self, author: Option<&Author>) -> Result<Rights<'_>> {
         let Some(Author { credential: Credential::Token(hash), at_ms, .. }) = author else {
-            return Ok(Rights::Operator(OperatorRole::Administrator));
+            return Ok(Rights::All);
         };
         let own = || {
             let owner = self.holder(hash)?;
             Some(Rights::Own(&owner.id, owner.token(hash).filter(|it| !it.is_expired(*at_ms))?))
         };
-        let operator =
-            self.table.operator(hash).filter(|it| !self.is_revoked(hash) && !it.token.is_expired(*at_ms));
-        let rights = operator.map(|it| Rights::Operator(it.role)).or_else(own);
+        let works = |it: &OperatorToken| !self.is_revoked(&it.token.hash) && !it.token.is_expired(*at_ms);
+        let operator = self.table.working_operator(hash);
+        let operator = operator.filter(|it| works(it) && self.table.maker_of(it).is_none_or(works));
+        let rights = operator.map(Rights::Operator).or_else(own);
         Ok(rights.ok_or_else(|| Forbidden.because("the token has expired or been revoked"))?)
     }
 }
@@ -109,7 +112,8 @@ impl Publishers {
 impl Planner<'_> {
     fn authorise(&self, operation: &Operation) -> Result<()> {
         let is_allowed = match (&self.rights, operation) {
-            (Rights::Operator(role), _) => operation.is_open_to(*role),
+            (Rights::All, _) => true,
+            (Rights::Operator(operator), _) => operation.is_open_to(operator),
             (Rights::Own(own, _), Operation::AddToken { id, .. }) => id == own,
             (Rights::Own(own, _), Operation::RevokeToken { id, .. }) => {
                 id.as_ref().is_none_or(|id| id == own)
@@ -233,7 +237,7 @@ impl Planner<'_> {
         let (draft, wanted) = (self.draft, TokenHash::parse_id(token_id));
         let (id, own) = match self.rights {
             Rights::Own(id, token) => (Some(id), Some(token)),
-            Rights::Operator(_) => (id, None),
+            Rights::All | Rights::Operator(_) => (id, None),
         };
         let is_its = |owner: &str| id.is_none_or(|id| id == owner);
         let mut named = Vec::from_iter(wanted.into_iter().flat_map(|wanted| draft.tokens_named(wanted)));
@@ -269,7 +273,36 @@ impl Planner<'_> {
         self.change.revoked.extend(taken.into_iter().filter(was_its));
     }
 
+    fn autoscaler(&self) -> Option<&Token> {
+        match self.rights {
+            Rights::Operator(it) if it.role == OperatorRole::Autoscaler => Some(&it.token),
+            _ => None,
+        }
+    }
+
+    /// The join token as the table keeps it, if this autoscaler has room for it.
+    fn join_token_of(&self, maker: &Token, token: &Token) -> Result<OperatorToken> {
+        let draft = self.draft;
+        let all = draft.table.operators().chain(&draft.change.operators).chain(&self.change.operators);
+        let (id, parent) = (token.hash.id_bytes(), Some(maker.hash.id()));
+        let (mut is_unique, mut live) = (draft.tokens_named(id).next().is_none(), 0);
+        for OperatorToken { token, .. } in all {
+            is_unique &= token.hash.id_bytes() != id;
+            live += usize::from(token.parent == parent && !token.is_expired(self.now_ms));
+        }
+        // A revocation goes by the ID, and the autoscaler may have chosen the hash.
+        Conflict.unless(is_unique, || "another token has had that ID")?;
+        Limit.unless(live < MAX_OWN_TOKENS, || {
+            format!("an autoscaler can have {MAX_OWN_TOKENS} join tokens: revoke some, or let them expire")
+        })?;
+        let expires_at_ms = token.expires_at_ms.map(|at| at.min(maker.expires_at_ms.unwrap_or(at)));
+        let terms = TokenTerms { expires_at_ms, parent, ..TokenTerms::clone(token) };
+        Ok(OperatorToken { token: Token::new(token.hash, terms), role: OperatorRole::Join })
+    }
+
     fn add_operator(&mut self, operator: &OperatorToken) -> Result<()> {
+        let own = self.autoscaler().map(|maker| self.join_token_of(maker, &operator.token)).transpose()?;
+        let operator = own.as_ref().unwrap_or(operator);
         operator.check()?;
         let latest_ms = self.now_ms + 1000 * u64::from(MAX_JOIN_S) + MAX_CLOCK_LEAD_MS;
         // An edit of a file has no author, and so no time.
@@ -303,6 +336,14 @@ impl Planner<'_> {
         NotFound.unless(
             !named.is_empty(),
             || "no operator has that token: `larkspur operator list` shows the IDs",
+        )?;
+        let is_others = |own: &Token| {
+            let mut live = named.iter().filter_map(|hash| draft.table.operator(hash));
+            live.any(|it| it.autoscaler() != Some(own.hash.id()))
+        };
+        Forbidden.unless(
+            !self.autoscaler().is_some_and(is_others),
+            || "an autoscaler can revoke only its own token and its join tokens",
         )?;
         self.change.revoked.extend(named);
         Ok(())

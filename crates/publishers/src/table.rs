@@ -16,7 +16,8 @@ use crate::provenance::TableProvenance;
 use crate::shards::{Keyed, Shards};
 use crate::sources::Sources;
 use crate::{
-    Change, Denial, FormerGrace, Objection, OperatorToken, Publisher, RevokedEdges, Token, TokenHash, Update,
+    Change, Denial, FormerGrace, Objection, OperatorRole, OperatorToken, Publisher, RevokedEdges, Token,
+    TokenHash, Update,
 };
 
 /// Every publisher, found by id, host or token. A clone shares nearly everything with its original.
@@ -437,6 +438,17 @@ impl Publishers {
     /// It may have expired.
     pub fn operator(&self, hash: &TokenHash) -> Option<&OperatorToken> {
         self.operators.get(hash)
+    }
+
+    /// As [`Self::operator`], but a join token that an autoscaler has made works only while that one's token does.
+    pub fn working_operator(&self, hash: &TokenHash) -> Option<&OperatorToken> {
+        self.operator(hash).filter(|it| it.token.parent.is_none() || self.maker_of(it).is_some())
+    }
+
+    pub(crate) fn maker_of(&self, join_token: &OperatorToken) -> Option<&OperatorToken> {
+        let id = TokenHash::parse_id(join_token.token.parent.as_ref()?)?;
+        let named = self.operators.range(TokenHash::least_with(id)..).take_while(|it| it.0.id_bytes() == id);
+        named.map(|it| it.1).find(|it| it.role == OperatorRole::Autoscaler)
     }
 
     pub fn operators(&self) -> impl ExactSizeIterator<Item = &OperatorToken> {

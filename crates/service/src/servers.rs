@@ -2,6 +2,7 @@
 
 use larkspur_protocol::{ServerState, ServerStatus};
 use larkspur_runtime::{Machine, Protocol};
+use larkspur_types::autoscaler_of;
 use serde::{Deserialize, Serialize};
 
 /// The items on a page of any list.
@@ -26,6 +27,9 @@ pub struct ServerQuery {
     pub state: Option<ServerState>,
     pub draining: Option<bool>,
     pub version: Option<String>,
+    /// Only those that the autoscaler with this token ID has joined.
+    #[serde(skip)]
+    pub autoscaler: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +47,7 @@ impl ServerQuery {
         let matches = |server: &ServerStatus| {
             self.state.is_none_or(|state| state == server.state)
                 && self.version.as_ref().is_none_or(|version| *version == server.version)
+                && self.autoscaler.as_deref().is_none_or(|id| autoscaler_of(&server.name) == Some(id))
                 && self.draining.is_none_or(|draining| draining == server.draining)
                 && city.as_ref().is_none_or(|city| server.city.to_lowercase() == *city)
                 && name.as_ref().is_none_or(|it| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_history::wall_ms;
-use larkspur_protocol::KeptServer;
+use larkspur_protocol::{KeptRetirements, KeptServer};
 use larkspur_runtime::Protocol;
 use larkspur_service::files;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ const REST_PER_SERVER: Duration = Duration::from_millis(1);
 /// A disk that hangs must not hold up a stop.
 const LAST_WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
-/// In postcard.
+/// In postcard. [`KeptRetirements`] follow it, unless the file is from an earlier release.
 #[derive(Serialize, Deserialize)]
 struct KeptFleet {
     format: u8,
@@ -44,8 +44,8 @@ impl FleetFile {
         Arc::new(Self { path, protocol, saved: Mutex::new(0) })
     }
 
-    /// The servers that the last process knew, and how long ago it wrote them.
-    pub fn recall(&self) -> (Vec<KeptServer>, Duration) {
+    /// The servers that the last process knew, those that it knew to be retired, and how long ago it wrote them.
+    pub fn recall(&self) -> (Vec<KeptServer>, KeptRetirements, Duration) {
         read(&self.path).unwrap_or_else(|error| {
             tracing::warn!(path = ?self.path, %error, "cannot read the list of servers, so it is copied from the other intakes");
             Default::default()
@@ -89,19 +89,23 @@ impl FleetFile {
                 break;
             }
         }
+        let retired = self.protocol.call(|machine, now| machine.core().retirements(now)).await;
+        let retired = retired.context("the protocol thread is busy")?;
         let (count, path) = (servers.len() as u32, self.path.clone());
-        let kept = KeptFleet { format: FORMAT, written_ms: wall_ms(), servers };
+        let kept = (KeptFleet { format: FORMAT, written_ms: wall_ms(), servers }, retired);
         spawn_blocking(move || files::replace(&path, &postcard::to_stdvec(&kept)?, files::PRIVATE)).await??;
         *saved = changes;
         Ok(count)
     }
 }
 
-fn read(path: &Path) -> Result<(Vec<KeptServer>, Duration)> {
+fn read(path: &Path) -> Result<(Vec<KeptServer>, KeptRetirements, Duration)> {
     if !path.try_exists()? {
         return Ok(Default::default());
     }
-    let KeptFleet { format, written_ms, servers } = postcard::from_bytes(&std::fs::read(path)?)?;
+    let bytes = std::fs::read(path)?;
+    let (KeptFleet { format, written_ms, servers }, rest) = postcard::take_from_bytes(&bytes)?;
     ensure!(format == FORMAT, "it has the format {format}");
-    Ok((servers, Duration::from_millis(wall_ms().saturating_sub(written_ms))))
+    let retired = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+    Ok((servers, retired, Duration::from_millis(wall_ms().saturating_sub(written_ms))))
 }

@@ -73,6 +73,16 @@ impl NewToken {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retirement {
+    /// By name or address.
+    #[serde(default)]
+    pub servers: Vec<String>,
+    #[serde(default)]
+    pub unlisted: bool,
+}
+
 /// Part of the reply to a [`NewToken`].
 #[derive(Deserialize)]
 pub struct MadeToken {

@@ -533,3 +533,104 @@ fn every_limit_and_mistake_is_named() {
     api.revoke(200, own, own);
     assert_eq!(api.expect(200, admin, "GET publishers/p0", NONE)["token_count"], 98);
 }
+
+#[test]
+fn an_autoscaler_reaches_only_its_own_join_tokens_and_servers() {
+    let api = Api::start();
+    let (own, other) = (api.operator("autoscaler"), api.operator("autoscaler"));
+    let join_token =
+        |maker: &str| text(&api.expect(200, maker, "POST operators", json!({"role": "join"}))["token"]);
+    let join = |token: &str, prefix: &str| {
+        text(&api.expect(200, token, "POST servers", json!({"prefix": prefix}))["secrets"]["name"])
+    };
+    let (mine, theirs, plain) = (join_token(&own), join_token(&other), join_token(&api.admin));
+    let name = join(&mine, "paris");
+    let batch = |operation| json!({"operations": [operation]});
+    let drain = |name: &str| batch(json!({"drain": {"kind": "server", "name": name, "draining": true}}));
+    for foreign in [join(&theirs, &name), join(&plain, &name), "192.0.2.1:7410".into()] {
+        api.expect(200, &api.admin, "POST changes", drain(&foreign));
+        let refusal = api.expect(403, &own, &format!("DELETE servers/{name},{foreign}"), NONE);
+        assert_eq!(refusal["servers"], json!([foreign]));
+        api.expect(403, &own, &format!("DELETE drains/servers/{foreign}"), NONE);
+    }
+    let twin = TokenHash::of(api.admin.as_bytes()).id() + &"0".repeat(52);
+    let twin = json!({"operator_token": {"hash": twin, "expires_at_ms": 1}, "role": "join"});
+    for (status, line, body) in [
+        (403, "GET publishers", NONE),
+        (403, "GET audit", NONE),
+        (403, "GET drains", NONE),
+        (403, "PUT publishers/new", site("new")),
+        (403, &format!("PUT drains/cities/{name}"), NONE),
+        (403, "POST servers/retire", json!({"unlisted": true})),
+        (403, "POST operators", json!({"role": "autoscaler"})),
+        (403, "POST operators", json!({"role": "read_only"})),
+        (403, &format!("DELETE operators/{}", id(&theirs)), NONE),
+        (403, &format!("DELETE operators/{}", id(&api.admin)), NONE),
+        (403, "POST changes", drain(&name)),
+        (403, "POST changes", batch(json!({"revoke_edges": {"names": [name]}}))),
+        (403, "POST changes", json!({"operations": []})),
+        (409, "POST changes", batch(json!({"add_operator": twin}))),
+        (404, &format!("DELETE servers/{name}"), NONE),
+    ] {
+        api.expect(status, &own, line, body);
+    }
+    for lesser in [&mine, &api.operator("manager"), &api.intake.tokens[0]] {
+        api.expect(403, lesser, &format!("DELETE servers/{name}"), NONE);
+    }
+    api.expect(403, &mine, "POST operators", json!({"role": "join"}));
+    let listed = |token: &str| {
+        BTreeSet::from_iter(column(&api.expect(200, token, "GET operators", NONE)["tokens"], "id"))
+    };
+    assert_eq!(listed(&own), BTreeSet::from([id(&own), id(&mine)]));
+
+    api.expect(200, &other, &format!("DELETE operators/{}", id(&theirs)), NONE);
+    api.expect(200, &api.admin, &format!("DELETE operators/{}", id(&own)), NONE);
+    for revoked in [&own, &mine, &theirs] {
+        api.expect(401, revoked, "POST servers", json!({"prefix": "paris"}));
+    }
+    assert!(!listed(&api.admin).contains(&id(&mine)));
+}
+
+#[test]
+fn an_autoscalers_join_tokens_are_few_and_do_not_outlive_it() {
+    let api = Api::start();
+    let own =
+        api.expect(200, &api.admin, "POST operators", json!({"role": "autoscaler", "expires_in_s": 600}));
+    let token = text(&own["token"]);
+    let first = api.expect(200, &token, "POST operators", json!({"role": "join"}));
+    assert_eq!((&first["expires_at_ms"], &first["parent"]), (&own["expires_at_ms"], &own["id"]));
+    let add = |number: u8| {
+        let token = json!({"hash": TokenHash::of(&[number]), "expires_at_ms": own["expires_at_ms"]});
+        json!({"add_operator": {"operator_token": token, "role": "join"}})
+    };
+    api.expect(200, &token, "POST changes", json!({"operations": Vec::from_iter((1..100).map(add))}));
+    assert_eq!(api.expect(409, &token, "POST operators", json!({"role": "join"}))["code"], "over_limit");
+}
+
+#[test]
+fn a_retirement_with_a_bad_name_changes_nothing_and_nor_does_a_repeat() {
+    let api = Api::start();
+    let operations = json!([{"drain": {"kind": "server", "name": "Paris-1", "draining": true}}]);
+    api.expect(200, &api.admin, "POST changes", json!({"operations": operations}));
+    let record = || api.expect(200, &api.admin, "GET audit", NONE)["entries"].take();
+    let before = record();
+    for (status, line, body) in [
+        (400, "DELETE servers/paris-1,", NONE),
+        (400, "DELETE servers/paris-1,a%20b", NONE),
+        (400, "DELETE servers/paris-1?timeout_s=5", NONE),
+        (400, "POST servers/retire", json!({})),
+        (400, "POST servers/retire", json!({"servers": ["paris-1"], "unlisted": true})),
+        (400, "POST servers/retire", json!({"servers": vec!["paris-1"; 1001]})),
+        (404, "DELETE servers/paris-1,paris-2", NONE),
+    ] {
+        api.expect(status, &api.admin, line, body);
+    }
+    assert_eq!(record(), before);
+    let reply = api.expect(200, &api.admin, "DELETE servers/paris-1", NONE);
+    assert_eq!(reply, json!({"retired": ["paris-1"], "already_gone": []}));
+    assert_eq!(api.expect(200, &api.admin, "GET drains", NONE)["servers"], json!([]));
+    let after = record();
+    assert_eq!(column(&after, "action")[..2], ["undrain", "retire_edges"]);
+    api.expect(404, &api.admin, "DELETE servers/paris-1", NONE);
+    assert_eq!(record(), after);
+}

@@ -48,9 +48,9 @@ fn repeat_the_revocation_and_approve(machines: &Machines) {
     machines.run(0, &format!("token revoke {} --no-wait", machines.tokens[0]));
     assert_eq!(machines.site.purge(0, &machines.tokens[1]), 503);
     machines.approve();
-    // A disk that is left may remember the edge, and the guide then has it given up by name.
+    // A disk that is left may remember the edge, and the guide then has it retired by name.
     if machines.daemons[EDGE].is_none() && machines.run(1, "status --servers").contains("lima-1") {
-        machines.run(1, "node give-up lima-1");
+        machines.run(1, "node retire lima-1");
     }
     machines.purge(1, &machines.tokens[1], "b.example");
     assert_eq!(machines.site.purge(1, &machines.tokens[0]), 401);

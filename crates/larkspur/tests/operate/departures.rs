@@ -84,9 +84,9 @@ fn a_crashed_edge_at_a_new_address_hangs_no_change_of_origin() {
 fn a_dead_edge_that_is_given_up_hangs_no_change_of_origin() {
     let mut machines = start_intakes();
     start_edge(&mut machines);
-    assert!(machines.site.refused(&machines.on(0, "node give-up lima-9")).contains("no server of that name"));
+    assert!(machines.site.refused(&machines.on(0, "node retire lima-9")).contains("no server of that name"));
     stop_edge(&mut machines, Signal::KILL);
-    run_until_done(&machines, &machines.on(0, "node give-up lima-1"));
+    run_until_done(&machines, &machines.on(0, "node retire lima-1"));
     assert_reroute_is_done(&machines);
 }
 
@@ -99,12 +99,9 @@ fn an_edge_that_was_given_up_asks_no_origin_when_it_starts_in_a_split() {
     machines.site.await_status(EDGE, |status| status["edge"]["awaits_origin_lease"] != true);
     stop_edge(&mut machines, Signal::KILL);
     assert!(
-        machines
-            .site
-            .refused(&machines.on(0, "node give-up --unlisted --timeout-s 5"))
-            .contains("takes 10 s")
+        machines.site.refused(&machines.on(0, "node retire --unlisted --timeout-s 5")).contains("takes 10 s")
     );
-    run_until_done(&machines, &machines.on(0, "node give-up lima-1"));
+    run_until_done(&machines, &machines.on(0, "node retire lima-1"));
     machines.daemons.fill_with(|| None);
     let _edge = machines.site.start(&format!("{0}/{0}", NODES[EDGE]));
     machines.site.await_status(EDGE, |status| status["ready"] == false);
@@ -160,7 +157,7 @@ fn a_server_that_only_other_intakes_list_is_not_given_up_as_unlisted() {
     let _oslo = site.start("intake-oslo");
     run_until_done(&machines, &machines.on(0, &add));
     let token = machines.run(0, "operator add --role administrator");
-    run_until_done(&machines, &format!("node give-up --unlisted {}", site.remotely(4, &token)));
+    run_until_done(&machines, &format!("node retire --unlisted {}", site.remotely(4, &token)));
     assert_reroute_waits(&machines);
 }
 
@@ -201,8 +198,8 @@ fn giving_up_the_unlisted_fails_while_a_listed_server_holds_receipts() {
     start_edge(&mut machines);
     stop_edge(&mut machines, Signal::KILL);
     assert_reroute_waits(&machines);
-    let said = machines.site.refused(&machines.on(0, "node give-up --unlisted"));
+    let said = machines.site.refused(&machines.on(0, "node retire --unlisted"));
     assert!(said.contains("receipts still wait for listed ones, such as lima-1"), "{said}");
-    run_until_done(&machines, &machines.on(0, "node give-up lima-1"));
+    run_until_done(&machines, &machines.on(0, "node retire lima-1"));
     assert_reroute_is_done(&machines);
 }

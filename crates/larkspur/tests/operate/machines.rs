@@ -80,7 +80,7 @@ impl Machines {
     pub fn approve(&self) {
         self.approve_publishers();
         eventually("no unlisted server is awaited", || {
-            let said = self.site.run(&self.on(0, "node give-up --unlisted"));
+            let said = self.site.run(&self.on(0, "node retire --unlisted"));
             said.status.success()
                 || String::from_utf8_lossy(&said.stderr).contains("still wait for listed ones")
         });

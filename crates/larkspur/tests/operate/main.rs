@@ -1,6 +1,7 @@
 //! The operator's guide, followed on loopback: no emulator, and only the commands that it names.
 
 mod approval;
+mod autoscaled;
 #[path = "../common/mod.rs"]
 mod common;
 mod configs;

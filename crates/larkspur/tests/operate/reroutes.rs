@@ -348,10 +348,10 @@ fn a_restore_waits_for_an_origin_that_came_and_went_after_its_backup() {
     assert_eq!(machines.site.run(&format!("{no_stale} --timeout-s 2")).status.code(), Some(1));
     assert_eq!(are_done(), [false; 2], "the edge may ask the lost origin");
     let findings = client().get(format!("http://{}:7401/readyz", machines.site.ip(0))).send().unwrap();
-    assert!(findings.text().unwrap().contains("node give-up --unlisted"));
+    assert!(findings.text().unwrap().contains("node retire --unlisted"));
 
     machines.signal(EDGE, Signal::KILL);
-    machines.run(1, "node give-up --unlisted");
+    machines.run(1, "node retire --unlisted");
     eventually("it is done on the operator's word", || are_done() == [true; 2]);
     machines.site.ok(&no_stale);
 }
@@ -363,7 +363,7 @@ fn the_operators_word_ends_a_restores_wait_for_a_former_serve_stale_too() {
     machines.run(0, "publisher pull");
     let backup = machines.file(0);
     restore(&mut machines, &backup);
-    machines.run(0, "node give-up --unlisted");
+    machines.run(0, "node retire --unlisted");
     machines.purge(0, &machines.tokens[0], "a.example");
 }
 

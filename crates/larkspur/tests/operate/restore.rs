@@ -117,7 +117,7 @@ fn keep_only_the_tables() -> Machines {
     }
     machines.site.await_status(1, |status| status["publishers_await_approval"] == true);
     machines.run(1, "publisher approve --no-wait");
-    machines.run(1, "node give-up --unlisted");
+    machines.run(1, "node retire --unlisted");
     machines
 }
 

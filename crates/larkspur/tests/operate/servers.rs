@@ -115,7 +115,7 @@ fn intakes_that_restart_together_remember_a_silent_city_until_it_is_given_up() {
     eventually("the alert has its metric", || {
         get(machines.site.admin(0), "/metrics").contains("larkspur_city_barred_servers{city=\"lima\"} 1")
     });
-    machines.run(0, "node give-up lima-1");
+    machines.run(0, "node retire lima-1");
     (0..EDGE).for_each(|intake| eventually("it has left", || listed(&machines, intake, "") == json!([])));
 }
 
@@ -125,7 +125,7 @@ fn an_intake_does_not_bring_back_a_server_that_was_given_up_while_it_was_off() {
     await_saved_list(&machines);
     (machines.daemons[2], machines.daemons[EDGE]) = (None, None);
     await_state(&machines, 0, "down");
-    machines.run(0, "node give-up lima-1");
+    machines.run(0, "node retire lima-1");
     machines.restart(&[2]);
     machines.site.await_status(2, |status| {
         let intake = &status["intake"];

@@ -27,11 +27,9 @@ const IDS_IN_AN_INQUIRY: usize = 4 * IDS_IN_A_MESSAGE;
 const DEPARTURES_IN_A_MESSAGE: usize = IDS_IN_A_MESSAGE / 2;
 
 impl Intake {
-    /// The processes of that server if it is silent, and whether it is heard.
-    pub fn lease_holders(&self, now: Time, name: ServerName) -> (Vec<HolderId>, bool) {
-        let ids = self.traces_of(now, name).unwrap_or_default().processes;
-        let (heard, silent): (Vec<_>, _) = ids.into_iter().partition(|&id| self.fleet.hears(now, id));
-        (silent, !heard.is_empty())
+    /// Whether a server that is silent here is silent to the network.
+    pub fn hears_all_servers(&self, now: Time) -> bool {
+        self.fleet.hears_all(now)
     }
 
     /// `None` if it knows of no such server.

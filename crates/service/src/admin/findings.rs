@@ -32,7 +32,11 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
         add(symptom.name(), symptom.meaning(), cities(&|city| city.symptoms.contains_key(&symptom)));
     }
     let unguarded = intake.cities.iter().flat_map(|city| &city.unguarded).collect();
-    add("receipts_held", "mend or stop the cache, or use `larkspur node revoke`", unguarded);
+    add(
+        "receipts_held",
+        "mend or stop the cache, or if its machine is off use `larkspur node retire`",
+        unguarded,
+    );
     let advice = format!(
         "a server may ask an origin that has been changed. That holds its publisher's receipts for up to {} more minutes",
         intake.misrouting_for_s.div_ceil(60)
@@ -44,12 +48,12 @@ fn of_network(intake: &IntakeStatus) -> Vec<String> {
         let advice = format!(
             "a server that is cut off may go by an origin or `serve_stale_s` that was lost in a restore or with intakes' \
              disks. No receipt is done for up to {} more minutes. If every server that runs is in `larkspur status --servers`, \
-             use `larkspur node give-up --unlisted`. Then give up by name any listed server that is off",
+             use `larkspur node retire --unlisted`. Then retire by name any listed server that is off",
             intake.misrouting_for_s.div_ceil(60)
         );
         add("lost_leases", &advice, places);
     } else {
-        add("former_origin", &format!("{advice}, or until `larkspur node give-up`"), places);
+        add("former_origin", &format!("{advice}, or until `larkspur node retire`"), places);
     }
     let advice = "an intake is missing, and may hold a change to the publishers that the others have lost. No purge or change is \
                   taken until it is back. If it is gone for good, make sure that it is off and use `larkspur intakes give-up`";

@@ -132,8 +132,17 @@ impl MetricsWriter<'_> {
         let mut cities = |name, help, value: fn(&CityStatus) -> f64| {
             self.by_city(name, help, intake.cities.iter().map(|city| (&*city.name, value(city))))
         };
-        cities("city_servers", "Edges known, but for those that are draining", |city| city.servers.into())?;
+        cities(
+            "city_servers",
+            "Edges known, but for the draining and the autoscaled that are down",
+            |city| city.servers.into(),
+        )?;
         cities("city_draining_servers", "Edges that are draining", |city| city.draining.into())?;
+        cities(
+            "city_autoscaled_down_servers",
+            "Autoscaled edges that fell silent before their city",
+            |city| city.autoscaled_down.into(),
+        )?;
         cities("city_confirmed_servers", "Edges that hold a lease", |city| city.confirmed.into())?;
         cities("city_barred_servers", "Edges that can no longer serve unchecked", |city| city.barred.into())?;
         cities("city_publishers_version", "The lowest version on its live edges", |city| {

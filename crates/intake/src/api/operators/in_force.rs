@@ -19,7 +19,7 @@ const ABSENT: &str =
     "Edges that are out of touch serve nothing from cache until they have it. See `larkspur status`.";
 const LOST_LEASES: &str = "Purges apply, but no receipt is done while a server may hold an origin lease from before the \
                            restore or the loss of intakes' disks. If every server is in `larkspur status --servers` \
-                           or off, end that wait with `larkspur node give-up --unlisted`.";
+                           or off, end that wait with `larkspur node retire --unlisted`.";
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Awaited {

@@ -3,6 +3,7 @@
 mod in_force;
 mod intakes;
 mod publishers;
+mod retire;
 mod servers;
 mod table;
 mod tokens;
@@ -18,6 +19,7 @@ use super::common::{ApiReply, split_once};
 use crate::body::RequestBody;
 use crate::failure::ApiError;
 use crate::head::RequestHead;
+use crate::publishers::messages::Retirement;
 use crate::service::Service;
 
 const ROOTS: [&[u8]; 9] = [
@@ -49,8 +51,11 @@ pub async fn answer(
     let (path, query) = split_once(path, b'?');
     let parts = path.strip_suffix(b"/").unwrap_or(path).split(|&byte| byte == b'/').skip(2);
     let parts = Vec::from_iter(parts.map(|part| percent_decode(part).decode_utf8_lossy()));
-    let joins = head.method == "POST" && parts == ["servers"];
-    let least = if joins { OperatorRole::Join } else { OperatorRole::ReadOnly };
+    let least = match &*parts[0] {
+        "servers" if head.method == "POST" && parts.len() == 1 => OperatorRole::Join,
+        "servers" | "drains" | "operators" | "changes" => OperatorRole::Autoscaler,
+        _ => OperatorRole::ReadOnly,
+    };
     let visit = &OperatorRequest::begin(service, head, query, least).await?;
     let is_conditional = head.headers.contains_key(IF_MATCH) || head.headers.contains_key(IF_NONE_MATCH);
     if is_conditional && head.method != "GET" && !matches!(&parts[..], [root, _] if root == "publishers") {
@@ -89,8 +94,13 @@ pub async fn answer(
         (_, ["intakes", _]) => only("PUT, DELETE"),
         ("GET", ["servers"]) => servers::list(visit).await,
         ("POST", ["servers"]) => servers::join(visit, body).await,
-        ("POST", ["servers", "give-up"]) => servers::give_up(visit, body).await,
-        (_, ["servers", "give-up"]) => only("POST"),
+        ("POST", ["servers", "retire"]) => retire::retire(visit, visit.json(body).await?).await,
+        ("DELETE", ["servers", names]) => {
+            let servers = names.split(',').map(String::from).collect();
+            retire::retire(visit, Retirement { servers, unlisted: false }).await
+        }
+        (_, ["servers", "retire"]) => only("POST, DELETE"),
+        (_, ["servers", _]) => only("DELETE"),
         (_, ["servers"]) => only("GET, POST"),
         ("GET", ["drains"]) => servers::list_drains(visit).await,
         ("PUT" | "DELETE", ["drains", "servers", name]) => {

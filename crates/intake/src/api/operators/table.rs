@@ -36,6 +36,10 @@ pub async fn change(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Resu
         );
         return Err(ApiError::Other(StatusCode::FORBIDDEN, CHOSEN_TOKEN, text));
     }
+    // Nothing here checks that the server exists, so an autoscaler could use up everyone's room for drains.
+    if visit.autoscaler().is_some() && operations.iter().any(|it| matches!(it, Operation::Drain(_))) {
+        return Err(ApiError::Forbidden("an autoscaler drains by /v1/drains/servers/NAME".into()));
+    }
     visit.answer(operations).await
 }
 

@@ -21,8 +21,10 @@ pub async fn list(visit: &OperatorRequest<'_>, id: &str) -> Result<ApiReply, Api
 }
 
 pub async fn list_operators(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
-    visit.require(OperatorRole::ReadOnly)?;
-    Ok(listed(visit.table().await?.operators().map(ShownToken::from)))
+    visit.require_unless_autoscaler(OperatorRole::ReadOnly)?;
+    let (table, own) = (visit.table().await?, visit.autoscaler());
+    let working = table.operators().filter(|it| table.working_operator(&it.token.hash).is_some());
+    Ok(listed(working.filter(|it| own.is_none() || it.autoscaler() == own).map(ShownToken::from)))
 }
 
 fn listed(tokens: impl Iterator<Item = ShownToken>) -> ApiReply {
@@ -37,7 +39,7 @@ pub async fn add(
 ) -> Result<ApiReply, ApiError> {
     match id {
         Some(id) => visit.require_unless_own(OperatorRole::Manager, id)?,
-        None => visit.require(OperatorRole::Administrator)?,
+        None => visit.require_unless_autoscaler(OperatorRole::Administrator)?,
     }
     let wanted: NewToken = visit.json(body).await?;
     let role = wanted.role;
@@ -59,8 +61,8 @@ pub async fn add(
     };
     let (changed, table) = visit.change(vec![operation]).await?;
     // It may have taken terms from its maker.
-    let mut shown =
-        json!(ShownToken::new(table.token(&token.hash).map_or(&token, |saved| saved.1), id, role));
+    let saved = table.token(&token.hash).map(|it| it.1).or(table.operator(&token.hash).map(|it| &it.token));
+    let mut shown = json!(ShownToken::new(saved.unwrap_or(&token), id, role));
     shown["token"] = text.into();
     Ok(changed_reply(&changed, shown))
 }

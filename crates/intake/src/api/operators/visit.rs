@@ -7,8 +7,8 @@ use http::StatusCode;
 use larkspur_history::agreed_ms;
 use larkspur_protocol::Refusal;
 use larkspur_publishers::{
-    AuditAction, Author, ChangeRequest, Credential, Denial, Objection, Operation, OperatorRole, Publishers,
-    TokenHash,
+    AuditAction, Author, ChangeRequest, Credential, Denial, Objection, Operation, OperatorRole,
+    OperatorToken, Publishers, TokenHash,
 };
 use larkspur_service::servers::page_size;
 use larkspur_service::{random_u64, redact};
@@ -40,8 +40,8 @@ pub struct OperatorRequest<'a> {
     query: &'a [u8],
     pub came: Time,
     pub token: TokenHash,
-    /// An operator's request has a `role`, and any other has a `publisher`.
-    pub role: Option<OperatorRole>,
+    /// An operator's request has an `operator`, and any other has a `publisher`.
+    pub operator: Option<OperatorToken>,
     pub publisher: Option<Caller>,
 }
 
@@ -60,20 +60,38 @@ impl<'a> OperatorRequest<'a> {
     ) -> Result<Self, ApiError> {
         let text = bearer_token(head).ok_or(ApiError::NoToken { header: BEARER_HEADER })?;
         let (token, came) = (TokenHash::of(text), service.clock.now());
-        let role = service.operator(head, &token, least)?.map(|operator| operator.role);
+        let operator = service.operator(head, &token, least)?;
         let mut publisher =
-            role.is_none().then(|| service.authenticate(head, Some(text), BEARER_HEADER)).transpose()?;
+            operator.is_none().then(|| service.authenticate(head, Some(text), BEARER_HEADER)).transpose()?;
         if let Some(publisher) = &mut publisher {
             if publisher.token.as_ref().is_some_and(|token| token.is_main()) {
                 publisher.authority = Authority::Main;
             }
             service.admit_question(publisher).await?;
         }
-        Ok(Self { service, head, query, came, token, role, publisher })
+        Ok(Self { service, head, query, came, token, operator, publisher })
+    }
+
+    pub fn role(&self) -> Option<OperatorRole> {
+        self.operator.as_ref().map(|it| it.role)
+    }
+
+    /// The ID of the autoscaler's token, if the request has that or one of its join tokens.
+    pub fn autoscaler(&self) -> Option<String> {
+        self.operator.as_ref()?.autoscaler()
+    }
+
+    pub fn may_manage(&self, server: &str) -> bool {
+        self.operator.as_ref().is_some_and(|it| it.manages(server))
+    }
+
+    /// Lets an autoscaler through too, which the caller must then keep to what is its own.
+    pub fn require_unless_autoscaler(&self, least: OperatorRole) -> Result<(), ApiError> {
+        if self.role() == Some(OperatorRole::Autoscaler) { Ok(()) } else { self.require(least) }
     }
 
     pub fn require(&self, least: OperatorRole) -> Result<(), ApiError> {
-        if self.role >= Some(least) { Ok(()) } else { Err(ApiError::Forbidden(least.is_needed())) }
+        if self.role() >= Some(least) { Ok(()) } else { Err(ApiError::Forbidden(least.is_needed())) }
     }
 
     pub fn require_unless_own(&self, least: OperatorRole, id: &str) -> Result<(), ApiError> {
@@ -165,21 +183,26 @@ impl<'a> OperatorRequest<'a> {
     /// Returns a table that has the change.
     pub async fn save(&self, request: &Arc<ChangeRequest>) -> Result<Arc<Publishers>, ApiError> {
         let (desk, operations, came) = (&self.service.desk, &request.operations, self.service.clock.now());
-        let limit = if self.role.is_some() { MAX_OPERATIONS } else { MAX_OWN_WAITING };
+        let limit = if self.operator.is_some() { MAX_OPERATIONS } else { MAX_OWN_WAITING };
         if operations.len() > limit {
             let text = format!("the request has more than the limit of {limit} operations; split it");
             return Err(ApiError::Other(StatusCode::PAYLOAD_TOO_LARGE, "too_large", text));
         }
-        if self
-            .role
-            .is_some_and(|role| operations.is_empty() || !operations.iter().all(|it| it.is_open_to(role)))
+        if let Some(operator) = &self.operator
+            && (operations.is_empty() || !operations.iter().all(|it| it.is_open_to(operator)))
         {
             self.require(operations.iter().map(Operation::role).max().unwrap_or(OperatorRole::Manager))?;
         }
         self.require_majority()?;
-        let tokens = operations.iter().filter(|it| matches!(it, Operation::AddToken { .. })).count();
-        let _room =
-            desk.admit(self.publisher.as_ref().map(Caller::account).as_deref(), operations.len(), tokens)?;
+        let is_token = |it: &&Operation| matches!(it, Operation::AddToken { .. } | Operation::AddOperator(_));
+        let tokens = operations.iter().filter(is_token).count();
+        // No publisher's ID has a space.
+        let autoscaler = self.autoscaler().filter(|_| tokens > 0).map(|id| format!("autoscaler {id}").into());
+        let _room = desk.admit(
+            self.publisher.as_ref().map(Caller::account).or(autoscaler).as_deref(),
+            operations.len(),
+            tokens,
+        )?;
         if self.is_local() {
             desk.watcher.catch_up().await?;
         }

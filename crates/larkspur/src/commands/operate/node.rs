@@ -12,7 +12,7 @@ use larkspur_service::{Secrets, city_in_name, files, publishers_file};
 
 use super::init::secrets_file_name;
 use super::network::EditOptions;
-use super::servers::{DrainArgs, GiveUpArgs};
+use super::servers::{DrainArgs, RetireArgs};
 
 #[derive(clap::Subcommand)]
 pub enum NodeAction {
@@ -36,8 +36,8 @@ pub enum NodeAction {
     Drain(DrainArgs),
     /// Put it back in service
     Undrain(DrainArgs),
-    /// Stop waiting for a server that is off. If it is only cut off, it can serve old pages after receipts say done
-    GiveUp(GiveUpArgs),
+    /// Stop waiting for servers that are off, and listing them. One that is only cut off can then serve old pages after receipts say done
+    Retire(RetireArgs),
 }
 
 #[derive(clap::Args)]
@@ -60,7 +60,7 @@ impl NodeAction {
             Self::Revoke(revoke) => revoke.run(),
             Self::Drain(args) => args.send(Method::PUT),
             Self::Undrain(args) => args.send(Method::DELETE),
-            Self::GiveUp(args) => args.send(),
+            Self::Retire(args) => args.send(),
         }
     }
 }

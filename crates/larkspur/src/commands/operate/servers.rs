@@ -1,10 +1,10 @@
-//! `status --servers`, `node drain`, `node undrain` and `node give-up`.
+//! `status --servers`, `node drain`, `node undrain` and `node retire`.
 
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use larkspur_client::publishers::Method;
-use larkspur_intake::publishers::messages::Changed;
+use larkspur_intake::publishers::messages::{Changed, Retirement};
 use larkspur_protocol::{ServerState, ServerStatus};
 use larkspur_publishers::Operation;
 use larkspur_service::city_in_name;
@@ -15,6 +15,9 @@ use serde_json::json;
 use super::asker::Operator;
 use super::table::{self, ago, joined, word};
 use super::token::parse;
+
+const IF_WRONG: &str =
+    "One that still runs can serve old pages after receipts say done, until it is heard again.";
 
 #[derive(clap::Args)]
 #[group(requires = "servers")]
@@ -100,10 +103,10 @@ impl DrainArgs {
 }
 
 #[derive(clap::Args)]
-pub struct GiveUpArgs {
-    /// Its name or address, as `larkspur status` shows it. It and its cache must stay off until this returns, in about 10 s
-    #[arg(required_unless_present = "unlisted", conflicts_with = "unlisted")]
-    server: Option<String>,
+pub struct RetireArgs {
+    /// Up to 1,000 names or addresses, as `larkspur status` shows them. They and their caches must stay off until this returns, in about 10 s
+    #[arg(value_name = "NAME", required_unless_present = "unlisted", conflicts_with = "unlisted")]
+    servers: Vec<String>,
     /// Every server that `larkspur status --servers` does not list, as after a restore
     #[arg(long)]
     unlisted: bool,
@@ -114,17 +117,26 @@ pub struct GiveUpArgs {
     operator: Operator,
 }
 
-impl GiveUpArgs {
+impl RetireArgs {
     pub fn send(self) -> Result<ExitCode> {
-        const DONE: &str = "The intakes have taken your word. If such a server ran meanwhile, it can serve a former origin's \
-                            pages, or stale ones, after receipts say done, until its origin lease ends.";
-        let Self { server, unlisted, timeout_s, operator } = self;
-        let body = json!({"server": server, "unlisted": unlisted}).to_string().into();
-        let reply = operator.intakes()?.ask(Method::POST, "/v1/servers/give-up?", body, timeout_s)?;
+        let Self { servers, unlisted, timeout_s, operator } = self;
+        let body = serde_json::to_vec(&Retirement { servers, unlisted })?;
+        let reply = operator.intakes()?.ask(Method::POST, "/v1/servers/retire?", body, timeout_s)?;
         let reply: serde_json::Value = reply.with_context(|| operator.no_intake())?;
-        let error = reply["error"].as_str();
-        operator.print_json(&json!({"in_force": error.is_none()}))?;
-        eprintln!("{}", error.unwrap_or(DONE));
-        Ok(u8::from(error.is_some()).into())
+        operator.print_json(&reply)?;
+        let count = |list: &str| reply[list].as_array().map_or(0, Vec::len);
+        match reply["error"].as_str() {
+            Some(error) => eprintln!("{error}"),
+            None if unlisted => eprintln!("Retired every unlisted server. {IF_WRONG}"),
+            None if count("retired") == 0 => {
+                eprintln!("Nothing to do: they were already retired or stopped.")
+            }
+            None => eprintln!(
+                "Retired {}, beside {} already gone. {IF_WRONG}",
+                count("retired"),
+                count("already_gone")
+            ),
+        }
+        Ok(u8::from(reply["error"].is_string()).into())
     }
 }

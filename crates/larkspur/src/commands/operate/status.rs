@@ -18,6 +18,7 @@ use super::table::{self, ago};
 const SETTLING: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(6);
 const SILENT_MS: u64 = 3_000;
+const NAMES_IN_A_LINE: usize = 5;
 const INTAKE_ADMIN: &str = "127.0.0.1:7401";
 const EDGE_ADMIN: &str = "127.0.0.1:7411";
 /// Where the package keeps configs, and where `init` writes them.
@@ -265,8 +266,18 @@ fn print_cities(cities: &[CityStatus]) -> Result<()> {
 fn print_silent(cities: &[CityStatus]) {
     for city in cities.iter().filter(|city| !city.silent.is_empty()) {
         let servers = city.silent.iter().map(|(name, &ms)| format!("{} ({})", name.escape_debug(), ago(ms)));
-        println!("last heard in {}: {}", city.name.escape_debug(), Vec::from_iter(servers).join(", "));
+        println!("last heard in {}: {}", city.name.escape_debug(), first_few(servers));
     }
+    let autoscaled: u32 = cities.iter().map(|city| city.autoscaled_down).sum();
+    if autoscaled > 0 {
+        println!("autoscaled and down: {autoscaled} more, until they are retired or their leases run out");
+    }
+}
+
+fn first_few(servers: impl ExactSizeIterator<Item = String>) -> String {
+    let rest =
+        (servers.len() > NAMES_IN_A_LINE).then(|| format!("and {} more", servers.len() - NAMES_IN_A_LINE));
+    Vec::from_iter(servers.take(NAMES_IN_A_LINE).chain(rest)).join(", ")
 }
 
 fn print_missing(missing: &[MissingServer]) {
@@ -275,7 +286,7 @@ fn print_missing(missing: &[MissingServer]) {
             let what = if it.has_agent_stopped { "agent stopped" } else { "last heard" };
             format!("{} ({what} {})", it.name.escape_debug(), ago(it.silent_ms))
         });
-        println!("missing in {}: {}", city[0].city.escape_debug(), Vec::from_iter(servers).join(", "));
+        println!("missing in {}: {}", city[0].city.escape_debug(), first_few(servers));
     }
 }
 

@@ -43,7 +43,7 @@ pub enum TokenAction {
 pub enum OperatorAction {
     /// Make a token and print it. Make the first on an intake's machine, or in the file before the first start
     Add {
-        /// join, read-only, manager or administrator
+        /// join, autoscaler, read-only, manager or administrator
         #[arg(long, value_parser = parse::<OperatorRole>)]
         role: OperatorRole,
         #[command(flatten)]

@@ -79,6 +79,6 @@ pub fn change_intakes(mut operator: Operator) {
 }
 
 /// The edge is listed, so the others' changes must go on waiting for it.
-pub fn give_up_unlisted(mut operator: Operator) {
-    operator.ask("POST servers/give-up", json!({"unlisted": true}));
+pub fn retire_unlisted(mut operator: Operator) {
+    operator.ask("POST servers/retire", json!({"unlisted": true}));
 }

@@ -35,7 +35,7 @@ fn every_reply_to_an_operator_is_true_while_intakes_fail() {
         administrators::push_files,
         administrators::change_servers,
         administrators::change_intakes,
-        administrators::give_up_unlisted,
+        administrators::retire_unlisted,
     ];
     scope(|threads| {
         for part in parts {

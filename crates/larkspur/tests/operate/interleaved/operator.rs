@@ -77,7 +77,7 @@ impl Operator {
         let (method, target) = request.line.split_once(' ').unwrap();
         // Some senders hang up while the intake is still at work.
         let patience_ms =
-            if target.contains("give-up") { 20_000 } else { self.random.choice([5, 1000, 12_000]).unwrap() };
+            if target.contains("retire") { 20_000 } else { self.random.choice([5, 1000, 12_000]).unwrap() };
         let url = format!("http://{}:7402/v1/{target}", self.ips[intake]);
         let sent = self.client.request(method.parse().unwrap(), url).bearer_auth(&request.token);
         let sent = request.if_match.iter().fold(sent, |sent, etag| sent.header("if-match", etag));

@@ -104,7 +104,7 @@ function withMissing({ cities, missing }) {
 function judgeCity(city, intake) {
   const { servers, live, confirmed } = city;
   if (servers === 0 && city.stopped.length > 0) return ["warn", AGENT_STOPPED];
-  if (servers === 0) return ["note", "draining"];
+  if (servers === 0) return ["note", city.draining > 0 ? "draining" : "scaled to zero"];
   const symptom = Object.keys(SYMPTOMS).map((name) => city.symptoms[name] && SYMPTOMS[name]).find(Boolean);
   const isSilent = city.silent_ms >= SILENT_MS;
   if (isInDoubt(intake) && (isSilent || live < servers)) return ["unknown", NOT_HEARD];
@@ -215,7 +215,7 @@ function* readerFindings(status, cities, draining) {
     "Others there are heard in spite of heavy loss.");
   yield* group(cities.filter((city) => city.stopped.length > 0), "warn", (cities, where) =>
     `Agent stopped: ${names(cities.flatMap((city) => city.stopped))} in ${where}. If the cache still runs, every read there goes to the origin. ` +
-    "If the server is gone for good, run larkspur node give-up with that name.");
+    "If the server is gone for good, run larkspur node retire with that name.");
   yield* group(cities.filter((city) => city.tone === "unknown"), "unknown", (cities, where) =>
     `This intake cannot tell what readers get in ${where}, with ${servers(cities, (city) => city.servers)}. ` +
     "It lacks a majority, or has just started or woken. If other intakes have a majority, their pages can tell. " +
