@@ -21,6 +21,11 @@ impl InputCursor {
         (self.came, self.oldest) = (came, Some(self.oldest.map_or(came, |oldest| oldest.min(came))));
     }
 
+    /// How long the message that is being handled has lain in the socket.
+    pub fn waited_us(&self, now: Time) -> u32 {
+        (now - self.came).as_micros().try_into().unwrap_or(u32::MAX)
+    }
+
     /// Call it once in each poll. A turn that brought no message has found the socket empty.
     pub fn end_turn(&mut self, now: Time) {
         self.lag = self.oldest.take().map_or(Duration::ZERO, |oldest| now - oldest);

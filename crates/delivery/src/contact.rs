@@ -1,6 +1,7 @@
 //! The failure detector of the push: a node is lost when it has left many asks in a row unanswered.
 //!
-//! It counts asks and not time, so a node that was stalled itself blames nobody for the silence.
+//! It counts asks and not time, so a node that was stalled itself blames nobody for the silence. Nor does one that is
+//! behind with its reading, since an ask counts only when the answer to the one before could have been read.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -24,11 +25,14 @@ pub(crate) struct Contact {
     waiting_since: Option<Time>,
     /// Asks since the last sign of life.
     tries: u32,
+    last_try: Time,
     /// When the last of the tries that it is allowed will be overdue.
     lost_at: Time,
-    /// When each recent answer came, and its round trip. The oldest is first.
-    samples: ArrayVec<(Time, Duration), 8>,
+    /// When each recent answer was read, its round trip, and how long it took in all. The oldest is first.
+    samples: ArrayVec<(Time, Duration, Duration), 8>,
     round_trip: Duration,
+    /// How long an answer takes, with its waits at both ends.
+    allowance: Duration,
     pulse: Option<Pulse>,
 }
 
@@ -39,21 +43,23 @@ impl Contact {
             last_asked: None,
             waiting_since: None,
             tries: 0,
+            last_try: Time::ZERO,
             lost_at: Time::NEVER,
             samples: ArrayVec::new(),
             round_trip: Duration::ZERO,
+            allowance: Duration::ZERO,
             pulse: None,
         }
     }
 
-    /// The least of the recent round trips, since queues and busy machines only ever add.
+    /// The least of the recent round trips, since queues only ever add. Waits in either end's socket are left out.
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
 
     /// Whether the newest answer bears the round trip out. If not, the path may have grown since the others.
     pub fn is_current(&self) -> bool {
-        self.samples.last().is_some_and(|&(_, newest)| newest <= self.round_trip + BEAT)
+        self.samples.last().is_some_and(|&(_, newest, _)| newest <= self.round_trip + BEAT)
     }
 
     /// Whether the round trip rests on enough answers, and the newest of them agrees within a quarter.
@@ -63,19 +69,15 @@ impl Contact {
     }
 
     pub fn source(&self) -> PullSource {
-        PullSource { address: self.address, round_trip: self.allowance() }
+        PullSource { address: self.address, round_trip: self.allowance }
     }
 
     pub fn has_answered(&self) -> bool {
         !self.samples.is_empty()
     }
 
-    fn allowance(&self) -> Duration {
-        self.round_trip.min(LONGEST_ROUND_TRIP_ALLOWANCE)
-    }
-
     pub fn is_overdue(&self, now: Time, by: Duration) -> bool {
-        self.waiting_since.is_some_and(|since| now - since > self.allowance() + by)
+        self.waiting_since.is_some_and(|since| now - since > self.allowance + by)
     }
 
     /// It has used up a third of its tries. That decides nothing, but is time to look round.
@@ -104,25 +106,30 @@ impl Contact {
         self.last_asked = None;
     }
 
-    /// Whether to ask now. If so, the ask counts as sent.
-    pub fn take_turn(&mut self, now: Time, cadence: Cadence) -> bool {
-        let retrying = self.is_overdue(now, cadence.retry / 2) && self.tries < TRIES_BEFORE_LOST;
+    /// Whether to ask now. If so, the ask counts as sent. `queue` is how long datagrams wait for this node.
+    pub fn take_turn(&mut self, now: Time, cadence: Cadence, queue: Duration) -> bool {
+        let is_try = now - self.last_try >= queue;
+        let retrying =
+            is_try && self.is_overdue(now, cadence.retry / 2 + queue) && self.tries < TRIES_BEFORE_LOST;
         let wait = if retrying { cadence.retry } else { cadence.interval };
         // Ticks are not exact, and a wait that just misses one would take a whole tick longer.
         let is_turn = self.last_asked.is_none_or(|asked| now - asked + cadence.retry / 4 >= wait);
         if is_turn {
             self.last_asked = Some(now);
             self.waiting_since.get_or_insert(now);
-            self.tries = self.tries.saturating_add(1);
+        }
+        if is_turn && is_try {
+            (self.tries, self.last_try) = (self.tries.saturating_add(1), now);
             if self.tries == TRIES_BEFORE_LOST {
-                self.lost_at = now + self.allowance() + cadence.retry;
+                self.lost_at = now + self.allowance + cadence.retry + queue;
             }
         }
         is_turn
     }
 
     /// A node whose clock has stopped still answers, but does nothing that needs a timer. That is no sign of life.
-    pub fn answered(&mut self, now: Time, asked: Time, pulse: Pulse) {
+    /// The ask and the answer `waited` so long in sockets.
+    pub fn answered(&mut self, now: Time, asked: Time, waited: Duration, pulse: Pulse) {
         if self.pulse.replace(pulse) == Some(pulse) {
             return;
         }
@@ -132,11 +139,12 @@ impl Contact {
         }
         self.waiting_since = None;
         self.is_alive();
-        let recent = self.samples.iter().filter(|(at, _)| now - *at < ROUND_TRIPS_KEPT_FOR).count();
+        let recent = self.samples.iter().filter(|(at, ..)| now - *at < ROUND_TRIPS_KEPT_FOR).count();
         let kept = recent.clamp(SAMPLES_KEPT - 1, self.samples.capacity() - 1);
         self.samples.drain(..self.samples.len().saturating_sub(kept));
-        self.samples.push((now, now - asked));
-        self.round_trip = self.samples.iter().map(|&(_, sample)| sample).min().unwrap_or_default();
+        self.samples.push((now, (now - asked).saturating_sub(waited), now - asked));
+        self.round_trip = self.samples.iter().map(|&(_, sample, _)| sample).min().unwrap_or_default();
+        self.allowance = self.samples.iter().map(|it| it.2).fold(LONGEST_ROUND_TRIP_ALLOWANCE, Duration::min);
     }
 
     /// Something other than an answer has shown that it runs.
@@ -152,6 +160,8 @@ mod tests {
     const CADENCE: Cadence =
         Cadence { interval: Duration::from_millis(100), retry: Duration::from_millis(40) };
 
+    const NONE: Duration = Duration::ZERO;
+
     fn at(ms: u64) -> Time {
         Time::ZERO + Duration::from_millis(ms)
     }
@@ -163,10 +173,10 @@ mod tests {
     #[test]
     fn an_answer_read_after_a_long_freeze_does_not_keep_a_dead_node_alive() {
         let mut contact = contact();
-        contact.answered(at(16_000), Time::ZERO, Pulse::at(Time::ZERO));
+        contact.answered(at(16_000), Time::ZERO, NONE, Pulse::at(Time::ZERO));
         let mut is_lost_after = |ticks: u64| {
             let now = at(16_000 + 20 * ticks);
-            contact.take_turn(now, CADENCE);
+            contact.take_turn(now, CADENCE, NONE);
             contact.is_lost(now)
         };
         assert!((0..50).all(|ticks| !is_lost_after(ticks)));
@@ -176,7 +186,7 @@ mod tests {
     #[test]
     fn a_freeze_of_the_asker_counts_as_one_try() {
         let mut contact = contact();
-        assert!(contact.take_turn(at(0), CADENCE) && contact.take_turn(at(60_000), CADENCE));
+        assert!(contact.take_turn(at(0), CADENCE, NONE) && contact.take_turn(at(60_000), CADENCE, NONE));
         assert!(!contact.is_doubtful() && !contact.is_lost(at(60_001)));
     }
 
@@ -184,7 +194,7 @@ mod tests {
     fn a_round_trip_grows_only_when_three_answers_in_a_row_are_slow() {
         let mut contact = contact();
         let round_trips = [(0, 50), (20_000, 200), (40_000, 180), (60_000, 190)].map(|(asked, took)| {
-            contact.answered(at(asked + took), at(asked), Pulse::at(at(asked)));
+            contact.answered(at(asked + took), at(asked), NONE, Pulse::at(at(asked)));
             contact.round_trip().as_millis()
         });
         assert_eq!(round_trips, [50, 50, 50, 180]);

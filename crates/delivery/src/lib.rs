@@ -12,6 +12,7 @@
 mod backpressure;
 mod contact;
 pub mod courier;
+mod lag;
 mod multicast;
 
 pub use backpressure::{Meter, PushCapacity};

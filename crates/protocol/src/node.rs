@@ -125,6 +125,9 @@ impl Node {
         }
         self.compare_rosters(now, &message, network);
         self.check_seat(&mut message, network);
+        if let Body::Answer(answer) = &mut message.body {
+            answer.waited_us = answer.waited_us.saturating_add(self.cx.input.waited_us(now));
+        }
         Some(Decoded::Own(message))
     }
 
@@ -292,6 +295,7 @@ impl Node {
         let answer = GossipAnswer {
             nonce: ask.nonce,
             pulse: Pulse::at(now),
+            waited_us: self.cx.input.waited_us(now),
             digest: self.streams.digest_for(now, &ask.digest),
             table: self.table.offered(),
             profile: profile.filter(|_| ask.profile.is_some()),

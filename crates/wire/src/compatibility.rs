@@ -102,6 +102,7 @@ fn profile(role: OverlayRole) -> Option<Profile> {
         link_bytes_per_s: Some(3_000_000),
         is_lossy: true,
         is_one_machine: false,
+        lag_ms: 9,
     })
 }
 
@@ -124,7 +125,7 @@ fn ask() -> Body {
         }),
         profile: profile(OverlayRole::Feeder {
             way: Way::new(0, 2),
-            rank: Some(Rank { has_members: true, term: 6, incarnation: 7 }),
+            rank: Some(Rank { following: crate::Following::OtherMachines, term: 6, incarnation: 7 }),
         }),
         wants_peers: true,
         member: Some(MemberReport {
@@ -141,6 +142,7 @@ fn answer(placement: Placement) -> Body {
     Body::Answer(Box::new(GossipAnswer {
         nonce: ECHO,
         pulse: Pulse::at(NONCE.sent),
+        waited_us: 300,
         digest: digest(),
         table: 21,
         profile: profile(OverlayRole::Intake { index: 1, epoch: 4 }),
@@ -463,7 +465,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         ("rival", Body::Overlay(OverlayMessage::Rival(address(2)))),
         ("train_wanted", Body::Overlay(OverlayMessage::TrainWanted { cars: 20 })),
         ("car", Body::Overlay(OverlayMessage::Car)),
-        ("queueing", Body::Queueing { delay_us: 4_500 }),
+        ("queueing", Body::Queueing(crate::Queueing { delay_us: 4_500, is_behind: true })),
     ];
     let with_tails = [
         ("push", Body::Push, packet.encode()),

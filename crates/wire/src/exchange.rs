@@ -1,6 +1,8 @@
 //! The gossip exchange. Both its messages carry a digest of the frames that the sender holds, and whatever else the
 //! pair has to say. It has nothing to do with asks for leases.
 
+use std::time::Duration;
+
 use larkspur_push::Subscription;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
@@ -51,6 +53,8 @@ impl Pulse {
 pub struct GossipAnswer {
     pub nonce: Nonce,
     pub pulse: Pulse,
+    /// How long the ask lay in the sender's socket. The receiver adds how long the answer lay in its own.
+    pub waited_us: u32,
     pub digest: Digest,
     pub table: u64,
     pub profile: Option<Profile>,
@@ -64,6 +68,10 @@ impl GossipAsk {
 }
 
 impl GossipAnswer {
+    pub fn waited(&self) -> Duration {
+        Duration::from_micros(self.waited_us.into())
+    }
+
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.digest.len() == intakes
             && self.profile.as_ref().is_none_or(|profile| profile.fits(intakes))

@@ -67,7 +67,8 @@ pub use origins::{
 };
 pub use outbox::Outbox;
 pub use overlay::{
-    MAX_SITES, MAX_TRANSIT_CITIES, OverlayMessage, OverlayRole, OverlaySite, Profile, Rank, Route,
+    Following, MAX_SITES, MAX_TRANSIT_CITIES, OverlayMessage, OverlayRole, OverlaySite, Profile, Queueing,
+    Rank, Route,
 };
 pub use seats::{IntakeSeat, Seats};
 pub use short_lease::{Alias, ShortAsk, ShortGrant};

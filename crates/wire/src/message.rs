@@ -21,7 +21,7 @@ use crate::home::Home;
 use crate::lease::{Consignment, GrantBatch, Handout};
 use crate::network::{Blank, FormerTable, Introduction};
 use crate::origins::OriginMessage;
-use crate::overlay::OverlayMessage;
+use crate::overlay::{OverlayMessage, Queueing};
 use crate::seats::IntakeSeat;
 use crate::sightings::Sightings;
 use crate::vouch::StreamTime;
@@ -56,10 +56,7 @@ pub enum Body {
     CatchUp(larkspur_catch_up::SwarmMessage),
     TableRequest(Box<TableRequest>),
     TableParcel(TableParcel),
-    /// Under heavy load, a head tells the intakes how long frames queue on their way to it.
-    Queueing {
-        delay_us: u32,
-    },
+    Queueing(Queueing),
     LeaseAsks(Box<AskBatch>),
     /// An edit of the table follows, encrypted, which waits at the sender.
     TableOffer,

@@ -43,6 +43,8 @@ pub struct Profile {
     pub is_lossy: bool,
     /// One stalled machine would stop all that passes through its site.
     pub is_one_machine: bool,
+    /// How long input has lately had to wait for it, on average.
+    pub lag_ms: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,10 +61,25 @@ pub enum OverlayRole {
 /// Of two heads in one city, the higher stays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank {
-    /// An edge that has made itself head for want of an answer deposes nobody.
-    pub has_members: bool,
+    pub following: Following,
     pub term: u32,
     pub incarnation: u64,
+}
+
+/// Who follows a head. An edge or a machine that has made itself head for want of an answer deposes nobody.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Following {
+    Nobody,
+    ItsMachine,
+    OtherMachines,
+}
+
+/// Under heavy load, a head tells the intakes how long frames queue on their way to it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Queueing {
+    pub delay_us: u32,
+    /// It lacks the processor time to keep up.
+    pub is_behind: bool,
 }
 
 /// How a stream reaches the sender.

@@ -20,6 +20,8 @@ pub const MEMBER_SILENT_AFTER: Duration = secs(1);
 pub const LAG_AVERAGED_OVER: Duration = secs(8);
 /// An edge is unfit to feed others when it lags by this much more than thrice what its city's best third does.
 pub const LAG_ALLOWANCE: Duration = ms(4);
+/// An edge that lags more than the first relieves nobody, and one that lags more than the second is unfit in any city.
+pub const LAG_LIMITS: [Duration; 2] = [ms(20), ms(60)];
 /// One who has taken a duty over is not found unfit for lagging within this time.
 pub const SUCCESSOR_KEPT_FOR: Duration = secs(60);
 /// A node that is stopping waits no longer for others to do without it.

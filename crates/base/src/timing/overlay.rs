@@ -23,6 +23,8 @@ pub const EXPLORES_FOR: Duration = secs(3);
 pub const HEAD_KNOWN_FOR: Duration = secs(60);
 /// The load that places are counted for falls to about a third in this time.
 pub const PEAK_LOAD_FADES_OVER: Duration = secs(20);
+/// A load that has been carried with no queue for this long is known to fit.
+pub const HEALTHY_AFTER: Duration = secs(1);
 /// A site's weight follows its children's over about these times, upwards and downwards.
 pub const WEIGHT_FOLLOWS_OVER: [Duration; 2] = [ms(300), ms(700)];
 /// How far ahead of their rates asks and trains may run.

@@ -1,23 +1,50 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_base::timing::{BACKPRESSURE_LAG, QUEUEING_SEVERE, QUEUEING_TARGET};
+use larkspur_base::timing::{
+    BACKPRESSURE_LAG, HEALTHY_AFTER, PEAK_LOAD_FADES_OVER, QUEUEING_SEVERE, QUEUEING_TARGET,
+};
 use larkspur_types::position::{PerIntake, widen};
 use larkspur_types::{Time, water_level};
-use larkspur_wire::MAX_SITES;
+use larkspur_wire::{MAX_SITES, Queueing};
 use rustc_hash::FxHashMap;
 
 use super::LEAST_CAPACITY;
 use super::meter::Load;
 
 /// The estimate's growth in each interval while no queue is reported. An overshoot shows only three intervals
-/// later, so this sets how long a queue gets. It also sets how long links idle after a run of cuts.
+/// later, so this sets how long a queue gets.
 const PROBING_GAIN: f64 = 1.04;
+/// The same below the healthy rate, which is known to fit. From any depth that takes under a second.
+const RETURNING_GAIN: f64 = 1.5;
 /// What is left of the rate after the shortest queue, and after a severe one.
 const CUTS: [f64; 2] = [0.85, 0.5];
+/// A steady load swings by about this much.
+const HEADROOM: f64 = 1.125;
+/// Processors are to blame for a queue if one in so many of the heads that report it is behind. All cities that a
+/// busy one feeds see its queue too.
+const BEHIND_ONE_IN: usize = 8;
+
+/// In purges a second.
+#[derive(Clone, Copy, Default)]
+struct CarriedRate {
+    total: f64,
+    own: f64,
+}
+
+impl CarriedRate {
+    const UNBOUNDED: Self = Self { total: f64::INFINITY, own: f64::INFINITY };
+
+    fn times(self, factor: f64) -> Self {
+        Self { total: self.total * factor, own: self.own * factor }
+    }
+}
 
 /// An intake's estimate of how many purges a second the push can carry, for all streams together. All intakes
 /// hear the same reports, so they come to much the same estimate.
+///
+/// The *healthy* rate is the most that has lately been carried for a whole second with no queue. A node's work follows
+/// the number of frames far more than that of purges, so a lack of processor time takes away only what is above it.
 pub struct PushCapacity {
     own_stream: usize,
     purges_per_s: u32,
@@ -26,8 +53,13 @@ pub struct PushCapacity {
     /// What they have brought together, averaged over a few intervals.
     mean_rate: u32,
     /// What each head has reported in this interval.
-    delays: FxHashMap<SocketAddr, Duration>,
+    reports: FxHashMap<SocketAddr, Queueing>,
+    healthy: CarriedRate,
+    /// Since when there has been no queue and no change to the healthy rate, and the least rate in that time.
+    calm: (Time, CarriedRate),
     last_cut: Time,
+    /// Whether the last interval had a queue.
+    had_queue: bool,
 }
 
 impl PushCapacity {
@@ -37,44 +69,78 @@ impl PushCapacity {
             purges_per_s: u32::MAX,
             rates: (0..intakes).map(|_| 0).collect(),
             mean_rate: 0,
-            delays: FxHashMap::default(),
+            reports: FxHashMap::default(),
+            healthy: CarriedRate::default(),
+            calm: (Time::ZERO, CarriedRate::default()),
             last_cut: Time::ZERO,
+            had_queue: false,
         }
     }
 
-    pub fn hear(&mut self, head: SocketAddr, delay: Duration) {
-        if self.delays.len() < MAX_SITES {
-            self.delays.insert(head, delay);
+    pub fn hear(&mut self, head: SocketAddr, report: Queueing) {
+        if self.reports.len() < MAX_SITES {
+            self.reports.insert(head, report);
         }
     }
 
     /// Ends an interval. It goes by the median city, so a thin city or a bad region falls behind alone.
     /// Those of the `cities` that have not reported have no queue, or a lone laggard would speak for all.
-    pub fn review(&mut self, now: Time, load: &Load, cities: usize) {
+    /// The intake itself may be behind with its reading.
+    pub fn review(&mut self, now: Time, load: &Load, cities: usize, is_behind: bool) {
         widen(&mut self.rates, load.purges_per_s.len(), || 0);
         for (rate, &newest) in self.rates.iter_mut().zip(&load.purges_per_s) {
             *rate = newest.max(*rate - rate.div_ceil(8));
         }
         let total = load.purges_per_s.iter().fold(0, |total: u32, &rate| total.saturating_add(rate));
         self.mean_rate = self.mean_rate - self.mean_rate / 4 + total / 4;
-        let mut delays = Vec::from_iter(self.delays.drain().map(|(_, delay)| delay));
-        delays.resize(delays.len().max(cities.min(MAX_SITES)), Duration::ZERO);
-        delays.sort_unstable();
-        let estimate = f64::from(self.purges_per_s);
-        // A bunch of requests queues for a moment at any rate. That is no reason to cut a rate below the
-        // least.
-        let median = delays.get(delays.len().saturating_sub(1) / 2).filter(|_| self.is_flood());
-        let estimate = match median.filter(|&&delay| delay > QUEUEING_TARGET) {
-            None => estimate * PROBING_GAIN,
-            Some(_) if now - self.last_cut < BACKPRESSURE_LAG => estimate,
-            Some(&delay) => {
-                self.last_cut = now;
-                let (severity, [mild, severe]) = (delay.div_duration_f64(QUEUEING_SEVERE).min(1.0), CUTS);
-                estimate.min(self.rates.iter().copied().map(f64::from).sum())
-                    * (mild + (severe - mild) * severity)
-            }
+        let behind = self.reports.values().filter(|report| report.is_behind).count();
+        let lacks_processors = is_behind || BEHIND_ONE_IN * behind >= self.reports.len();
+        let mut delays_us = Vec::from_iter(self.reports.drain().map(|(_, report)| report.delay_us));
+        delays_us.resize(delays_us.len().max(cities.min(MAX_SITES)), 0);
+        delays_us.sort_unstable();
+        // A bunch of requests queues for a moment at any rate. That is no reason to cut a rate below the least.
+        let median_us = delays_us.get(delays_us.len().saturating_sub(1) / 2).filter(|_| self.is_flood());
+        let queue = median_us.map(|&it| Duration::from_micros(it.into())).filter(|&it| it > QUEUEING_TARGET);
+        let estimate = match queue {
+            None => self.grow(now),
+            Some(delay) => self.cut(now, delay, lacks_processors),
         };
-        self.purges_per_s = (estimate as u32).max(LEAST_CAPACITY);
+        (self.purges_per_s, self.had_queue) = ((estimate as u32).max(LEAST_CAPACITY), queue.is_some());
+    }
+
+    fn present_rate(&self) -> CarriedRate {
+        let total = self.rates.iter().copied().map(f64::from).sum();
+        CarriedRate { total, own: self.rates[self.own_stream].into() }
+    }
+
+    fn grow(&mut self, now: Time) -> f64 {
+        let (present, (since, least)) = (self.present_rate(), self.calm);
+        let least = CarriedRate { total: least.total.min(present.total), own: least.own.min(present.own) };
+        self.calm = (since, least);
+        if now - since >= HEALTHY_AFTER {
+            let former = self.healthy.times(1.0 - HEALTHY_AFTER.div_duration_f64(PEAK_LOAD_FADES_OVER));
+            let newest = least.times(HEADROOM);
+            self.healthy =
+                CarriedRate { total: former.total.max(newest.total), own: former.own.max(newest.own) };
+            self.calm = (now, CarriedRate::UNBOUNDED);
+        }
+        let estimate = f64::from(self.purges_per_s);
+        (estimate * RETURNING_GAIN).min(self.healthy.total).max(estimate * PROBING_GAIN)
+    }
+
+    fn cut(&mut self, now: Time, delay: Duration, lacks_processors: bool) -> f64 {
+        self.calm = (now, CarriedRate::UNBOUNDED);
+        let mut estimate = f64::from(self.purges_per_s);
+        if now - self.last_cut >= BACKPRESSURE_LAG {
+            let (severity, [mild, severe]) = (delay.div_duration_f64(QUEUEING_SEVERE).min(1.0), CUTS);
+            estimate = estimate.min(self.present_rate().total) * (mild + (severe - mild) * severity);
+            // A queue that is back so soon shows that links have shrunk.
+            if !lacks_processors && !self.had_queue && now - self.last_cut < 2 * HEALTHY_AFTER {
+                self.healthy = self.healthy.times((estimate / self.healthy.total).min(1.0));
+            }
+            self.last_cut = now;
+        }
+        if lacks_processors { estimate.max(self.healthy.total) } else { estimate }
     }
 
     /// Whether all streams together bring more than the network always has room for.
@@ -82,11 +148,13 @@ impl PushCapacity {
         self.mean_rate > LEAST_CAPACITY
     }
 
-    /// This intake's max-min fair share of the estimate, or of `limit` if that is lower.
+    /// This intake's max-min fair share of the estimate, or of `limit` if that is lower. What other intakes take never
+    /// costs it a healthy load within the promised rate.
     pub fn allowance(&self, limit: u32) -> u32 {
         let mut demands = self.rates.clone();
         demands[self.own_stream] = u32::MAX;
-        water_level(self.purges_per_s.min(limit), &mut demands)
+        let kept = (self.healthy.own as u32).min(LEAST_CAPACITY).min(limit);
+        water_level(self.purges_per_s.min(limit), &mut demands).max(kept)
     }
 }
 
@@ -94,15 +162,19 @@ impl PushCapacity {
 mod tests {
     use super::*;
 
+    fn report(delay: Duration, is_behind: bool) -> Queueing {
+        Queueing { delay_us: delay.as_micros() as u32, is_behind }
+    }
+
     /// After intervals with these rates, in each of which so many of ten heads have reported a queue twice.
     fn allowance(complaints: u16, purges_per_s: &[u32]) -> u32 {
         let mut capacity = PushCapacity::new(0, 1);
         for &rate in purges_per_s {
             for port in (0..complaints).chain(0..complaints) {
-                capacity.hear(([127, 0, 0, 1], port).into(), QUEUEING_SEVERE);
+                capacity.hear(([127, 0, 0, 1], port).into(), report(QUEUEING_SEVERE, false));
             }
             let load = Load { purges_per_s: [rate].into_iter().collect(), delay: None };
-            capacity.review(Time::ZERO + BACKPRESSURE_LAG, &load, 10);
+            capacity.review(Time::ZERO + BACKPRESSURE_LAG, &load, 10, false);
         }
         capacity.allowance(600_000)
     }
@@ -113,6 +185,41 @@ mod tests {
             [1, 5, 6].map(|complaints| allowance(complaints, &[400_000])),
             [600_000, 600_000, 200_000]
         );
+    }
+
+    /// The allowance after each interval, in which so much is offered and all heads say the same.
+    fn allowances(script: &[(usize, u32, Option<Queueing>)]) -> Vec<u32> {
+        let (mut capacity, mut now) = (PushCapacity::new(0, 1), Time::ZERO);
+        let intervals = script.iter().flat_map(|&(count, rate, report)| vec![(rate, report); count]);
+        let interval = |(offered, report): (u32, Option<Queueing>)| {
+            now = now + larkspur_base::timing::LOAD_INTERVAL;
+            report.into_iter().for_each(|it| capacity.hear(([127, 0, 0, 1], 1).into(), it));
+            let purges_per_s = [offered.min(capacity.allowance(600_000))].into_iter().collect();
+            capacity.review(now, &Load { purges_per_s, delay: None }, 1, false);
+            capacity.allowance(600_000)
+        };
+        intervals.map(interval).collect()
+    }
+
+    #[test]
+    fn a_lack_of_processors_takes_away_only_what_is_above_the_healthy_rate() {
+        let busy = Some(report(QUEUEING_SEVERE, true));
+        let allowances = allowances(&[(30, 100_000, None), (3, 500_000, None), (50, 500_000, busy)]);
+        assert!(allowances[45..].iter().all(|it| (100_000..120_000).contains(it)), "{allowances:?}");
+    }
+
+    #[test]
+    fn full_links_go_below_the_healthy_rate_and_it_is_back_within_a_second() {
+        let full = Some(report(QUEUEING_SEVERE, false));
+        let allowances = allowances(&[(30, 500_000, None), (20, 500_000, full), (10, 500_000, None)]);
+        assert!(allowances[49] < 100_000 && allowances[59] >= 500_000, "{allowances:?}");
+    }
+
+    #[test]
+    fn links_that_have_shrunk_are_not_flooded_again_and_again() {
+        let [full, calm] = [(6, 500_000, Some(report(QUEUEING_SEVERE, false))), (4, 500_000, None)];
+        let allowances = allowances(&[(30, 500_000, None), full, calm, full, calm, full, calm]);
+        assert!(allowances[59] < 250_000, "{allowances:?}");
     }
 
     #[test]

@@ -149,7 +149,7 @@ impl Courier {
             return;
         }
         let before = self.paths.chosen().map(|path| path.intake);
-        if let Some(path) = self.paths.review(now).filter(|path| Some(path.intake) != before) {
+        if let Some(path) = self.paths.review(now, city.queue()).filter(|path| Some(path.intake) != before) {
             self.moves = self.moves.wrapping_add(1);
             (self.next_round, self.renewed) = (now, Time::ZERO);
             cx.events.emit(now, Event::IntakeChosen { index: path.intake });

@@ -43,6 +43,8 @@ pub(super) struct IntakePaths {
     chosen_at: Time,
     /// When a queue last stood on the chosen path, unless that is long ago.
     crowded: Option<Time>,
+    /// How long answers wait for this edge to read them.
+    queue: Duration,
 }
 
 impl IntakePaths {
@@ -57,6 +59,7 @@ impl IntakePaths {
             chosen: None,
             chosen_at: Time::ZERO,
             crowded: None,
+            queue: Duration::ZERO,
         }
     }
 
@@ -111,18 +114,19 @@ impl IntakePaths {
     /// Batches are probes too. Those in quick succession count as one try.
     pub fn note_batch(&mut self, now: Time, path: IntakePath) {
         let trial = &mut self.trials[usize::from(path.intake)][usize::from(path.is_detour)];
-        trial.contact.take_turn(now, Cadence { interval: LEASE_RETRY, retry: LEASE_RETRY });
+        trial.contact.take_turn(now, Cadence { interval: LEASE_RETRY, retry: LEASE_RETRY }, self.queue);
     }
 
     pub fn hear(&mut self, now: Time, batch: &GrantBatch) {
         let Some(trials) = self.trials.get_mut(usize::from(batch.probe.intake)) else { return };
         let trial = &mut trials[usize::from(batch.probe.is_detour)];
-        trial.contact.answered(now, batch.probe.nonce.sent, batch.pulse);
+        trial.contact.answered(now, batch.probe.nonce.sent, Duration::ZERO, batch.pulse);
         trial.is_poor = batch.is_poor;
     }
 
     /// Chooses afresh. Call it at each tick.
-    pub fn review(&mut self, now: Time) -> Option<IntakePath> {
+    pub fn review(&mut self, now: Time, queue: Duration) -> Option<IntakePath> {
+        self.queue = queue;
         for trial in self.trials.iter_mut().flatten().filter(|trial| trial.contact.has_answered()) {
             trial.unqueued = trial.contact.round_trip().min(trial.unqueued.saturating_add(TICK / 20));
         }
@@ -155,7 +159,7 @@ impl IntakePaths {
         for [direct, detour] in &mut self.trials {
             let needs_detour = chosen == Some(detour.path) || direct.is_overdue(now);
             for trial in [direct].into_iter().chain(needs_detour.then_some(detour)) {
-                if trial.contact.take_turn(now, cadence(trial.path)) {
+                if trial.contact.take_turn(now, cadence(trial.path), self.queue) {
                     due.push(trial.path);
                 }
             }

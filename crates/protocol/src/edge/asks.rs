@@ -4,7 +4,7 @@ use larkspur_base::Network;
 use larkspur_base::timing::QUEUEING_TARGET;
 use larkspur_delivery::{DueAsk, Meter};
 use larkspur_types::Time;
-use larkspur_wire::{Body, GossipAsk};
+use larkspur_wire::{Body, GossipAsk, Queueing};
 
 use super::Edge;
 
@@ -33,7 +33,10 @@ impl Edge {
         let is_returning = self.node.catch_up.backlog().is_long() && !self.node.lease.is_valid(now);
         if let Some(delay) = load.delay.filter(|&delay| delay > QUEUEING_TARGET && is_head && !is_returning) {
             let intakes = Vec::from_iter(overlay.other_intakes().map(|index| overlay.intake_address(index)));
-            let body = Body::Queueing { delay_us: delay.as_micros() as u32 };
+            let body = Body::Queueing(Queueing {
+                delay_us: delay.as_micros() as u32,
+                is_behind: overlay.is_behind(now),
+            });
             network.send(&intakes, self.node.cx.outbox.encode(&body, &[]));
         }
     }

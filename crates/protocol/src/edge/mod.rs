@@ -108,6 +108,7 @@ impl Edge {
     /// which serves only to measure links.
     pub fn handle_message(&mut self, now: Time, came: Time, message: &[u8], host: &mut impl EdgeHost) {
         self.node.cx.input.hear(came, message);
+        self.city.hear_input(now, &self.node.cx.input);
         let decoded = self.node.decode(now, message, host);
         if self.follow_roster(now) {
             self.node.spread_roster([].into_iter(), host);

@@ -26,7 +26,6 @@ mod tellings;
 mod witnesses;
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use larkspur_base::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, Network, Roster, Standing};
@@ -169,6 +168,7 @@ impl Intake {
             return self.hear_roster_alone(now, message, host);
         }
         self.node.cx.input.hear(came, message);
+        self.overlay.hear_input(now, &self.node.cx.input);
         let decoded = self.node.decode(now, message, host);
         self.follow_roster(now, host);
         let message = decoded.and_then(|decoded| match decoded {
@@ -199,7 +199,7 @@ impl Intake {
             Body::Departures(message) => self.hear_of_departures(now, *message, host),
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
             Body::Overlay(message) => overlay.handle(now, came, from, message, &mut node.cx, host),
-            Body::Queueing { delay_us } => self.capacity.hear(from, Duration::from_micros(delay_us.into())),
+            Body::Queueing(report) => self.capacity.hear(from, report),
             Body::Forward { intake, hops_left } => {
                 forward(now, overlay, intake, hops_left, tail, &mut node.cx.outbox, host)
             }
@@ -527,7 +527,7 @@ impl Intake {
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
             self.overlay.hear_load(now, &load.purges_per_s);
-            self.capacity.review(now, &load, self.fleet.cities_in_touch(now));
+            self.capacity.review(now, &load, self.fleet.cities_in_touch(now), self.overlay.is_behind(now));
         }
         if self.node.keep_house(now, LONG_HISTORY) {
             self.granter.expire(now, self.node.clocks.horizon(now, lease_wait(STALENESS_BOUND)));

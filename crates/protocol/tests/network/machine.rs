@@ -23,6 +23,9 @@ pub struct Machine {
     pub host: Host,
     /// While set, the process does nothing and its packets queue. Its clock runs on.
     pub is_paused: bool,
+    /// How long each datagram lies in its socket.
+    pub reads_after: Duration,
+    socket: std::collections::VecDeque<(Time, Vec<u8>)>,
     /// Its worker runs on, but gets no new view.
     pub are_briefs_held: bool,
     pub(super) clock: Clock,
@@ -52,6 +55,8 @@ impl Machine {
             uses_origins: true,
             lineage: Vec::new(),
             is_paused: false,
+            reads_after: Duration::ZERO,
+            socket: Default::default(),
             are_briefs_held: false,
             clock,
             process: Process::Stopped,
@@ -130,6 +135,7 @@ impl Machine {
         );
         (self.is_paused, self.due, self.reviewed) = (false, Time::ZERO, 0);
         self.inbox.clear();
+        self.socket.clear();
         let (config, now) = (self.config.clone(), self.now());
         (self.worker, self.worker_due) = (ChunkWorker::new(&config), Time::NEVER);
         self.process = match self.intake_config {
@@ -162,6 +168,10 @@ impl Machine {
     }
 
     pub(super) fn receive(&mut self, message: &[u8]) {
+        self.read(self.now(), message);
+    }
+
+    fn read(&mut self, came: Time, message: &[u8]) {
         let now = self.now();
         if is_bulk(message) && self.is_running() {
             self.worker_due = Time::ZERO;
@@ -169,8 +179,8 @@ impl Machine {
         }
         self.due = Time::ZERO;
         match &mut self.process {
-            Process::Intake(intake) => intake.handle_message(now, now, message, &mut self.host),
-            Process::Edge(edge) => edge.handle_message(now, now, message, &mut self.host),
+            Process::Intake(intake) => intake.handle_message(now, came, message, &mut self.host),
+            Process::Edge(edge) => edge.handle_message(now, came, message, &mut self.host),
             Process::Stopped => {}
         }
     }
@@ -180,9 +190,14 @@ impl Machine {
         if self.is_paused {
             return;
         }
-        std::mem::take(&mut self.inbox).iter().for_each(|message| self.receive(message));
-        self.finish_disk_work();
         let now = self.now();
+        self.socket.extend(self.inbox.drain(..).map(|message| (now, message)));
+        while let Some((came, message)) =
+            self.socket.pop_front_if(|(came, _)| now - *came >= self.reads_after)
+        {
+            self.read(came, &message);
+        }
+        self.finish_disk_work();
         if let Some(snapshot) = self.host.table.install() {
             self.due = Time::ZERO;
             match &mut self.process {

@@ -92,6 +92,39 @@ fn a_lossy_transit_city_is_avoided_until_it_mends() {
 }
 
 #[test]
+fn a_transit_city_that_falls_behind_is_left_within_a_second_and_not_tried_again_soon() {
+    let mut world = World::new(1);
+    let World { hub, bypass, .. } = world;
+    world.net[hub].reads_after = ms(200);
+    world.burst(secs(1));
+    assert_eq!(world.fed_by(bypass), 5);
+    world.burst(secs(1));
+    world.net[hub].reads_after = ms(0);
+    world.burst(secs(4));
+    assert_eq!(world.fed_by(hub), 0);
+}
+
+#[test]
+fn no_route_changes_and_no_link_seems_thin_while_every_feeder_is_behind() {
+    let mut world = World::new(1);
+    let changes = |net: &Net| (1..8).map(|edge| net.status(edge).counters.route_changes).sum::<u64>();
+    let (before, mut random) = (changes(&world.net), fastrand::Rng::with_seed(1));
+    for step in 0..500 {
+        (1..8).for_each(|edge| {
+            world.net[edge].reads_after =
+                ms((step * (8 - edge as u64) / 2).min(400 - step / 2).max(step.min(20) * 4))
+        });
+        world.burst(ms(10));
+        if step == 100 {
+            let mut random = random.fork();
+            world.net.drop_if(move |packet| packet.to > 0 && random.f32() < 0.4);
+        }
+    }
+    assert!((1..8).all(|edge| measured_kbit_s(&world.net, edge).is_none()));
+    assert_eq!(changes(&world.net), before);
+}
+
+#[test]
 fn a_jittery_transit_city_delays_nobody() {
     let World { mut net, hub, far, .. } = World::new(2);
     let mut random = fastrand::Rng::with_seed(1);

@@ -13,6 +13,8 @@ pub(super) struct CityContacts {
     all: Vec<Contact>,
     /// The head, while it need be asked only at this interval.
     pub spared: Option<(SocketAddr, Duration)>,
+    /// How long their answers wait to be read.
+    pub queue: Duration,
 }
 
 impl CityContacts {
@@ -48,7 +50,11 @@ impl CityContacts {
         }
         let is_due = |contact: &mut Contact| {
             let spared = self.spared.filter(|&(head, _)| head == contact.address);
-            contact.take_turn(now, spared.map_or(cadence, |(_, interval)| Cadence { interval, ..cadence }))
+            contact.take_turn(
+                now,
+                spared.map_or(cadence, |(_, interval)| Cadence { interval, ..cadence }),
+                self.queue,
+            )
         };
         self.all.iter_mut().filter_map(|contact| is_due(contact).then_some(contact.address)).collect()
     }

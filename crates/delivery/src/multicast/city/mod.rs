@@ -4,7 +4,6 @@
 //! No frame waits for the head: an edge goes on by its last view until it gets another, from whichever head.
 
 mod contacts;
-mod lag;
 mod sources;
 mod succession;
 mod tree;
@@ -13,16 +12,17 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_base::Event;
+use larkspur_base::timing::SUCCESSOR_KEPT_FOR;
+use larkspur_base::{Event, InputCursor};
 use larkspur_push::Spacing;
 use larkspur_types::Time;
 use larkspur_wire::{CityView, Context, MemberReport, OverlayRole, Profile, Rank, WAYS};
 
 use super::overlay::Overlay;
 use crate::contact::Contact;
+use crate::lag::OwnLag;
 use crate::multicast::Role;
 use contacts::CityContacts;
-use lag::InputLag;
 use tree::{CityTree, HEAD};
 
 enum CityState {
@@ -48,7 +48,9 @@ pub struct Membership {
     contacts: CityContacts,
     /// Only a feeder has one.
     overlay: Option<Box<Overlay>>,
-    lag: InputLag,
+    lag: OwnLag,
+    /// Until then it reports no more lag than it had when it took a duty over.
+    held_lag_ms: (Time, u8),
     is_leaving: bool,
 }
 
@@ -66,7 +68,8 @@ impl Membership {
             strays: BTreeSet::new(),
             contacts: CityContacts::default(),
             overlay: None,
-            lag: InputLag::new(now),
+            lag: OwnLag::new(now),
+            held_lag_ms: (now, 0),
             is_leaving: false,
         }
     }
@@ -145,12 +148,30 @@ impl Membership {
 
     fn rank(&self, cx: &Context) -> Option<Rank> {
         let CityState::Head { term, tree } = &self.standing else { return None };
-        Some(Rank { has_members: tree.addresses().len() > 1, term: *term, incarnation: cx.incarnation() })
+        Some(Rank { following: tree.following(), term: *term, incarnation: cx.incarnation() })
     }
 
-    /// An edge asks itself, and so sees how long datagrams wait to be read.
-    fn queue(&self) -> Duration {
+    /// How long every datagram lies in this edge's socket just now.
+    pub(crate) fn queue(&self) -> Duration {
+        self.lag.queue()
+    }
+
+    /// An edge asks itself, and so sees a queue before its socket too.
+    fn queue_before_socket(&self) -> Duration {
         self.contacts.get(self.address).map_or(Duration::ZERO, |own| own.round_trip() / 2)
+    }
+
+    fn review_lag(&mut self, now: Time) {
+        self.lag.tick(now, self.queue_before_socket());
+        self.contacts.queue = self.lag.queue();
+        if let Some(overlay) = &mut self.overlay {
+            overlay.lag = self.lag;
+        }
+    }
+
+    /// The duty itself may be what made the last holder lag, and then passing it on again and again only adds work.
+    fn hold_lag(&mut self, now: Time) {
+        self.held_lag_ms = (now + SUCCESSOR_KEPT_FOR, self.lag.millis());
     }
 
     fn suspect(&self) -> Option<SocketAddr> {
@@ -168,10 +189,12 @@ impl Membership {
 
     fn report(&self, now: Time) -> MemberReport {
         let is_isolated = self.overlay().is_some_and(Overlay::is_isolated);
+        let (held_until, held_ms) = self.held_lag_ms;
+        let lag_ms = self.lag.millis().min(if now < held_until { held_ms } else { u8::MAX });
         MemberReport {
             machine: self.machine,
-            lag_ms: if self.is_leaving || is_isolated { u8::MAX } else { self.lag.millis(now) },
-            queue_ms: self.queue().as_millis().try_into().unwrap_or(u8::MAX),
+            lag_ms: if self.is_leaving || is_isolated { u8::MAX } else { lag_ms },
+            queue_ms: (self.queue() + self.queue_before_socket()).as_millis().try_into().unwrap_or(u8::MAX),
             suspect: self.suspect(),
             is_connected: self.overlay().is_some_and(Overlay::is_connected),
         }
@@ -209,7 +232,7 @@ impl Membership {
         }
         let is_feeder = view.parents.contains(&self.address);
         if is_feeder && !self.is_feeder() && self.view.is_some() {
-            self.lag.hold(now);
+            self.hold_lag(now);
         }
         self.view = Some(view);
         self.set_feeder(now, is_feeder, cx);
@@ -231,10 +254,14 @@ impl Membership {
         let report = self.report(now);
         let CityState::Head { tree, .. } = &mut self.standing else { return };
         tree.hear(self.address, report);
-        tree.review();
+        tree.review(self.lag.queue());
         if let Some(view) = self.view_for(now, HEAD) {
             self.take_view(now, view, cx);
         }
+    }
+
+    pub fn hear_input(&mut self, now: Time, input: &InputCursor) {
+        self.lag.hear_input(now, input);
     }
 
     pub fn woke_late(&mut self, late: Duration) {

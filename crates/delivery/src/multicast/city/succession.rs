@@ -77,7 +77,7 @@ impl Membership {
         let report = ask.member.filter(|_| from != self.address)?;
         // A head that asks for a place has stepped down.
         if self.head() == Some(from) {
-            self.lag.hold(now);
+            self.hold_lag(now);
             self.take_over(now, HeadCause::HandedOver, cx);
         }
         match &mut self.standing {
@@ -114,13 +114,13 @@ impl Membership {
             _ => !is_from_head,
         };
         if let Some(contact) = self.contacts.get_mut(from).filter(|_| is_sign_of_life) {
-            contact.answered(now, answer.nonce.sent, answer.pulse);
+            contact.answered(now, answer.nonce.sent, answer.waited(), answer.pulse);
         }
     }
 
     /// Acts on who has fallen silent, and then keeps this edge's place up. It is called on every tick.
     pub fn review(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
-        self.lag.tick(now, self.queue());
+        self.review_lag(now);
         match self.standing {
             CityState::Following(head) if self.contacts.is_lost(now, head) => {
                 self.replace_head(now, head, cx)
@@ -153,10 +153,12 @@ impl Membership {
         let is_next = ahead.all(|&other| self.contacts.is_lost(now, other));
         let has_waited =
             self.contacts.get(head).is_some_and(|it| it.has_been_lost_for(now, MEMBER_SILENT_AFTER));
+        // Pushes show that a feeder lives, and that one takes over if need be. The silence may be this machine's own.
+        let is_fed = now - self.last_pushed < MEMBER_SILENT_AFTER;
         if is_next && self.is_in_line() {
             self.take_over(now, HeadCause::HeadSilent, cx);
-        } else if is_next || has_waited {
-            self.standing = CityState::Joining { next_try: now, dead_head: Some(head) };
+        } else if is_next && !is_fed || has_waited {
+            self.standing = CityState::Joining { next_try: now, dead_head: Some(head).filter(|_| !is_fed) };
             cx.events.emit(now, Event::HeadChanged { head: None, cause: HeadCause::NoSuccessor });
         }
     }

@@ -13,6 +13,9 @@
 //! Edges that share a machine need its frames to cross the network only once for each way. So just one team of them,
 //! the *hosts*, has places in that tree, and feeds the rest, the *guests*.
 //!
+//! A machine lags as much as the slowest of its edges, since they share its cores. So duties leave a starved machine
+//! together, on the first report, and never go to another edge on it.
+//!
 //! The head's work must not grow with its city. So most members of a large one *rest* between their asks, and each
 //! watches its own parents. The head *summons* a member whose view has changed or whose child suspects it, and then
 //! expects an ask as soon as from any other.
@@ -26,9 +29,10 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use larkspur_base::Tuning;
 use larkspur_base::timing::{
-    ASK_IN_CITY, HEAD_ASKED_PER_MEMBER, HEAD_ASKED_WITHIN, LAG_ALLOWANCE, MEMBER_SILENT_AFTER, TICK,
+    ASK_IN_CITY, HEAD_ASKED_PER_MEMBER, HEAD_ASKED_WITHIN, LAG_ALLOWANCE, LAG_LIMITS, MEMBER_SILENT_AFTER,
+    TICK,
 };
-use larkspur_wire::{LINE, MemberReport, WAYS, Way};
+use larkspur_wire::{Following, LINE, MemberReport, WAYS, Way};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
@@ -36,10 +40,16 @@ const MAX_MEMBERS: usize = 8192;
 /// So many edges share a courier. Their short asks fit one datagram, and so do their grants.
 const SQUAD: usize = 48;
 pub(super) const HEAD: usize = 0;
+/// The lag of an edge that asks to be spared all duties.
+const SPARED: u8 = u8::MAX;
+/// A head that is behind with its reading waits for so many more asks, since its socket may be dropping most.
+const ASKS_AWAITED_IN_A_QUEUE: u32 = 10;
 
 struct TreeMember {
     address: SocketAddr,
     report: MemberReport,
+    /// Its machine's lag, unless it asks to be spared.
+    lag_ms: u8,
     /// The review from which its silence counts. Counting reviews excuses the head's own stalls.
     awaited_from: u64,
     /// While it rests, the hash of what it was told. It is zero once it has been summoned.
@@ -57,6 +67,10 @@ pub(super) struct CityTree {
     reviews: u64,
     /// An edge that lags more is unfit to feed others.
     most_lag_ms: u8,
+    /// Only an edge that lags no more than this relieves another. It is well below the former, so that no duty goes to
+    /// and fro, and none moves while all are slow.
+    relief_lag_ms: u8,
+    machine_lags_ms: FxHashMap<u64, u8>,
 }
 
 impl CityTree {
@@ -68,7 +82,9 @@ impl CityTree {
             tree_len: 0,
             places: FxHashMap::default(),
             reviews: 0,
-            most_lag_ms: u8::MAX - 1,
+            most_lag_ms: SPARED - 1,
+            relief_lag_ms: 0,
+            machine_lags_ms: FxHashMap::default(),
         };
         tree.hear(head, MemberReport { machine, ..MemberReport::default() });
         tree
@@ -76,7 +92,8 @@ impl CityTree {
 
     /// Returns the member's place. A newcomer is a guest, or the last leaf.
     pub fn hear(&mut self, address: SocketAddr, report: MemberReport) -> Option<usize> {
-        let entry = TreeMember { address, report, awaited_from: self.reviews, told: None };
+        let lag_ms = report.lag_ms.max(self.machine_lags_ms.get(&report.machine).copied().unwrap_or(0));
+        let entry = TreeMember { address, report, lag_ms, awaited_from: self.reviews, told: None };
         if let Some(&place) = self.places.get(&address) {
             self.entries[place] = entry;
         } else if self.entries.len() < MAX_MEMBERS {
@@ -147,24 +164,39 @@ impl CityTree {
         self.places.extend([a, b].map(|place| (self.entries[place].address, place)));
     }
 
-    /// Drops silent members, and moves unfit ones to where nobody depends on them. It is called on every tick.
-    pub fn review(&mut self) {
+    /// Drops silent members, and moves unfit ones to where nobody depends on them. It is called on every tick, with
+    /// how long datagrams wait for the head.
+    pub fn review(&mut self, queue: Duration) {
         self.reviews += 1;
         if !self.is_review_due() {
             return;
         }
-        let mut lags_ms = Vec::from_iter(self.entries.iter().map(|entry| entry.report.lag_ms));
-        let usual_ms = *lags_ms.select_nth_unstable((self.entries.len() - 1) / 3).1;
-        let allowance_ms = LAG_ALLOWANCE.as_millis() as u8;
-        self.most_lag_ms = usual_ms.saturating_mul(3).saturating_add(allowance_ms).min(u8::MAX - 1);
-
+        self.weigh_lags();
         let is_silent = |entry: &&TreeMember| {
-            TICK * self.reviews.saturating_sub(entry.awaited_from) as u32 > MEMBER_SILENT_AFTER
+            TICK * self.reviews.saturating_sub(entry.awaited_from) as u32
+                > MEMBER_SILENT_AFTER + ASKS_AWAITED_IN_A_QUEUE * queue
         };
         for address in Vec::from_iter(self.entries.iter().filter(is_silent).map(|entry| entry.address)) {
             self.remove(address);
         }
         self.mend();
+    }
+
+    fn weigh_lags(&mut self) {
+        self.machine_lags_ms.clear();
+        for TreeMember { report, .. } in self.entries.iter().filter(|entry| entry.report.lag_ms < SPARED) {
+            let lag_ms = self.machine_lags_ms.entry(report.machine).or_default();
+            *lag_ms = report.lag_ms.max(*lag_ms);
+        }
+        for TreeMember { report, lag_ms, .. } in &mut self.entries {
+            *lag_ms = report.lag_ms.max(self.machine_lags_ms.get(&report.machine).copied().unwrap_or(0));
+        }
+        let mut lags_ms = Vec::from_iter(self.entries.iter().map(|entry| entry.lag_ms));
+        let usual_ms = *lags_ms.select_nth_unstable((self.entries.len() - 1) / 3).1;
+        let [allowance_ms, relief_ms, most_ms] =
+            [LAG_ALLOWANCE, LAG_LIMITS[0], LAG_LIMITS[1]].map(|it| it.as_millis() as u8);
+        self.most_lag_ms = usual_ms.saturating_mul(3).saturating_add(allowance_ms).min(most_ms);
+        self.relief_lag_ms = relief_ms.min(self.most_lag_ms / 2);
     }
 
     fn mend(&mut self) {
@@ -206,9 +238,10 @@ impl CityTree {
             if flaws == (false, false) {
                 continue;
             }
-            let rank = |leaf: usize| (self.flaws(leaf, place), self.entries[leaf].report.lag_ms);
-            if let Some(best) = leaves.clone().min_by_key(|&leaf| rank(leaf))
-                && self.flaws(best, place) < flaws
+            let rank = |&leaf: &usize| (self.flaws(leaf, place), self.entries[leaf].lag_ms);
+            let candidates = leaves.clone().filter(|&leaf| self.may_relieve(leaf, place));
+            if let Some(best) = candidates.min_by_key(rank)
+                && (self.flaws(best, place) < flaws || self.entries[place].lag_ms == SPARED)
             {
                 self.swap(place, best);
             }
@@ -223,7 +256,18 @@ impl CityTree {
     }
 
     fn is_fit(&self, place: usize) -> bool {
-        self.entries[place].report.lag_ms <= self.most_lag_ms
+        self.entries[place].lag_ms <= self.most_lag_ms
+    }
+
+    /// Any edge does better than one that asks to be spared. Otherwise it must be prompt, both lately and just now.
+    fn may_relieve(&self, candidate: usize, place: usize) -> bool {
+        let TreeMember { report, lag_ms, .. } = &self.entries[candidate];
+        match self.entries[place].lag_ms {
+            SPARED => *lag_ms < SPARED,
+            theirs_ms => {
+                *lag_ms <= self.relief_lag_ms && report.queue_ms <= self.relief_lag_ms.max(theirs_ms / 2)
+            }
+        }
     }
 
     /// The places of those who feed nobody in the tree.
@@ -246,10 +290,8 @@ impl CityTree {
     pub fn better_head(&self) -> Option<SocketAddr> {
         let place = self.team(0).nth(1)?;
         let deputy = &self.entries[place];
-        // One that is nearly unfit too would be kept for a minute.
-        let is_better = self.is_fit(place)
-            && deputy.report.lag_ms.max(deputy.report.queue_ms) <= self.entries[HEAD].report.lag_ms / 2;
-        (!self.is_fit(HEAD) && is_better && deputy.report.is_connected).then_some(deputy.address)
+        (!self.is_fit(HEAD) && self.may_relieve(place, HEAD) && deputy.report.is_connected)
+            .then_some(deputy.address)
     }
 
     pub fn is_fed_by_relays(&self, place: usize) -> bool {
@@ -314,6 +356,16 @@ impl CityTree {
         self.entries.iter().map(|entry| entry.address)
     }
 
+    pub fn following(&self) -> Following {
+        match &self.entries[..] {
+            [head, rest @ ..] if rest.iter().any(|it| it.report.machine != head.report.machine) => {
+                Following::OtherMachines
+            }
+            [_] => Following::Nobody,
+            _ => Following::ItsMachine,
+        }
+    }
+
     pub fn has_feeders_on_one_machine(&self) -> bool {
         self.entries[self.team(0)]
             .iter()
@@ -341,8 +393,8 @@ mod tests {
             );
         }
         leavers.iter().for_each(|&leaver| tree.remove(address(leaver)));
-        tree.review();
-        tree.review();
+        tree.review(Duration::ZERO);
+        tree.review(Duration::ZERO);
         tree
     }
 

@@ -8,7 +8,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_base::timing::{
-    ASK_CALMLY, Cadence, EXPLORES_FOR, GOSSIP_BURST, HEAD_KNOWN_FOR, PEER_STALE_AFTER, TICK, WIDE_RETRY,
+    ASK_CALMLY, Cadence, EXPLORES_FOR, GOSSIP_BURST, HEAD_KNOWN_FOR, LAG_ALLOWANCE, PEER_STALE_AFTER, TICK,
+    WIDE_RETRY,
 };
 use larkspur_base::{Event, Network, Tuning};
 use larkspur_types::Time;
@@ -71,11 +72,11 @@ impl Overlay {
                 (self.has_heard_others, self.silent_ticks) = (true, 0);
             }
             if profile.city != self.city {
-                self.link.hear_answer(now, &peer.contact, asked);
+                self.link.hear_answer(now, &peer.contact, asked, answer.waited());
             }
         }
         let was_cut_off = peer.contact.is_lost(now) && peer.contact.has_answered();
-        peer.contact.answered(now, asked, answer.pulse);
+        peer.contact.answered(now, asked, answer.waited(), answer.pulse);
         peer.news_since.take_if(|since| *since <= asked);
         if let Some(subscription) = peer.subscription.as_ref().filter(|_| peer.news_since.is_none()) {
             peer.counts_us = std::array::from_fn(|stream| subscription.feed(stream as u8).is_some());
@@ -149,12 +150,31 @@ impl Overlay {
         OverlayMessage::Peers(peers)
     }
 
+    /// Children seldom ask, so they are told whenever this node's lag has doubled.
+    fn review_lag(&mut self, now: Time) {
+        if self.own_stream.is_some() {
+            self.lag.tick(now, Duration::ZERO);
+        }
+        let lag_ms = self.lag.millis();
+        self.told_lag_ms = self.told_lag_ms.min(lag_ms);
+        if lag_ms > self.told_lag_ms.saturating_mul(2).max(LAG_ALLOWANCE.as_millis() as u8) {
+            self.told_lag_ms = lag_ms;
+            self.peers
+                .all
+                .values_mut()
+                .filter(|peer| !peer.wants.is_empty())
+                .for_each(|child| child.tell(now));
+        }
+    }
+
     /// Asks for the trains that are due, and tells rival heads of each other. It is called on every tick.
     pub fn tick(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
+        self.review_lag(now);
         for [head, rival] in self.rival_heads.drain(..) {
             cx.outbox.send(head, &Body::Overlay(OverlayMessage::Rival(rival)), network);
         }
-        while self.link.wants_train(now) {
+        // The rest of a train may lie unread.
+        while !self.is_behind(now) && self.link.wants_train(now) {
             // A train shows the narrower of two links, so it is best sent over an ample one, and from nearby.
             let heard = self.peers.all.values().filter(|it| now - it.heard < PEER_STALE_AFTER);
             let far = heard
@@ -217,7 +237,7 @@ impl Overlay {
             } else {
                 continue;
             };
-            if peer.contact.take_turn(now, cadence) {
+            if peer.contact.take_turn(now, cadence, self.lag.queue()) {
                 self.asks_sent.spend(now, 1);
                 // An intake that comes back into reach knows others that came back with it.
                 let wants_peers = if is_known { std::mem::take(&mut self.wants_list) } else { is_intake };

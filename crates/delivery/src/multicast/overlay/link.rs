@@ -67,18 +67,21 @@ impl SiteLink {
         }
     }
 
-    /// Takes another city's answer to an ask that was sent at `asked`, before the contact does.
-    pub fn hear_answer(&mut self, now: Time, contact: &Contact, asked: Time) {
+    /// Takes another city's answer to an ask that was sent at `asked`, before the contact does. Both together
+    /// `waited` so long in sockets.
+    pub fn hear_answer(&mut self, now: Time, contact: &Contact, asked: Time, waited: Duration) {
         if !contact.has_answered() {
             return;
         }
-        // The end of a split is no heavy loss.
-        if let Some(was_lost) = contact.shows_loss(asked).filter(|_| !contact.is_lost(now)) {
+        // The end of a split is no heavy loss, and nor is what a full socket drops.
+        if let Some(was_lost) =
+            contact.shows_loss(asked).filter(|_| !contact.is_lost(now) && waited < LONGEST_QUEUE)
+        {
             self.lost_share += (f32::from(was_lost) - self.lost_share) / ANSWERS_AVERAGED;
             self.is_lossy = self.lost_share > LOSSY_SHARES[usize::from(self.is_lossy)];
         }
         // This site's own queue delays every answer.
-        let is_late = now - asked > contact.round_trip() + LATE_AFTER;
+        let is_late = now - asked > contact.round_trip() + waited + LATE_AFTER;
         if std::mem::replace(&mut self.was_late, is_late) && is_late {
             self.hear_queue(now);
         }

@@ -14,15 +14,16 @@ mod train;
 
 use std::net::SocketAddr;
 
-use larkspur_base::Config;
 use larkspur_base::timing::{
     BEAT, GOSSIP_BURST, LATE_AFTER, LOAD_INTERVAL, PEAK_LOAD_FADES_OVER, PEER_STALE_AFTER, TICK,
 };
+use larkspur_base::{Config, InputCursor};
 use larkspur_push::{Overflow, PullSource, Spacing, Subscription};
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, widen};
 use larkspur_types::{Time, TokenBucket};
 use larkspur_wire::{CityId, CityView, MemberReport, NearestSites, Profile, Route, WAYS, Way};
 
+use crate::lag::OwnLag;
 use flow::FlowWatch;
 use heads::Heads;
 use link::SiteLink;
@@ -63,6 +64,10 @@ pub struct Overlay {
     /// The city's other feeder.
     fellow: Option<SocketAddr>,
     link: SiteLink,
+    /// An intake measures it here. A feeder's is a copy of its city's.
+    pub(crate) lag: OwnLag,
+    /// The least that it has been since the children were told of it.
+    told_lag_ms: u8,
     /// Of each stream. It falls slowly, since bursts come again.
     peak_purges_per_s: PerIntake<f32>,
     flows: [FlowWatch; MAX_INTAKES],
@@ -81,6 +86,8 @@ pub struct Overlay {
     rival_heads: Vec<[SocketAddr; 2]>,
     asks_sent: TokenBucket,
     trains_sent: TokenBucket,
+    /// An intake that stalls again and again would otherwise have every feeder ask all its peers each time.
+    searches: TokenBucket,
     began: Time,
     rounds: usize,
     /// For each stream, what a delay costs this site and all that it feeds.
@@ -106,6 +113,8 @@ impl Overlay {
             peers: OverlayPeers::new(now, config),
             fellow: None,
             link: SiteLink::new(now),
+            lag: OwnLag::new(now),
+            told_lag_ms: 0,
             peak_purges_per_s: config.intakes.iter().map(|_| 0.0).collect(),
             flows: Default::default(),
             one_way_bytes_per_s: 0.0,
@@ -119,6 +128,7 @@ impl Overlay {
             rival_heads: Vec::new(),
             asks_sent: TokenBucket::default(),
             trains_sent: TokenBucket::new(TRAINS_PER_S, GOSSIP_BURST),
+            searches: TokenBucket::new(1, PEER_STALE_AFTER),
             began: now,
             rounds: 0,
             weights: config.intakes.iter().map(|_| 1.0).collect(),
@@ -247,14 +257,29 @@ impl Overlay {
         self.own_stream.is_some() || self.other_intakes().any(|it| city(it) == Some(self.city))
     }
 
-    /// Takes what reaches this node through a link that overflows. The other feeder gets as much.
+    /// For an intake.
+    pub fn hear_input(&mut self, now: Time, input: &InputCursor) {
+        self.lag.hear_input(now, input);
+    }
+
+    /// Whether this node has lately lacked the processor time to keep up.
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.lag.is_behind(now)
+    }
+
+    /// Takes what reaches this node through a link that overflows. The other feeder gets as much. A socket that
+    /// overflows also delays and drops frames, and shows nothing of the link.
     pub(crate) fn hear_overflow(&mut self, now: Time, bytes_per_s: f32) {
-        self.link.hear_overflow(now, bytes_per_s * f32::from(self.way.of));
+        if !self.is_behind(now) {
+            self.link.hear_overflow(now, bytes_per_s * f32::from(self.way.of));
+        }
     }
 
     /// Frames have been late for some time.
     pub(crate) fn hear_queue(&mut self, now: Time) {
-        self.link.hear_queue(now);
+        if !self.is_behind(now) {
+            self.link.hear_queue(now);
+        }
     }
 
     /// A full queue loses most trains. The other feeder shares the link, and may have measured it before it filled.
@@ -263,14 +288,20 @@ impl Overlay {
         if let (None, Some(bytes_per_s @ 1..)) =
             (self.link.bytes_per_s(), fellow.and_then(|it| it.link_bytes_per_s))
         {
-            self.link.hear_overflow(now, bytes_per_s as f32);
+            self.hear_overflow(now, bytes_per_s as f32 / f32::from(self.way.of));
         }
     }
 
     /// Takes how many fresh frames each stream has brought since the last tick. If one runs dry, every peer is asked.
     pub(crate) fn hear_frames(&mut self, now: Time, frames: [(u32, Position); MAX_INTAKES]) {
+        let is_behind = self.is_behind(now);
         for ((stream, flow), frames) in (0..).zip(&mut self.flows).zip(frames) {
-            if flow.tick(now, frames) && Some(stream) != self.own_stream {
+            // The frames may be waiting to be read.
+            if is_behind && frames.0 == 0 {
+                continue;
+            }
+            if flow.tick(now, frames) && Some(stream) != self.own_stream && self.searches.is_ready(now) {
+                self.searches.spend(now, 1);
                 self.peers.all.values_mut().for_each(|peer| peer.refresh(now));
             }
             if flow.is_dry() {

@@ -58,7 +58,15 @@ impl Overlay {
     pub fn profile(&self, role: OverlayRole) -> Profile {
         let link_bytes_per_s = if self.is_leaving { Some(0) } else { self.link.bytes_per_s() };
         let (city, is_lossy, is_one_machine) = (self.city, self.link.is_lossy, self.is_one_machine);
-        Profile { city, role, routes: self.routes(), link_bytes_per_s, is_lossy, is_one_machine }
+        Profile {
+            city,
+            role,
+            routes: self.routes(),
+            link_bytes_per_s,
+            is_lossy,
+            is_one_machine,
+            lag_ms: self.lag.millis(),
+        }
     }
 
     fn routes(&self) -> PerIntake<Option<Route>> {
@@ -182,7 +190,9 @@ impl Overlay {
     fn latest_us(&self, now: Time, seeker: &Seeker) -> u32 {
         let deadline_us = DEADLINE.as_micros() as u32;
         let is_ample = |peer: &&OverlayPeer| {
-            !peer.is_silent(now) && peer.profile.as_ref().is_some_and(|it| it.link_bytes_per_s.is_none())
+            !peer.is_silent(now)
+                && !peer.is_lagging()
+                && peer.profile.as_ref().is_some_and(|it| it.link_bytes_per_s.is_none())
         };
         let mut offers = self.peers.all.values().filter(is_ample).filter_map(|peer| seeker.offer(peer));
         let has_time = offers.any(|offer| offer.cost_us <= deadline_us - LARGE_GAIN_US as u32);
@@ -226,6 +236,8 @@ impl Overlay {
             }
             let weight = if is_spare { weight * SPARE_SHARE } else { weight };
             let latest_us = if slot == 0 { latest_us } else { u32::MAX };
+            // A node that is behind would gain nothing by a faster route, and pay for the move.
+            let gain_us = if self.is_behind(now) { f32::INFINITY } else { gain_us };
             let seeker = Seeker { weight, latest_us, beside: beside.as_ref(), gain_us, ..seeker };
             let peers =
                 self.peers.all.values().enumerate().filter(|(_, it)| Some(it.contact.address) != taken);
@@ -422,7 +434,11 @@ fn pick<'a>(
     let far_better = offers.iter().take_while(|it| it.score_us + LARGE_GAIN_US < present.score_us).count();
     offers.truncate(far_better.clamp(OFFERS_CHECKED[0], OFFERS_CHECKED[1]));
     let stands = |it: &&RouteOffer| is_fresh(it) && it.peer.contact.is_current();
-    let best = offers.iter().copied().find(stands).filter(|_| is_fresh(&present) && rng.f32() < MOVE_CHANCE);
+    let best = offers
+        .iter()
+        .copied()
+        .find(stands)
+        .filter(|_| (is_fresh(&present) || present.peer.is_lagging()) && rng.f32() < MOVE_CHANCE);
     let doubted = offers.iter().copied().chain(offers.first().map(|_| present));
     (best.or(Some(present)), doubted.filter(|it| !stands(it)).map(|it| it.address).collect())
 }

@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use larkspur_base::Config;
-use larkspur_base::timing::{LONGEST_QUEUE, PEER_STALE_AFTER, TREE_OUTLASTS_SPLIT_FOR, WIDE_RETRY};
+use larkspur_base::timing::{
+    LAG_ALLOWANCE, LONGEST_QUEUE, PEER_STALE_AFTER, TREE_OUTLASTS_SPLIT_FOR, WIDE_RETRY,
+};
 use larkspur_push::Subscription;
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, widen};
@@ -63,6 +65,11 @@ impl OverlayPeer {
                 && self.contact.is_doubtful()
                 && self.contact.is_overdue(now, 2 * WIDE_RETRY)
                 && now - self.heard > LONGEST_QUEUE
+    }
+
+    /// Whether it has said that it is short of processor time.
+    pub fn is_lagging(&self) -> bool {
+        self.profile.as_ref().is_some_and(|it| u128::from(it.lag_ms) > LAG_ALLOWANCE.as_millis())
     }
 
     pub fn is_parent(&self) -> bool {

@@ -33,6 +33,10 @@ const INTAKE_US: u32 = 3000;
 const MOVE_US: f32 = 2000.0;
 /// Added to a hop from a lossy site, unless the child is lossy too. Then its own link may be what ails its peers.
 const LOSSY_US: u32 = 20_000;
+/// A parent's slow frames wait about so many times its mean lag. Beyond the limit all count alike, so that nobody moves
+/// while all are slow.
+const LAG_FACTOR: u32 = 4;
+const MOST_LAG_US: u32 = 100_000;
 /// Each microsecond beyond a seeker's latest counts so many times more. A site's weight goes by its fastest route, so
 /// tolls would otherwise keep a near site on a detour that breaks the promise.
 const LATE_FACTOR: f32 = 64.0;
@@ -125,7 +129,12 @@ impl Seeker<'_> {
         let handicap_us = OTHER_WAY_US
             * u32::from(self.way != Way::ONLY && !self.way.continues(profile.way()))
             + INTAKE_US * u32::from(profile.intake().is_some_and(|own| own != self.stream))
-            + SHARED_US * shared;
+            + SHARED_US * shared
+            + if peer.is_lagging() {
+                MOST_LAG_US.min(LAG_FACTOR * 1000 * u32::from(profile.lag_ms))
+            } else {
+                0
+            };
         let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
         let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
         let late_us = LATE_FACTOR * cost_us.saturating_sub(self.latest_us) as f32;

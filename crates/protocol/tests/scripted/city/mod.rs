@@ -1,5 +1,6 @@
 //! Roles inside a city: who takes over, who is passed over, and how little anyone else notices.
 
+mod crowded;
 mod failures;
 mod hand_over;
 mod large;
