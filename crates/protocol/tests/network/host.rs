@@ -109,10 +109,10 @@ impl Host {
 
 impl Network for Host {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
-        // Only two things need more than a datagram: the largest frame that a log can hold, alone with its signature,
+        // Only two things need more than a datagram: the largest frame that a log can hold, alone, signed or not,
         // and the signatures on a chunk's last piece.
-        let largest_frame = 8 * MAX_STORED_FRAME_PURGES + size_of::<Signature>();
-        let is_largest_frame = (0..64).contains(&message.len().wrapping_sub(largest_frame));
+        let largest_frames = [0, size_of::<Signature>()].map(|signed| 8 * MAX_STORED_FRAME_PURGES + signed);
+        let is_largest_frame = largest_frames.iter().any(|&it| (it..it + 64).contains(&message.len()));
         let signatures = larkspur_wire::Message::appended::<Vec<(Position, Signature)>>(message)
             .filter(|it| it.len() <= 4 && larkspur_wire::message_kind(message) == Some("catch_up"));
         let mut appended = Vec::new();
