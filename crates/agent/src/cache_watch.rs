@@ -94,8 +94,7 @@ impl CacheWatch {
 
     /// One for each of `listeners`.
     fn guards(&self) -> io::Result<Vec<SocketGuard>> {
-        let guards = self.listeners.iter().map(|listener| self.gate.writer.lock().guard_of(listener.inode));
-        Ok(extend_samples(&self.listeners, guards.collect::<io::Result<_>>()?))
+        self.listeners.iter().map(|listener| self.gate.writer.lock().guard_of(listener.inode)).collect()
     }
 
     fn guarded_places(&self, guards: &[SocketGuard]) -> BTreeSet<ListenAddress> {
@@ -203,33 +202,4 @@ impl CacheWatch {
 fn parse_source(line: &str) -> Option<(u64, SocketAddr)> {
     let (inode, source) = line.split_once(' ')?;
     Some((inode.parse().ok()?, source.parse().ok()?))
-}
-
-/// Lets each [`SocketGuard::Sample`] stand for the other sockets at its address.
-fn extend_samples(listeners: &[Listener], mut guards: Vec<SocketGuard>) -> Vec<SocketGuard> {
-    let samples = listeners.iter().zip(&guards).filter(|(_, guard)| **guard == SocketGuard::Sample);
-    let places = BTreeSet::from_iter(samples.map(|(listener, _)| &listener.place));
-    for (listener, guard) in listeners.iter().zip(&mut guards) {
-        if *guard == SocketGuard::Absent && places.contains(&listener.place) {
-            *guard = SocketGuard::Running;
-        }
-    }
-    guards
-}
-
-#[cfg(test)]
-mod tests {
-    use super::SocketGuard::{Absent, Running, Sample};
-    use super::*;
-
-    #[test]
-    fn only_a_module_that_cannot_name_every_socket_vouches_for_a_whole_address() {
-        let listeners = [(1, 80), (2, 80), (3, 81)].map(|(inode, port)| Listener {
-            inode,
-            place: ListenAddress::Tcp(([127, 0, 0, 1], port).into()),
-            has_queue: false,
-        });
-        assert_eq!(extend_samples(&listeners, vec![Absent, Sample, Absent]), [Running, Sample, Absent]);
-        assert_eq!(extend_samples(&listeners, vec![Absent, Running, Absent]), [Absent, Running, Absent]);
-    }
 }

@@ -204,11 +204,10 @@ impl Daemon {
         let (service, shutdown) = (&services[0], node.shutdown.clone());
         let reader = log.reader();
         let results = protocol.clone();
-        let (origin_file, origin_leases) = OriginFile::open(
-            settings.data.join(HISTORY_FOLDER).join(ORIGIN_LEASES_FILE),
-            stored_table.version(),
-            move || results.send(IntakeCommand::OriginLeasesWritten),
-        )?;
+        let (origin_file, origin_leases) =
+            OriginFile::open(settings.data.join(HISTORY_FOLDER).join(ORIGIN_LEASES_FILE), move || {
+                results.send(IntakeCommand::OriginLeasesWritten)
+            })?;
         // The streams' clocks go on from the marks, and must not lose the time that this start has taken.
         stored.marks_age += node.clock.now() - log_opened;
         let mut intake =

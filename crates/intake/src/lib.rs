@@ -29,7 +29,6 @@ mod index;
 mod machine;
 mod meaning;
 mod metrics;
-mod old_register;
 mod operator;
 mod order;
 mod origin_file;

@@ -12,14 +12,7 @@ use larkspur_protocol::{Intake, StoredOriginLeases};
 use larkspur_service::files;
 use larkspur_types::Time;
 
-use crate::old_register;
-
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The files of releases without origin leases. They are deleted once the new file exists, or else its loss would look
-/// like an upgrade.
-const EARLIER_FILES: [&str; 3] = [CENSUS_FILE, REGISTER_FILE, "holds"];
-const CENSUS_FILE: &str = "census.json";
-const REGISTER_FILE: &str = "servers";
 
 /// A thread of its own writes the file, since the disk may hang. It ends when this is dropped.
 pub struct OriginFile(mpsc::Sender<StoredOriginLeases>);
@@ -28,10 +21,9 @@ impl OriginFile {
     /// Also returns what the file has. `written` is called after each write has been synced.
     pub fn open(
         path: PathBuf,
-        table_version: u64,
         written: impl Fn() + Send + 'static,
     ) -> io::Result<(Self, StoredOriginLeases)> {
-        let stored = read(&path, table_version).unwrap_or_else(|error| {
+        let stored = read(&path).unwrap_or_else(|error| {
             tracing::warn!(?path, %error, "cannot read the origin leases, so they are copied from the other intakes");
             StoredOriginLeases::default()
         });
@@ -66,21 +58,9 @@ impl OriginFile {
     }
 }
 
-/// Releases before 0.4.0 had no register, and waited for no change of origin.
-fn read_earlier(path: &Path, table_version: u64) -> Result<StoredOriginLeases> {
-    let [register, census] = [REGISTER_FILE, CENSUS_FILE].map(|name| path.with_file_name(name));
-    if register.exists() {
-        old_register::read(&fs::read(register)?)
-    } else if census.exists() {
-        Ok(StoredOriginLeases::of_earlier_release(Default::default(), table_version, None))
-    } else {
-        Ok(StoredOriginLeases::default())
-    }
-}
-
-fn read(path: &Path, table_version: u64) -> Result<StoredOriginLeases> {
+fn read(path: &Path) -> Result<StoredOriginLeases> {
     let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return read_earlier(path, table_version),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(StoredOriginLeases::default()),
         bytes => bytes?,
     };
     let (content, checksum) =
@@ -92,9 +72,5 @@ fn read(path: &Path, table_version: u64) -> Result<StoredOriginLeases> {
 fn write(path: &Path, stored: &StoredOriginLeases) -> Result<()> {
     let mut bytes = postcard::to_stdvec(stored)?;
     bytes.extend(digest(&SHA256, &bytes).as_ref());
-    files::replace(path, &bytes, files::PRIVATE)?;
-    for earlier in EARLIER_FILES.map(|name| path.with_file_name(name)).iter().filter(|it| it.exists()) {
-        fs::remove_file(earlier).with_context(|| format!("cannot delete {}", earlier.display()))?;
-    }
-    Ok(())
+    files::replace(path, &bytes, files::PRIVATE)
 }

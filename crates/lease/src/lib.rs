@@ -43,7 +43,7 @@ use larkspur_replication::Quorum;
 pub use aliases::{Aliases, Recognition};
 pub use early_claims::EarlyClaims;
 pub use granter::{EdgeProcess, Granter};
-pub use origins::{EARLIER_RELEASE, OriginAsk, OriginLeases, OwnOriginLease, QuorumView, StoredOriginLeases};
+pub use origins::{OriginAsk, OriginLeases, OwnOriginLease, QuorumView, StoredOriginLeases};
 pub use own::Lease;
 pub use peer_clocks::{ClockDisagreement, PeerClocks};
 pub use receipts::{Receipts, Terms};

@@ -83,8 +83,6 @@ pub struct Repeats {
     /// `finished` and `forgotten` as they were at some times, so that later repeats do not hold up an old one's receipt.
     past: VecDeque<(Time, Positions, Positions)>,
     unsealed: Memos,
-    /// The kinds that release 0.5.0 does not know have frames of their own, since it reads no further than one of those.
-    unsealed_apart: Memos,
     tickets: Vec<Ticket>,
     /// Of the requests that were sealed at the last tick.
     accounts: BTreeMap<RequestId, u64>,
@@ -276,7 +274,6 @@ impl Repeats {
             self.accounts.extend(RequestId::all_of(id).map(|request| (request, account)));
             framer.hold(now, number, id, 0);
         }
-        framer.seal_memos(now, self.unsealed_apart.take());
     }
 
     /// An empty frame may yet cover a repeat that no majority has, so only a saved one is noted.
@@ -343,7 +340,7 @@ impl Repeats {
             if self.words.waive(request) {
                 self.unsealed.push(&Memo::Repeated { request, at: framer.saved() });
             } else if has_handed_over && self.words.hear(request, voters, quorum.index()) {
-                self.unsealed_apart.push(&Memo::Intact { sweep: request, voters });
+                self.unsealed.push(&Memo::Intact { sweep: request, voters });
             }
         }
     }
@@ -369,7 +366,7 @@ impl Repeats {
     fn note_others_time(&mut self, now: Time, own: u8, horizon: Horizon) {
         if let Some((_, lasts)) = self.watch.take_if(|it| it.0 < horizon(REPEAT_STEP)) {
             for last in lasts {
-                self.unsealed_apart.push(&Memo::Watched { last, seconds: REPEAT_STEP.as_secs() as u16 });
+                self.unsealed.push(&Memo::Watched { last, seconds: REPEAT_STEP.as_secs() as u16 });
             }
         }
         if self.watch.is_none() {

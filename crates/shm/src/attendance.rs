@@ -17,7 +17,7 @@ use crate::note::ShortText;
 const FAULT_LASTS: Duration = Duration::from_secs(1);
 /// Sixty heartbeats, and longer than readers care to wait.
 const FROZEN_AFTER: Duration = Duration::from_secs(3);
-const MAX_SOCKETS: usize = 16;
+pub const MAX_SOCKETS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Attendance {
@@ -32,8 +32,6 @@ pub enum Attendance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SocketGuard {
     Running,
-    /// It does, with a module of release 0.5.0 that had no room to name all its sockets.
-    Sample,
     /// It does, but has not run for seconds.
     Frozen,
     Absent,
@@ -77,10 +75,6 @@ impl Heartbeat {
         self.0.store(boot_time().as_nanos(), Release);
     }
 
-    fn is_running(&self) -> bool {
-        self.0.load(Relaxed) != 0 && !self.has_stopped()
-    }
-
     pub fn has_stopped(&self) -> bool {
         self.has_stopped_for(FROZEN_AFTER)
     }
@@ -107,10 +101,6 @@ impl Sockets {
                 self.inodes[place].store(inode, Relaxed);
             }
         }
-    }
-
-    pub fn has_overflowed(&self) -> bool {
-        self.count.load(Relaxed) > MAX_SOCKETS as u64
     }
 
     pub fn inodes(&self) -> Vec<u64> {
@@ -140,19 +130,6 @@ impl CacheBeats {
 
     pub fn has_stopped(&self, inode: u64) -> bool {
         self.find(inode).is_some_and(|SocketBeat(_, heartbeat)| heartbeat.has_stopped())
-    }
-}
-
-/// A module of release 0.5.0 locks no sockets, and beats here for each of [`Sockets`] that it has. It may run beside a
-/// newer agent during an upgrade.
-#[repr(C)]
-pub struct SocketBeats([SocketBeat; MAX_SOCKETS]);
-
-impl SocketBeats {
-    pub fn is_running(&self, inode: u64) -> bool {
-        self.0
-            .iter()
-            .any(|SocketBeat(owner, heartbeat)| owner.load(Acquire) == inode && heartbeat.is_running())
     }
 }
 

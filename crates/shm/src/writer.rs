@@ -294,13 +294,6 @@ impl GateWriter {
         Ok(match socket_locks::is_held(&self.file, inode)? {
             true if header.cache_beats.has_stopped(inode) => SocketGuard::Frozen,
             true => SocketGuard::Running,
-            false if header.socket_beats.is_running(inode) && self.attendance() == Attendance::Guarded => {
-                if header.cache_sockets.has_overflowed() {
-                    SocketGuard::Sample
-                } else {
-                    SocketGuard::Running
-                }
-            }
             false => SocketGuard::Absent,
         })
     }

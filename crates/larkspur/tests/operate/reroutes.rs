@@ -216,21 +216,6 @@ fn intakes_whose_files_are_lost_or_damaged_wait_out_the_leases_that_they_cannot_
 }
 
 #[test]
-fn intakes_with_the_folders_of_an_earlier_release_wait_for_no_change_that_it_had_finished() {
-    let mut machines = start(Machines::prepare());
-    assert_reroute_is_done(&machines, 1);
-    machines.daemons.fill_with(|| None);
-    let census = INTAKES.map(|intake| origin_file(&machines, intake).with_file_name("census.json"));
-    for intake in INTAKES {
-        fs::remove_file(origin_file(&machines, intake)).unwrap();
-        fs::write(&census[intake], r#"{"lima":{"revision":0,"servers":1,"location":null}}"#).unwrap();
-    }
-    machines = start(machines);
-    machines.purge(0, &machines.tokens[0], "a.example");
-    assert!(!census.iter().any(|file| file.exists()));
-}
-
-#[test]
 fn intakes_that_cannot_write_an_edges_lease_give_it_none() {
     let mut machines = Machines::prepare();
     INTAKES.iter().for_each(|&intake| fs::create_dir_all(origin_file(&machines, intake)).unwrap());

@@ -9,8 +9,6 @@ use larkspur_types::Time;
 use larkspur_types::position::Progress;
 use larkspur_wire::{ANY_TABLE, Departure, HolderId, OriginHolder, ServerName};
 
-use super::stored::EARLIER_RELEASE;
-
 /// A goodbye is kept for so long even if its process is unknown, since it may have overtaken the note.
 const GOODBYE_STEPS: u32 = 3;
 
@@ -60,10 +58,7 @@ impl Holders {
     pub fn recall(&mut self, holder: OriginHolder) {
         let entry = self.raise(holder);
         entry.is_retired = holder.steps == 0;
-        // No majority has noted an earlier release's edges.
-        if holder.address != EARLIER_RELEASE {
-            entry.ends_by_others = 0;
-        }
+        entry.ends_by_others = 0;
     }
 
     /// Stops waiting on the file's word. Call it only once the copies would do for an intake with no file.
@@ -105,9 +100,6 @@ impl Holders {
     /// The process has this version. It speaks for no other, since two machines can have the same keys and address.
     /// Returns whether it had been retired.
     pub fn advance(&mut self, id: HolderId, sent: Time, table: u64, applied: &Progress) -> bool {
-        if let Some(entry) = self.entries.get_mut(&(id.0, 0)).filter(|it| it.address == EARLIER_RELEASE) {
-            entry.table = u64::MAX;
-        }
         self.entries.get_mut(&id).is_some_and(|entry| {
             entry.table = entry.table.max(table);
             entry.applied.raise_to(applied);

@@ -10,7 +10,7 @@ use larkspur_types::position::{MAX_INTAKES, Progress};
 use larkspur_types::{Time, grace_wait};
 use larkspur_wire::{
     ANY_TABLE, Departure, GraceReport, HolderId, Knowledge, OriginGrant, OriginHolder, OriginMessage,
-    OriginTopic, RUNGS_S, Recall, Rungs, ServerName,
+    OriginTopic, RUNGS_S, Rungs, ServerName,
 };
 
 use super::copying::{self, Copying};
@@ -54,8 +54,6 @@ pub struct OriginLeases {
     is_restored: bool,
     /// The first version after the latest of those.
     resumed_at: u64,
-    /// Until it has recovered: whether its disk is from a release that granted none.
-    predates_leases: bool,
     knowledge: Knowledge,
     holders: Holders,
     /// When the present step began. It is endless until this process has recovered.
@@ -117,7 +115,6 @@ impl OriginLeases {
             voters: Voters::default(),
             is_restored: false,
             resumed_at: 0,
-            predates_leases: false,
             knowledge: Knowledge::default(),
             holders: Holders::default(),
             step_began: Time::NEVER,
@@ -154,14 +151,11 @@ impl OriginLeases {
     /// Call it before [`Self::recover`].
     pub fn recall(&mut self, stored: StoredOriginLeases) {
         let StoredOriginLeases { network, voters, knowledge, done, writes, .. } = stored;
-        (self.is_restored, self.predates_leases) = (stored.is_restored, stored.predates_leases);
+        self.is_restored = stored.is_restored;
         (self.network, self.voters, self.knowledge, self.done) = (network, voters, knowledge, done);
         (self.written, self.last_write) = (writes, self.last_write.max(writes));
-        let least_steps = if self.predates_leases { self.full_steps() } else { 0 };
         self.review = (!stored.holders.is_empty()).then(Copying::default);
-        for holder in stored.holders {
-            self.holders.recall(OriginHolder { steps: holder.steps.max(least_steps), ..holder });
-        }
+        stored.holders.into_iter().for_each(|holder| self.holders.recall(holder));
     }
 
     /// Takes the count from the last process's record of votes.
@@ -203,13 +197,6 @@ impl OriginLeases {
 
     /// Another process may have noted leases in this index until now, unless this one follows it on a proven disk and file.
     pub fn recover(&mut self, now: Time, network: NetworkId, voters: Voters, is_proven: bool) {
-        if std::mem::take(&mut self.predates_leases) {
-            self.voters = voters;
-            // Without a list of edges, the file named no network.
-            let has_list = self.knowledge.recall == Recall::Stored;
-            self.network = if has_list { self.network } else { network };
-            self.knowledge.complete_to = has_list.then_some(voters.since);
-        }
         if !is_proven || self.written < self.last_write {
             // No file that is on disk or on its way there may pass for proven at the next start.
             (self.knowledge, self.last_write) = (self.knowledge.unproven(), self.last_write + 2);
@@ -547,16 +534,7 @@ impl OriginLeases {
         let recent = steps_in(2 * renewal_interval(self.term)).into();
         let holders = self.holders.begin_write(recent, self.full_steps());
         let Self { network, voters, is_restored, knowledge, done, last_write: writes, .. } = *self;
-        Some(StoredOriginLeases {
-            network,
-            voters,
-            is_restored,
-            knowledge,
-            done,
-            holders,
-            writes,
-            predates_leases: false,
-        })
+        Some(StoredOriginLeases { network, voters, is_restored, knowledge, done, holders, writes })
     }
 
     pub fn handle_written(&mut self, now: Time) {

@@ -32,4 +32,4 @@ mod stored;
 pub use leases::{OriginAsk, OriginLeases};
 pub use outlook::QuorumView;
 pub use own::OwnOriginLease;
-pub use stored::{EARLIER_RELEASE, StoredOriginLeases};
+pub use stored::StoredOriginLeases;

@@ -2,11 +2,10 @@
 //! they are worked out only now and then.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use larkspur_base::timing::ABOUT_INTERVAL;
 use larkspur_credentials::EdgeId;
-use larkspur_lease::{EARLIER_RELEASE, OriginLeases};
+use larkspur_lease::OriginLeases;
 use larkspur_types::Time;
 use larkspur_wire::OriginHolder;
 
@@ -14,10 +13,6 @@ use crate::fleet::Fleet;
 
 /// A receipt or a status names no more than this.
 const MAX_PLACES: usize = 100;
-
-fn name(address: SocketAddr) -> String {
-    if address == EARLIER_RELEASE { "an edge of an earlier release".into() } else { address.to_string() }
-}
 
 /// Each with the least version that a holder there has.
 #[derive(Default)]
@@ -40,7 +35,7 @@ impl Places {
         for OriginHolder { id: (edge, _), address, table, .. } in origins.lacking(newest) {
             match fleet.last_city_of(edge) {
                 Some(city) => note_least(&mut self.cities, city.into(), table),
-                None => note_least(&mut self.addresses, name(address), table),
+                None => note_least(&mut self.addresses, address.to_string(), table),
             }
             if !fleet.is_counted(edge) {
                 note_least(&mut uncounted, edge, table);

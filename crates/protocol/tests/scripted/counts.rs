@@ -237,8 +237,6 @@ fn a_new_process_learns_of_an_agent_that_stopped_before_it_began() {
             postcard::to_stdvec(&net.with_intake(1, |intake, now, _| intake.silent_servers(now)).unwrap());
         let sent = sent.unwrap();
         net.with_intake(2, |intake, now, _| {
-            // Release 0.5.0 sends only an empty list of silent servers and its count.
-            intake.recall_servers(now, postcard::from_bytes(&sent[..2]).unwrap());
             intake.recall_servers(now, postcard::from_bytes(&sent).unwrap());
             intake.settle_servers(now, true);
         });

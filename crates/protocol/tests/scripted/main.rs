@@ -13,7 +13,6 @@ mod counts;
 mod couriers;
 mod damaged_logs;
 mod events;
-mod first_release;
 mod forgotten_epochs;
 mod framing;
 mod frozen;

@@ -6,9 +6,9 @@ mod retirements;
 
 use std::time::Duration;
 
-use larkspur_protocol::{Credentials, EdgeId, IntakeState, RosterChange, StoredOriginLeases};
+use larkspur_protocol::{Credentials, EdgeId, IntakeState, RosterChange};
 
-use crate::network::{Disk, Net, NodeId, address, edge_keys, intake_keys, kind, ms, secs};
+use crate::network::{Disk, Net, NodeId, address, intake_keys, kind, ms, secs};
 use crate::rosters::{add, remove};
 
 const MINUTE: Duration = secs(60);
@@ -239,25 +239,6 @@ fn with_one_of_three_dead_another_may_restart_on_a_proven_file_but_not_on_an_old
         assert_eq!(net.time_until(secs(20), |net| net.routes_done() >= version).is_none(), is_old);
         assert_eq!(net[0].intake().unwrap().misrouting_for(version) > 60 * MINUTE, is_old);
     }
-}
-
-#[test]
-fn an_edge_that_an_earlier_release_waited_for_is_waited_for_until_it_runs_this_one() {
-    let (mut net, [edge, other]) = network(3);
-    let (first, network) = (net.routes_done(), net[0].intake().unwrap().network());
-    net.crash(edge);
-    let version = net.acknowledged_change(0, b"b");
-    let edges = vec![(edge_keys(edge).id, first), (edge_keys(other).id, version)];
-    for intake in 0..3 {
-        net.crash(intake);
-        net[intake].host.disk.origin_leases =
-            StoredOriginLeases::of_earlier_release(network, first, Some(edges.clone()));
-        net.restart(intake);
-    }
-    net.run(secs(40));
-    assert_eq!((net.routes_done(), net[0].intake().unwrap().misrouting(version).len()), (first, 1));
-    net.restart(edge);
-    net.run_until(secs(3), |net| net.routes_done() >= version);
 }
 
 #[test]
