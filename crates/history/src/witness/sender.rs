@@ -12,6 +12,8 @@ use crate::record::{RecordedRequest, Spot};
 const WITNESSES: usize = 2;
 /// As for frames, it is doubled after a busy batch. Longer batches need a smaller share of spare pieces.
 const SPACING: Duration = Duration::from_millis(1);
+/// Where the nearest witness answers well before a majority does, a quarter of that lead goes on gathering, up to this.
+const LONGEST_SPACING: Duration = Duration::from_millis(8);
 const BUSY_BYTES: usize = 2 << 10;
 /// A request with more text has a batch of its own, which smaller ones overtake.
 const LARGE_BYTES: usize = 16 << 10;
@@ -161,7 +163,8 @@ impl WitnessSender {
     /// Each must come back through [`Self::handle_pieces`].
     pub fn take_batches(&mut self, now: Time, series: Series, epoch: u32) -> Vec<RecordBatch> {
         if !self.open.tickets.is_empty() && self.next_close <= now {
-            self.next_close = now + if self.open.records.len() > BUSY_BYTES { 2 * SPACING } else { SPACING };
+            let least = if self.open.records.len() > BUSY_BYTES { 2 * SPACING } else { SPACING };
+            self.next_close = now + (self.lead_on_majority() / 4).clamp(least, LONGEST_SPACING);
             self.closed.insert(0, std::mem::take(&mut self.open));
         }
         let launch = |GatheredRecords { records, tickets, guard }| {
@@ -173,6 +176,14 @@ impl WitnessSender {
             RecordBatch { name: BatchName { series, epoch, number: self.last_number }, records }
         };
         self.closed.drain(..).map(launch).collect()
+    }
+
+    fn lead_on_majority(&self) -> Duration {
+        let mut round_trips = Vec::from_iter(self.in_touch.iter().map(|other| other.round_trip));
+        round_trips.sort_unstable();
+        let lead =
+            |first: &WitnessPeer| round_trips[(round_trips.len() - 1) / 2].saturating_sub(first.round_trip);
+        self.in_touch.first().map_or(Duration::ZERO, lead)
     }
 
     pub fn handle_pieces(&mut self, Pieces { number, messages }: Pieces) {
