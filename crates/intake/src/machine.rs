@@ -33,7 +33,7 @@ use crate::outcomes::SaveTicket;
 use crate::publishers::{APPROVAL_ADVICE, TableFreshness};
 use crate::succession::SuccessionFile;
 use crate::unsettled::{EARLIER_PART, Unsettled};
-use crate::waiters::Waiters;
+use crate::waiters::{OwnWait, Waiters};
 
 /// A healthy start waits a moment for its peers, which is no cause for a warning.
 const START_GRACE: Duration = Duration::from_secs(3);
@@ -44,6 +44,8 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 const TIMEOUT_SHOWN_FOR: Duration = Duration::from_secs(5);
 /// As often as the protocol ticks.
 const OWN_BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
+/// The rest after publishers' own queues have been raised, for each of them. So any number take about 2% of the thread.
+const OWN_QUEUE_REST: Duration = Duration::from_micros(20);
 
 type TableOutcome = oneshot::Sender<Result<u64, TableRefusal>>;
 
@@ -140,6 +142,7 @@ pub struct IntakeMachine {
     /// The positions that the history has been told are done.
     marked_done: Positions,
     next_own_bounds_check: Time,
+    own_queues_rest_until: Time,
     /// What was last logged, and when: the state, and whether the table was frozen or awaited approval.
     logged_state: Option<((IntakeState, bool), Time)>,
     started: Time,
@@ -211,6 +214,7 @@ impl IntakeMachine {
             announced_done: Positions::default(),
             marked_done: Positions::default(),
             next_own_bounds_check: now,
+            own_queues_rest_until: now,
             logged_state: None,
             started: now,
             next_state_check: now,
@@ -273,7 +277,7 @@ impl IntakeMachine {
     pub fn must_stop_alone(&self, now: Time) -> bool {
         self.lacks_second_disk()
             && self.intake.standing() == Standing::Voting
-            && self.intake.status(now).state == IntakeState::Accepting
+            && self.intake.brief_status(now).state == IntakeState::Accepting
     }
 
     /// Prepares to stop, and returns whether the servers that this intake feeds have turned to other intakes.
@@ -319,6 +323,19 @@ impl IntakeMachine {
         self.done.receipt(&self.intake, now, publisher, id, is_soft)
     }
 
+    /// A receipt counts every server, so one that nobody would be sent is not made.
+    pub fn receipt_if_met(&self, now: Time, wait: &OwnWait, id: PurgeId) -> Option<Receipt> {
+        id.is_within(&self.reached(now, wait)).then(|| self.receipt(now, &wait.publisher, id, wait.is_soft))
+    }
+
+    fn reached(&self, now: Time, wait: &OwnWait) -> Positions {
+        let mut reached = self.done_for(now, &wait.publisher, wait.is_soft);
+        if !wait.for_all {
+            reached.raise_to(self.intake.connected());
+        }
+        reached
+    }
+
     fn learn_clocks(&self, now: Time) {
         self.recorder.learn_clocks(&self.intake.wall_clocks(now, Duration::from_millis(TOKENS_TOLERANCE_MS)));
     }
@@ -334,19 +351,20 @@ impl IntakeMachine {
         connected.raise_to(&self.marked_done);
         self.waiters.connected.raise(&connected);
         let has_risen = self.announced_done != *self.intake.done();
-        if has_risen {
-            self.announced_done.clone_from(self.intake.done());
-            self.waiters.common.raise(&self.announced_done);
-        }
         if has_risen || now >= self.next_own_bounds_check {
+            self.announced_done.clone_from(self.intake.done());
             self.next_own_bounds_check = now + OWN_BOUNDS_INTERVAL;
             let done = self.intake.done_for_readers(now, None, self.intake.restore_awaits().unwrap_or(0));
+            self.waiters.common.raise(&done);
             self.unsettled.receipt_times.end(now, &done);
             if !self.marked_done.covers(&done) {
                 self.recorder.note_done(&done, self.done.exceptions(&self.intake, now));
                 self.marked_done = done;
             }
-            self.waiters.raise_own(|publisher, is_soft| self.done_for(now, publisher, is_soft));
+            if now >= self.own_queues_rest_until {
+                let queues = self.waiters.raise_own(|wait| self.reached(now, wait));
+                self.own_queues_rest_until = now + OWN_QUEUE_REST * queues as u32;
+            }
         }
     }
 
@@ -362,9 +380,16 @@ impl IntakeMachine {
         self.intake.change_roster(now, change)
     }
 
-    fn status(&self, now: Time) -> IntakeStatus {
-        let awaits_approval = self.table.publishers.current().awaits_approval();
-        IntakeStatus { awaits_approval, ..self.intake.status(now) }
+    /// Adds what only the daemon knows.
+    fn complete(&self, now: Time, mut status: IntakeStatus) -> IntakeStatus {
+        self.health.add_to(&mut status);
+        status.awaits_approval = self.table.publishers.current().awaits_approval();
+        status.is_timing_out = match self.last_save {
+            LastSave::Fine => false,
+            LastSave::JustRefused => true,
+            LastSave::TimedOut(at) => now - at < TIMEOUT_SHOWN_FOR,
+        };
+        status
     }
 
     /// Logs each change of state, and repeats the reason for as long as purges are refused.
@@ -473,12 +498,12 @@ impl Machine for IntakeMachine {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
             self.learn_clocks(now);
             *self.disk.spare.lock() = self.intake.spare_frames(now);
-            let status = self.status(now);
+            let status = self.complete(now, self.intake.brief_status(now));
             self.table.confirmation.lacks_table.store(
                 status.state == IntakeState::LacksTable || status.is_table_frozen || status.awaits_servers,
                 Ordering::Relaxed,
             );
-            self.health.note(now, &status);
+            self.health.note(now, &self.intake);
             if now - self.started >= START_GRACE {
                 self.log_state(now, &status);
             }
@@ -486,20 +511,22 @@ impl Machine for IntakeMachine {
         deadline.min(self.next_state_check)
     }
 
+    fn turn_spacing(&self) -> Duration {
+        self.intake.turn_spacing()
+    }
+
     fn events(&self) -> Option<&Events> {
         Some(self.intake.events())
     }
 
     fn report(&self, now: Time) -> CoreReport {
-        let mut status = self.status(now);
-        self.health.add_to(&mut status);
+        let mut status = self.complete(now, self.intake.status(now));
         self.done.add_to(&self.intake, &mut status);
-        status.is_timing_out = match self.last_save {
-            LastSave::Fine => false,
-            LastSave::JustRefused => true,
-            LastSave::TimedOut(at) => now - at < TIMEOUT_SHOWN_FOR,
-        };
         CoreReport::Intake(status)
+    }
+
+    fn brief_report(&self, now: Time) -> CoreReport {
+        CoreReport::Intake(self.complete(now, self.intake.brief_status(now)))
     }
 
     fn servers_after(&self, now: Time, city: Option<&str>) -> Vec<ServerStatus> {

@@ -55,7 +55,10 @@ impl OtherIntakes {
     }
 
     pub async fn statuses(&self) -> Result<Vec<PeerStatus>, ApiError> {
-        self.protocol.call(|machine, now| machine.core().status(now).intakes).await.ok_or(ApiError::BUSY)
+        self.protocol
+            .call(|machine, now| machine.core().brief_status(now).intakes)
+            .await
+            .ok_or(ApiError::BUSY)
     }
 
     /// Where an intake is now.

@@ -78,7 +78,7 @@ impl RosterRules {
         now: Time,
         change: &RosterChange,
     ) -> Option<anyhow::Result<Vec<PeerStatus>>> {
-        let status = machine.core().status(now);
+        let status = machine.core().brief_status(now);
         (status.state == IntakeState::Accepting).then(|| {
             check(change, status.present().all(|intake| intake.address.is_ipv4()))?;
             anyhow::ensure!(
@@ -101,7 +101,7 @@ pub fn list(machine: &mut IntakeMachine, now: Time) -> Option<anyhow::Result<Vec
 /// Gives up the missing intakes, and returns whether this one is fully working again. It is refused without a majority,
 /// or it would stay pending and take effect in some later outage.
 pub fn give_up(machine: &mut IntakeMachine, now: Time) -> anyhow::Result<bool> {
-    let status = machine.core().status(now);
+    let status = machine.core().brief_status(now);
     let heard = (0..).zip(&status.intakes).filter(|(_, peer)| peer.is_heard()).map(|(index, _)| index);
     anyhow::ensure!(
         machine.core().roster().voters().are_most(heard),
@@ -183,7 +183,9 @@ pub async fn hand_over_history(protocol: &Protocol<IntakeMachine>, recorder: &Re
 /// Searches warn of any records that get no copy and are then lost with the disk.
 async fn await_own_copy(protocol: &Protocol<IntakeMachine>, recorder: &Recorder) {
     for round in 0..COPY_ROUNDS {
-        let Some(status) = protocol.call(|machine, now| machine.core().status(now)).await else { return };
+        let Some(status) = protocol.call(|machine, now| machine.core().brief_status(now)).await else {
+            return;
+        };
         let is_there = |intake: &PeerStatus| intake.is_heard() || intake.is_up();
         let may_come = match round {
             0 => status.present().filter(|it| is_there(it)).count() > 1,

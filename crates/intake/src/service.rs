@@ -36,7 +36,7 @@ use crate::metrics::IntakeMetrics;
 use crate::order::{Manner, PurgeOrder, Purges};
 use crate::outcomes::SaveOutcomes;
 use crate::publishers::{TableFreshness, wait_until};
-use crate::waiters::Waiters;
+use crate::waiters::{OwnWait, Waiters};
 
 /// Large bodies and keys take work and memory even if they are few, so this many bytes are charged as one purge.
 const BODY_BYTES_PER_PURGE: usize = 512;
@@ -45,7 +45,7 @@ const BODY_BYTES_PER_PURGE: usize = 512;
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
 /// Anyone may ask whether the intake is ready, so answers are reused: each takes a turn on the protocol thread.
 const TROUBLE_REUSE: Duration = Duration::from_millis(200);
-/// A receipt under a publisher's own bound can fall back while a change to that publisher spreads.
+/// A queue can fall back, and shows that only when it is next raised.
 const RECEIPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A vendor's header, or a line's result, lists fewer of a request's keys than a native reply does.
@@ -106,7 +106,7 @@ impl Service {
         if let Some((_, trouble)) = last.filter(|&(asked, _)| self.clock.now() - asked < TROUBLE_REUSE) {
             return trouble;
         }
-        let answer = self.protocol.call(|machine, now| machine.report(now).trouble()).await;
+        let answer = self.protocol.call(|machine, now| machine.brief_report(now).trouble()).await;
         last.insert((self.clock.now(), answer.unwrap_or(Some("overloaded")))).1
     }
 
@@ -350,17 +350,22 @@ impl Service {
         is_soft: bool,
         wait: ReceiptWait,
     ) -> Option<Receipt> {
-        let queue = if wait.for_all {
-            self.waiters.queue_of(publisher, is_soft)
-        } else {
-            Arc::clone(&self.waiters.connected)
+        let own = || OwnWait { publisher: publisher.id.clone(), is_soft, for_all: wait.for_all };
+        let mut queue = match publisher.staleness_bound_s.or(publisher.serve_stale_s) {
+            _ if !wait.for_all => Arc::clone(&self.waiters.connected),
+            Some(_) => self.waiters.own_queue(own()),
+            None => Arc::clone(&self.waiters.common),
         };
         loop {
             queue.done(id).await;
-            let receipt = self.receipt_now(publisher, id, is_soft).await?;
-            if wait.is_met(&receipt) {
+            let waiting = own();
+            if let Some(receipt) =
+                self.protocol.call(move |it, now| it.receipt_if_met(now, &waiting, id)).await?
+            {
                 return Some(receipt);
             }
+            // Something holds this publisher back, and not the rest.
+            queue = self.waiters.own_queue(own());
             sleep(RECEIPT_RETRY_INTERVAL).await;
         }
     }

@@ -1,10 +1,9 @@
-//! Requests that wait for a receipt. Raising `done` costs only the waiters that it frees.
+//! Requests that wait for a receipt. They cost the protocol thread nothing until their queue is raised far enough.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use larkspur_protocol::{Position, Positions, PurgeId};
-use larkspur_publishers::Publisher;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -12,14 +11,23 @@ use tokio::sync::oneshot;
 /// A stream, a position in it, and a number that tells apart the waiters there.
 type WaiterKey = (u8, Position, u64);
 
+/// What the requests in one publisher's own queue wait for.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct OwnWait {
+    pub publisher: String,
+    pub is_soft: bool,
+    /// Whether for every server, or only for those that are in touch.
+    pub for_all: bool,
+}
+
 #[derive(Default)]
 pub struct Waiters {
     pub common: Arc<WaiterQueue>,
     /// For those who wait only for the servers that are in touch.
     pub connected: Arc<WaiterQueue>,
-    /// Queues by publisher and by whether the purge is soft. A publisher with its own bound or grace needs them, since
-    /// its purges are done at other times than the rest.
-    own: Mutex<FxHashMap<(String, bool), Arc<WaiterQueue>>>,
+    /// For publishers whose purges are done at other times than the rest, because of a bound, a grace or a change of
+    /// origin.
+    own: Mutex<FxHashMap<OwnWait, Arc<WaiterQueue>>>,
 }
 
 impl Waiters {
@@ -29,18 +37,16 @@ impl Waiters {
             + self.own.lock().values().map(|queue| queue.count()).sum::<usize>()
     }
 
-    pub fn queue_of(&self, publisher: &Publisher, is_soft: bool) -> Arc<WaiterQueue> {
-        match publisher.staleness_bound_s.or(publisher.serve_stale_s) {
-            Some(_) => Arc::clone(self.own.lock().entry((publisher.id.clone(), is_soft)).or_default()),
-            None => Arc::clone(&self.common),
-        }
+    pub fn own_queue(&self, wait: OwnWait) -> Arc<WaiterQueue> {
+        Arc::clone(self.own.lock().entry(wait).or_default())
     }
 
-    /// Raises each publisher's own queue to what `done` gives for it, and drops those not in use.
-    pub fn raise_own(&self, done: impl Fn(&str, bool) -> Positions) {
+    /// Raises each publisher's own queue to what `done` gives for it, and drops those not in use. Returns how many are left.
+    pub fn raise_own(&self, done: impl Fn(&OwnWait) -> Positions) -> usize {
         let mut own = self.own.lock();
         own.retain(|_, queue| Arc::strong_count(queue) > 1);
-        own.iter().for_each(|((publisher, is_soft), queue)| queue.raise(&done(publisher, *is_soft)));
+        own.iter().for_each(|(wait, queue)| queue.raise(&done(wait)));
+        own.len()
     }
 }
 

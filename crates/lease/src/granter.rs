@@ -78,9 +78,17 @@ impl Granter {
         processes.any(|process| process.incarnation == asker.incarnation && process.dated == Time::NEVER)
     }
 
-    /// Takes an authentic ask, in which the asker says what it has applied and how its lease is `dated`.
-    pub fn hear(&mut self, now: Time, asker: EdgeProcess, sent: Time, progress: &Progress, dated: Time) {
-        let (arrival, mut is_in_touch) = (AskTimes { sent, came: now }, true);
+    /// Takes an authentic ask, in which the asker says what it has applied and how its lease is `dated`. Returns
+    /// whether it is that process's newest.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        asker: EdgeProcess,
+        sent: Time,
+        progress: &Progress,
+        dated: Time,
+    ) -> bool {
+        let (arrival, mut is_in_touch, mut is_newest) = (AskTimes { sent, came: now }, true, false);
         let processes = self.processes.entry(asker.edge).or_default();
         if let Some(process) = processes.iter_mut().find(|it| it.incarnation == asker.incarnation) {
             process.dated = process.dated.max(dated);
@@ -90,6 +98,7 @@ impl Granter {
                 process.lapsed_until = if has_lapsed { now + SERVER_SILENT_AFTER } else { Time::ZERO };
             }
             is_in_touch = process.lapsed_until <= now;
+            is_newest = sent >= process.newest().sent;
             if sent > process.newest().sent {
                 // An intake that only hears of the edge uses none up, and needs a recent one when the edge turns to it.
                 if process.arrivals.len() == MAX_ARRIVALS {
@@ -98,6 +107,7 @@ impl Granter {
                 process.arrivals.push_back(arrival);
             }
         } else if processes.len() < MAX_PROCESSES {
+            is_newest = true;
             processes.push(AskHistory {
                 incarnation: asker.incarnation,
                 arrivals: [arrival].into(),
@@ -106,16 +116,12 @@ impl Granter {
             });
         }
         self.holders.hear(&asker, if is_in_touch { now } else { Time::ZERO }, progress, dated);
+        is_newest
     }
 
     /// Takes the word of a later process of the same edge that this one serves no more. It counts as a goodbye.
     pub fn end(&mut self, now: Time, asker: EdgeProcess) {
         self.hear(now, asker, Time::NEVER, &Progress::default(), Time::NEVER);
-    }
-
-    /// What this intake and the holders that it has heard `since` then have applied. `None` if it has heard none.
-    pub fn in_touch(&self, own: Progress, since: Time) -> Option<Progress> {
-        self.holders.in_touch(own, since)
     }
 
     /// The asker has applied this much, by an ask that has been heard.
@@ -153,9 +159,10 @@ impl Granter {
         self.holders.count()
     }
 
-    /// What this intake, which has come as far as `own`, and all its leaseholders have applied.
-    pub fn progress(&mut self, own: Progress) -> Progress {
-        self.holders.progress(own)
+    /// What this intake, which has come as far as `own`, and all its leaseholders have applied. Then the same of those
+    /// that it has heard `since` then, if there are any.
+    pub fn progress(&mut self, own: Progress, since: Time) -> (Progress, Option<Progress>) {
+        self.holders.progress(own, since)
     }
 
     /// Stops waiting for leases that began before `horizon`, and forgets those who have stopped asking.
@@ -208,9 +215,9 @@ mod tests {
     fn a_silent_holder_holds_progress_back_until_its_lease_has_run_out() {
         let mut granter = with_holder();
         granter.expire(at(200), at(100));
-        assert_eq!(granter.progress(through(9)), through(3));
+        assert_eq!(granter.progress(through(9), Time::ZERO).0, through(3));
         granter.expire(at(200), at(101));
-        assert_eq!(granter.progress(through(9)), through(9));
+        assert_eq!(granter.progress(through(9), Time::ZERO).0, through(9));
     }
 
     #[test]
@@ -219,20 +226,20 @@ mod tests {
         granter.hear(at(102), ASKER, at(503), &through(3), at(502));
         granter.hear(at(102), ASKER, at(501), &through(3), at(500));
         assert_eq!(granter.grant(ASKER, &through(0), at(102)), None);
-        assert_eq!(granter.progress(through(9)), through(9));
+        assert_eq!(granter.progress(through(9), Time::ZERO).0, through(9));
     }
 
     #[test]
     fn one_edge_cannot_speak_for_another() {
         let mut granter = with_holder();
         granter.hear(at(102), EdgeProcess { edge: EdgeId(2), ..ASKER }, at(502), &through(9), Time::NEVER);
-        assert_eq!(granter.progress(through(9)), through(3));
+        assert_eq!(granter.progress(through(9), Time::ZERO).0, through(3));
     }
 
     #[test]
     fn a_newcomer_must_hold_what_was_already_reported_applied() {
         let mut granter = Granter::new(1);
-        assert_eq!(granter.progress(through(9)), through(9));
+        assert_eq!(granter.progress(through(9), Time::ZERO).0, through(9));
         assert_eq!(granter.demand(&through(1)), through(9));
     }
 

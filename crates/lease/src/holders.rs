@@ -65,13 +65,6 @@ impl<Name: Hash + Eq> Leaseholders<Name> {
         }
     }
 
-    /// What this intake and the holders that it has heard `since` then have applied. `None` if it has heard none.
-    pub fn in_touch(&self, mut own: Progress, since: Time) -> Option<Progress> {
-        let holders = self.holders.values().filter(|holder| holder.heard >= since);
-        let count = holders.inspect(|holder| own.lower_to(&holder.progress)).count();
-        (count > 0).then_some(own)
-    }
-
     pub fn forget_positions(&mut self) {
         self.holders.values_mut().for_each(|holder| holder.progress.positions.fill(Position(0)));
     }
@@ -81,12 +74,18 @@ impl<Name: Hash + Eq> Leaseholders<Name> {
         self.holders.retain(|_, holder| holder.began_by >= horizon);
     }
 
-    /// What this intake, which has come as far as `own`, and all its leaseholders have applied.
-    pub fn progress(&mut self, mut own: Progress) -> Progress {
+    /// What this intake, which has come as far as `own`, and all its leaseholders have applied. Then the same of those
+    /// that it has heard `since` then, if there are any.
+    pub fn progress(&mut self, own: Progress, since: Time) -> (Progress, Option<Progress>) {
+        let (mut all, mut in_touch) = (own.clone(), None);
         for holder in self.holders.values() {
-            own.lower_to(&holder.progress);
+            match holder.heard >= since {
+                true => in_touch.get_or_insert_with(|| own.clone()).lower_to(&holder.progress),
+                false => all.lower_to(&holder.progress),
+            }
         }
-        self.reported.raise_to(&own);
-        self.reported.clone()
+        in_touch.iter().for_each(|in_touch| all.lower_to(in_touch));
+        self.reported.raise_to(&all);
+        (self.reported.clone(), in_touch)
     }
 }

@@ -238,7 +238,7 @@ impl Receipts {
         // frame that is not synced here cannot be called settled, however many edges have applied it.
         progress.lower_to(&Progress { positions: quorum.synced().clone(), table: quorum.synced_version() });
         if self.knows_all_leases {
-            self.settled = self.askers.progress(progress);
+            self.settled = self.askers.progress(progress, Time::NEVER).0;
         }
 
         // A peer with the same circle waits for the same processes. It will call settled whatever all of those have
@@ -282,11 +282,24 @@ impl Receipts {
 
     /// A version of the table that includes the one under which the purge was authorised.
     pub fn version_for(&self, id: PurgeId) -> u64 {
-        let moment = self.timeline.iter().find(|moment| id.is_within(&moment.saved.positions));
-        match moment.or(self.timeline.back()) {
+        let first = self.timeline.partition_point(|moment| !id.is_within(&moment.saved.positions));
+        match self.timeline.get(first).or(self.timeline.back()) {
             Some(moment) if !id.is_within(&self.done.positions) => moment.newest_version,
             _ => self.done.table,
         }
+    }
+
+    /// How far the purges that a server has `applied` are in effect there, since it also has their [versions](Self::version_for).
+    pub fn in_effect(&self, Progress { mut positions, table }: Progress) -> Positions {
+        let known = self.timeline.partition_point(|moment| moment.newest_version <= table);
+        if table < self.done.table {
+            return Positions::default();
+        } else if known < self.timeline.len() {
+            let mut most = self.done.positions.clone();
+            known.checked_sub(1).inspect(|&last| most.raise_to(&self.timeline[last].saved.positions));
+            positions.lower_to(&most);
+        }
+        positions
     }
 
     /// How long before `then` the oldest frame beyond `applied` was saved, up to about ten seconds.

@@ -19,11 +19,11 @@ use larkspur_base::timing::{
 use larkspur_credentials::EdgeId;
 use larkspur_lease::Receipts;
 use larkspur_replication::PurgeId;
-use larkspur_types::position::{Position, Progress};
+use larkspur_types::position::{Position, Positions, Progress};
 use larkspur_types::{Drains, STALENESS_BOUND, Time, autoscaler_of, lease_wait};
 use larkspur_wire::{ANY_TABLE, About, HolderId, Nonce, OriginHolder, PURGES_LATE, Sighting, Symptom};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use self::hearing::Hearing;
 use self::lag::Lag;
@@ -122,13 +122,7 @@ pub struct SilentServers {
     /// How many it knows, silent or not.
     known: u32,
     /// Agents that said goodbye while their caches ran.
-    #[serde(deserialize_with = "none_if_missing")]
     stopped_agents: Vec<SilentServer>,
-}
-
-/// The message of release 0.5.0 ends before this field, and that release does not read on to it.
-fn none_if_missing<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<SilentServer>, D::Error> {
-    Ok(Vec::deserialize(field).unwrap_or_default())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -162,7 +156,7 @@ pub struct KeptServer {
 pub(crate) struct InTouch {
     /// Of this intake's leaseholders if any is in touch, and of those of every intake that it hears.
     pub own: Option<Progress>,
-    pub all: Progress,
+    pub all: Positions,
     /// Until then this intake is reading what came during a stall of its own, and takes nobody for silent.
     pub excused_until: Time,
 }
@@ -548,6 +542,10 @@ impl Fleet {
         self.cities.iter().map(|(name, city)| city.status(now, name, receipts, &self.drains)).collect()
     }
 
+    pub fn losses(&self) -> impl Iterator<Item = (&str, f32, Time)> {
+        self.cities.iter().map(|(name, city)| (name.as_str(), city.loss_percent(), city.heard))
+    }
+
     /// Those of the first city whose name comes after this one.
     pub fn servers_after(&self, now: Time, city: Option<&str>, receipts: &Receipts) -> Vec<ServerStatus> {
         let status = |server: &KnownServer| ServerStatus {
@@ -569,6 +567,13 @@ impl Fleet {
 }
 
 impl KnownCity {
+    /// Only feeders measure it.
+    fn loss_percent(&self) -> f32 {
+        let measured = |it: &KnownServer| it.about.loss_percent.filter(|_| it.is_live(self.heard));
+        let losses = Vec::from_iter(self.servers.values().filter_map(measured));
+        losses.iter().sum::<f32>() / losses.len().max(1) as f32
+    }
+
     /// A city that has fallen silent is shown as it was when last heard.
     fn status(&self, now: Time, name: &str, receipts: &Receipts, drains: &Drains) -> CityStatus {
         // An unguarded cache holds every receipt, so nothing may hide it.
@@ -589,7 +594,6 @@ impl KnownCity {
             true => server.progress.table.max(receipts.done().table),
             false => server.progress.table,
         };
-        let losses = Vec::from_iter(live().filter_map(|server| server.about.loss_percent));
         let mut symptoms = BTreeMap::<_, Vec<_>>::new();
         for server in in_service.iter().filter(|it| it.is_live(self.heard) || it.holds_receipts) {
             for symptom in Symptom::all_in(server.about.health) {
@@ -621,7 +625,7 @@ impl KnownCity {
             barred: (in_service.len() - may_serve.count()) as u32,
             table_version: live().map(version).min().unwrap_or(0),
             lag_ms: live().map(lag).max().unwrap_or_default().as_millis() as u64,
-            loss_percent: losses.iter().sum::<f32>() / losses.len().max(1) as f32,
+            loss_percent: self.loss_percent(),
             repaired_frames_per_s: live()
                 .fold(0, |sum, it| it.about.repaired_frames_per_s.saturating_add(sum)),
             silent_ms: (now - self.heard).as_millis() as u64,

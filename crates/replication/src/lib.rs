@@ -52,7 +52,7 @@ mod writer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_base::timing::{FIRST_RELEASE_WAIT, FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
+use larkspur_base::timing::{FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, NetworkId, Roster, Standing};
 use larkspur_frame::Frame;
 use larkspur_streams::Streams;
@@ -95,8 +95,6 @@ pub struct Replication {
     has_successor: bool,
     /// Whether its disk had voted before this process. A successor's higher mileage does not undo that.
     had_served: bool,
-    /// It opens no epoch sooner, so that the wait which follows outlasts an earlier release's leases.
-    opens_from: Time,
     network: NetworkId,
     /// See [`NetworkMarks::leaps`].
     leaps: u32,
@@ -161,10 +159,6 @@ impl Replication {
         let (marks, intakes) = ((stored.marks.fences.clone(), homes), stored.held.len());
         let synced = stored.held.iter().map(SpanSet::prefix).collect();
         let mut mileages = stored.marks.mileages;
-        // Release 0.1.0 kept no network, no table and no time of its last vote.
-        let is_of_first_release = !stored.is_blank()
-            && logs_network.or(tables_network).is_none()
-            && stored.marks.voted_at.is_none();
         mileages.check_table(own.index, table.committed.version);
         let mut quorum =
             Quorum::new(own.index, config.roster.voters(), config.incarnation, marks, (synced, table));
@@ -181,7 +175,6 @@ impl Replication {
             is_unlisted: false,
             has_successor: stored.marks.has_successor,
             had_served: !stored.marks.mileages.is_outdated(own.index),
-            opens_from: if is_of_first_release { now + FIRST_RELEASE_WAIT } else { now },
             birth: Birth::new(now, own, stored.is_blank(), tables_network),
             is_outlived: false,
             quorum,
@@ -444,7 +437,6 @@ impl Replication {
             self.repeats.refuse(refusal, settle);
         }
         let may_open = phase == Phase::Recovering
-            && self.opens_from <= now
             && self.guard.allows_opening(now, &self.quorum)
             && self.patience.allows_opening(now, &self.quorum);
         let was_outdated = self.quorum.is_outdated();
@@ -484,16 +476,19 @@ impl Replication {
     }
 
     pub fn take_batch(&mut self, now: Time, streams: &Streams, events: &mut Events) -> Option<Batch> {
-        let clocks = streams.iter().map(|(_, stream)| stream.clock.estimate(now)).collect();
-        let (discarded, given_up) = (self.writer.discarded().clone(), self.backfill.given_up());
+        let given_up = self.backfill.given_up();
         if self.quorum.is_voting() {
             self.voted_at = Some(self.birth.wall_time(now));
         }
         self.repeats.follow_branches(&self.quorum);
         self.repeats.notice_given_up(self.quorum.synced(), given_up);
+        if !self.writer.is_ready(now) {
+            return None;
+        }
+        let discarded = self.writer.discarded().clone();
         let marks = Marks {
             fences: self.quorum.fences().clone(),
-            clocks,
+            clocks: streams.iter().map(|(_, stream)| stream.clock.estimate(now)).collect(),
             discarded: given_up.clone(),
             network: NetworkMarks { id: self.network, leaps: self.leaps, homes: self.quorum.homes() },
             voted_at: self.voted_at,
@@ -640,6 +635,10 @@ impl Replication {
         let mut round_trips: Vec<_> = routes.others().map(round_trip).chain([Duration::ZERO]).collect();
         round_trips.sort_unstable();
         self.writer.pace(round_trips[round_trips.len() / 2]);
+    }
+
+    pub fn is_majority_far(&self) -> bool {
+        self.writer.is_spaced()
     }
 
     /// When a report or a commit is next due.

@@ -80,9 +80,18 @@ impl GroupCommit {
         if self.writing.is_none() && !self.unwritten.is_empty() { self.next_commit } else { Time::NEVER }
     }
 
+    /// Whether a majority is so far away that a wait of a millisecond is small beside its round trip.
+    pub fn is_spaced(&self) -> bool {
+        self.is_spaced
+    }
+
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.writing.is_none() && self.next_commit <= now
+    }
+
     /// The marks go with it if they `are_urgent`, hold a new vote, fence, roster or debt, or have not been written lately.
     pub fn next_batch(&mut self, now: Time, mut marks: Marks, are_urgent: bool) -> Option<Batch> {
-        if self.writing.is_some() || now < self.next_commit {
+        if !self.is_ready(now) {
             return None;
         }
         let owes_more = marks

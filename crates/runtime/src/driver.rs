@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_protocol::{
     EdgeId, EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, ServerStatus, SignedRoster, is_patient,
@@ -36,12 +37,22 @@ pub trait Machine: Send + Sized + 'static {
         None
     }
 
+    /// For how long after the start of a turn no input wakes it.
+    fn turn_spacing(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// What the protocol thread should log.
     fn events(&self) -> Option<&Events> {
         None
     }
 
     fn report(&self, now: Time) -> CoreReport;
+
+    /// The same of this node alone, which is quick even at an intake.
+    fn brief_report(&self, now: Time) -> CoreReport {
+        self.report(now)
+    }
 
     /// As [`larkspur_protocol::Intake::servers_after`]. An edge knows of none.
     fn servers_after(&self, _now: Time, _city: Option<&str>) -> Vec<ServerStatus> {

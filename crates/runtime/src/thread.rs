@@ -94,6 +94,7 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
         }
         if ready.prompt {
             driver.receive(SendLane::Prompt, &mut inbox);
+            has_more |= inbox.count == RECEIVE_BATCH;
         }
         driver.deliver_delayed();
         let real = boot_time();
@@ -116,7 +117,9 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
         if let Some(until) = driver.machine.rests_until() {
             driver.rest.rest_until(real, now, until);
         }
-        ready = wait(&driver, protocol, if has_more { now } else { deadline });
+        let deadline = if has_more { now } else { deadline };
+        pause(&driver, deadline.min(now + driver.machine.turn_spacing()));
+        ready = wait(&driver, protocol, deadline);
     }
 }
 
@@ -125,6 +128,13 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
 struct Ready {
     prompt: bool,
     patient: bool,
+}
+
+/// Lets input gather. Other threads ring no bell meanwhile.
+fn pause<M: Machine>(driver: &Driver<M>, until: Time) {
+    if !driver.machine.turn_spacing().is_zero() {
+        std::thread::sleep(driver.clock.sleep_for(boot_time(), until).min(driver.machine.turn_spacing()));
+    }
 }
 
 /// Sleeps until there is something to do.

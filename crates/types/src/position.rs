@@ -56,17 +56,21 @@ impl Positions {
     }
 
     /// Whether no stream is behind `other`.
+    #[inline]
     pub fn covers(&self, other: &Self) -> bool {
         other.iter().enumerate().all(|(stream, &theirs)| self[stream] >= theirs)
     }
 
+    #[inline]
     pub fn raise_to(&mut self, other: &Self) {
         self.widen(other.len());
         self.iter_mut().zip(other.iter()).for_each(|(mine, theirs)| *mine = (*mine).max(*theirs));
     }
 
+    #[inline]
     pub fn lower_to(&mut self, other: &Self) {
-        self.iter_mut().enumerate().for_each(|(stream, mine)| *mine = (*mine).min(other[stream]));
+        self.iter_mut().zip(other.iter()).for_each(|(mine, theirs)| *mine = (*mine).min(*theirs));
+        self.iter_mut().skip(other.len()).for_each(|mine| *mine = Position(0));
     }
 
     pub fn widen(&mut self, intakes: usize) {

@@ -75,7 +75,7 @@ pub enum FleetNews {
     Glimpses(Box<Progress>, u16, Vec<Glimpse>),
     /// The sender does not know this process, so whoever answers it should call for a full ask.
     Stranger(Alias),
-    /// This word of a process ended its cache's hold on receipts. It travels alone, since release 0.5.0 cannot read it.
+    /// This word of a process ended its cache's hold on receipts.
     HoldEnded(EdgeId, Nonce),
 }
 

@@ -51,6 +51,8 @@ pub struct Machine {
     bulk_due_ns: u64,
     bulk_timer_ns: u64,
     rest: Rest,
+    /// Until then no input wakes the protocol thread.
+    pauses_until_ns: u64,
     faults: Vec<(u32, NodeFault)>,
     is_paused: bool,
     /// When the next stall begins, or this one ends.
@@ -97,6 +99,7 @@ impl Machine {
             bulk_due_ns: u64::MAX,
             bulk_timer_ns: u64::MAX,
             rest: Rest::default(),
+            pauses_until_ns: 0,
             faults: Vec::new(),
             is_paused: false,
             stall_ns: u64::MAX,
@@ -179,7 +182,7 @@ impl Machine {
         }
         traffic.datagrams_received += u64::from(bytes > 0);
         traffic.bytes_received += bytes as u64;
-        self.wake_at(at_ns, env);
+        self.wake_at(at_ns.max(self.pauses_until_ns), env);
     }
 
     fn deliver_to_bulk(&mut self, input: Input, env: &mut Environment) {
@@ -285,6 +288,9 @@ impl Machine {
         {
             self.rest.rest_until(Time::from_nanos(now_ns), now, until);
         }
+        if let Process::Intake(intake) = process {
+            self.pauses_until_ns = began_ns + intake.core.turn_spacing().as_nanos() as u64;
+        }
         end_turn(Thread::Protocol, began_ns, host);
         let is_removed = matches!(process, Process::Intake(intake) if intake.is_removed(now));
         self.is_leaving |= is_removed;
@@ -309,7 +315,8 @@ impl Machine {
         let rests = [self.rest.datagrams_wait_until, self.rest.commands_wait_until].map(Time::as_nanos);
         let timer_ns = (deadline != Time::NEVER).then(|| self.platform.clock.reaches(deadline));
         if let Some(at_ns) = rests.into_iter().filter(|&at_ns| at_ns > now_ns).chain(timer_ns).min() {
-            self.wake_at(at_ns.max(now_ns + TIMER_SLACK_NS), env);
+            let paused_ns = self.pauses_until_ns.min(timer_ns.unwrap_or(u64::MAX));
+            self.wake_at(at_ns.max(paused_ns).max(now_ns + TIMER_SLACK_NS), env);
         }
     }
 

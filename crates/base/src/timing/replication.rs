@@ -12,6 +12,8 @@ pub const REPORT_INTERVAL: Duration = ms(25);
 pub const VOTE_SPACING: Duration = Duration::from_micros(250);
 /// Beside a round trip this long, a wait for the receiver's beat is small.
 pub const PATIENT_ROUND_TRIP: Duration = BEAT.saturating_mul(4);
+/// Where a majority is that far, input starts a turn of the protocol thread no more often.
+pub const TURN_SPACING: Duration = ms(1);
 /// How often the streams' clocks are saved when nothing else in the marks has changed.
 pub const MARKS_INTERVAL: Duration = ms(500);
 
@@ -57,9 +59,6 @@ pub const SAVE_TIMEOUT: Duration = secs(2);
 
 // A request is refused before its frames are written off.
 fits!(SAVE_TIMEOUT => INTAKE_DOWN_AFTER);
-
-/// A lease of release 0.1.0 lasts the whole bound. It takes so much longer to wait out than one of today's.
-pub const FIRST_RELEASE_WAIT: Duration = ms(3600);
 
 // ---- Repeats ----
 

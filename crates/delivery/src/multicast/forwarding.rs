@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 use larkspur_base::Network;
 use larkspur_base::timing::PATIENT_ROUND_TRIP;
 use larkspur_types::Time;
+use larkspur_types::position::PerIntake;
 use larkspur_wire::{Body, MAX_TRANSIT_CITIES, Outbox};
 
 use super::overlay::Overlay;
 
-/// Sends directly, and through other cities as well if the direct path is slower or does not answer. On a long path the
-/// message is patient.
+/// As [`Overlay::send_to_intakes`], for one.
 pub fn send_to_intake(
     now: Time,
     overlay: &Overlay,
@@ -20,13 +20,35 @@ pub fn send_to_intake(
     outbox: &mut Outbox,
     network: &mut impl Network,
 ) {
-    let address = overlay.intake_address(intake);
-    let round_trip = overlay.source(now, address).map(|source| source.round_trip);
-    let message = outbox.encode_as(round_trip >= Some(PATIENT_ROUND_TRIP), body, tail);
-    network.send(&[address], message);
-    if round_trip.is_none_or(|round_trip| overlay.has_shortcut(intake, round_trip)) {
-        let message = message.to_vec();
-        forward(now, overlay, intake, MAX_TRANSIT_CITIES as u8, &message, outbox, network);
+    overlay.send_to_intakes(now, [intake], body, tail, outbox, network);
+}
+
+impl Overlay {
+    /// Sends directly, and through other cities as well where the direct path is slower or does not answer. If any path
+    /// is long the message is patient, unless an acknowledgement waits for it.
+    pub fn send_to_intakes(
+        &self,
+        now: Time,
+        intakes: impl IntoIterator<Item = u8>,
+        body: &Body,
+        tail: &[u8],
+        outbox: &mut Outbox,
+        network: &mut impl Network,
+    ) {
+        let (mut addresses, mut detoured, mut is_far) = (PerIntake::new(), PerIntake::new(), false);
+        for intake in intakes {
+            let round_trip = self.source(now, self.intake_address(intake)).map(|source| source.round_trip);
+            addresses.push(self.intake_address(intake));
+            detoured.extend(round_trip.is_none_or(|it| self.has_shortcut(intake, it)).then_some(intake));
+            is_far |= round_trip >= Some(PATIENT_ROUND_TRIP);
+        }
+        let message =
+            outbox.encode_as(is_far && !matches!(body, Body::Report(_) | Body::Witness), body, tail);
+        network.send(&addresses, message);
+        let message = if detoured.is_empty() { Vec::new() } else { message.to_vec() };
+        for intake in detoured {
+            forward(now, self, intake, MAX_TRANSIT_CITIES as u8, &message, outbox, network);
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use larkspur_protocol::{IntakeState, IntakeStatus};
+use larkspur_protocol::{Intake, IntakeState, IntakeStatus};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
@@ -25,10 +25,10 @@ impl HealthRecord {
         Self { own, lossy: Mutex::default(), failed_disks: Mutex::default() }
     }
 
-    pub fn note(&self, now: Time, IntakeStatus { cities, .. }: &IntakeStatus) {
+    pub fn note(&self, now: Time, intake: &Intake) {
         let mut lossy = self.lossy.lock();
-        for city in cities.iter().filter(|city| city.loss_percent >= HEAVY_LOSS_PERCENT) {
-            lossy.insert(city.name.clone(), now - Duration::from_millis(city.silent_ms));
+        for (city, _, heard) in intake.losses().filter(|&(_, percent, _)| percent >= HEAVY_LOSS_PERCENT) {
+            lossy.insert(city.into(), heard);
         }
         lossy.retain(|_, &mut reported| now - reported < LOSS_SHOWN_FOR);
     }

@@ -43,7 +43,7 @@ async fn has_disk_failed(peers: &OtherIntakes, intake: &PeerStatus) -> Option<bo
 async fn recall_silent_servers(peers: &OtherIntakes) {
     let (mut answered, mut is_elder) = ([None; MAX_INTAKES], [false; MAX_INTAKES]);
     loop {
-        if let Some(status) = peers.protocol.call(|machine, now| machine.core().status(now)).await {
+        if let Some(status) = peers.protocol.call(|machine, now| machine.core().brief_status(now)).await {
             let stage = Some(!status.may_miss_servers);
             let others = (0..).zip(&status.intakes).zip(&mut answered);
             let due = others.filter(|((index, it), at)| *index != peers.own && it.is_heard() && **at < stage);

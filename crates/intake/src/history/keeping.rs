@@ -260,7 +260,11 @@ impl HistoryKeeper {
         let mut running = HashMap::new();
         loop {
             let look = self.peers.protocol.call(|machine, now| {
-                (machine.core().roster().clone(), machine.core().status(now), machine.core().detours(now))
+                (
+                    machine.core().roster().clone(),
+                    machine.core().brief_status(now),
+                    machine.core().detours(now),
+                )
             });
             if let Some((roster, status, detours)) = look.await {
                 self.peers.questions.set_detours(detours);
@@ -314,8 +318,10 @@ impl HistoryKeeper {
         {
             return;
         }
-        let look =
-            self.peers.protocol.call(|machine, now| (machine.core().status(now).intakes, machine.claim()));
+        let look = self
+            .peers
+            .protocol
+            .call(|machine, now| (machine.core().brief_status(now).intakes, machine.claim()));
         let Some((intakes, own)) = look.await else { return };
         if intakes.get(usize::from(self.peers.own)).is_some_and(|own| own.recovered) {
             for (index, intake) in (0..).zip(&intakes).filter(|(_, it)| it.standing == Standing::Removed) {

@@ -1,11 +1,10 @@
 //! Keeps [an unguarded cache's hold](larkspur_lease::Unguarded) on receipts while its agent is silent.
 
-use larkspur_base::Network;
 use larkspur_credentials::EdgeId;
 use larkspur_lease::StoredHolds;
 use larkspur_types::Time;
 use larkspur_types::position::Progress;
-use larkspur_wire::{Body, FleetNews, Nonce, Sighting, Sightings};
+use larkspur_wire::{FleetNews, Nonce, Sighting};
 
 use super::Intake;
 
@@ -30,15 +29,6 @@ impl Intake {
     pub(super) fn hear_end_of_hold(&mut self, edge: EdgeId, last: Nonce) {
         if self.unguarded.hear_end(edge, last) {
             self.fleet.end_hold(edge, last.incarnation);
-        }
-    }
-
-    /// Answers the intakes that have repeated a hold which has ended.
-    pub(super) fn share_ends_of_holds(&mut self, now: Time, network: &mut impl Network) {
-        let news =
-            self.unguarded.take_answers().map(|(edge, last)| FleetNews::HoldEnded(edge, last)).collect();
-        for sightings in Sightings::pack(news, self.fleet.sound_servers, self.branches) {
-            self.tell_intakes(now, &Body::Sightings(sightings), network);
         }
     }
 

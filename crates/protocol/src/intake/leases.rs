@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use larkspur_base::Network;
 use larkspur_base::timing::{ABOUT_INTERVAL, INTAKE_LAGS_AFTER};
 use larkspur_credentials::{EdgeId, MacKey, ShortKey};
-use larkspur_delivery::{courier, send_to_intake};
 use larkspur_lease::{EdgeProcess, OriginAsk, Recognition};
 use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions, Progress};
@@ -18,6 +17,7 @@ use larkspur_wire::{
 };
 
 use super::Intake;
+use super::lease_queue::LeaseMessage;
 use crate::fleet::{KeptServer, SilentServers};
 use crate::status::ServerStatus;
 
@@ -53,17 +53,23 @@ struct BatchReply {
 }
 
 impl Intake {
-    pub(super) fn handle_lease_asks(
+    pub(super) fn answer_lease_messages(&mut self, now: Time, network: &mut impl Network) {
+        for message in self.lease_queue.take_turn() {
+            match message {
+                LeaseMessage::Asks(from, batch) => self.handle_lease_asks(now, from, *batch, network),
+                LeaseMessage::Sightings(sightings) => self.handle_sightings(now, sightings),
+            }
+        }
+    }
+
+    fn handle_lease_asks(
         &mut self,
         now: Time,
         from: SocketAddr,
-        batch: Box<AskBatch>,
+        batch: AskBatch,
         network: &mut impl Network,
     ) {
-        if batch.intake != self.replication.index() {
-            return courier::pass_up(now, from, batch, Some(&self.overlay), &mut self.node.cx, network);
-        }
-        let AskBatch { trail, probe, asks, .. } = *batch;
+        let AskBatch { trail, probe, asks, .. } = batch;
         // Each courier's periods begin at another moment, and a squad's servers are told of together.
         let period =
             |courier: u64| now.as_nanos().wrapping_add(courier >> 1) / ABOUT_INTERVAL.as_nanos() as u64;
@@ -290,11 +296,16 @@ impl Intake {
         self.fleet.servers_after(now, city, &self.receipts)
     }
 
+    /// Each city, the percentage of its packets that are lost, and when it was last heard.
+    pub fn losses(&self) -> impl Iterator<Item = (&str, f32, Time)> {
+        self.fleet.losses()
+    }
+
     pub fn set_drains(&mut self, drains: std::sync::Arc<larkspur_types::Drains>) {
         self.fleet.drains = drains;
     }
 
-    pub(super) fn handle_sightings(&mut self, now: Time, sightings: Sightings) {
+    fn handle_sightings(&mut self, now: Time, sightings: Sightings) {
         self.fleet.hear_count(now, sightings.sound_servers);
         for news in sightings.news {
             match news {
@@ -383,8 +394,7 @@ impl Intake {
         progress: &Progress,
         is_unguarded: bool,
     ) -> bool {
-        self.granter.hear(now, asker, sent, progress, dated);
-        let is_newest = self.granter.has_heard(asker, sent);
+        let is_newest = self.granter.hear(now, asker, sent, progress, dated);
         if is_newest && self.unguarded.hear(asker, sent, is_unguarded && sent != Time::NEVER) {
             self.fleet.end_hold(asker.edge, asker.incarnation);
         }
@@ -430,7 +440,8 @@ impl Intake {
 
     /// So every intake can count all servers. One that still waits for an edge which has turned here learns that too.
     pub(super) fn share_sightings(&mut self, now: Time, network: &mut impl Network) {
-        self.share_ends_of_holds(now, network);
+        self.unshared
+            .extend(self.unguarded.take_answers().map(|(edge, last)| FleetNews::HoldEnded(edge, last)));
         for sightings in
             Sightings::pack(std::mem::take(&mut self.unshared), self.fleet.sound_servers, self.branches)
         {
@@ -439,8 +450,13 @@ impl Intake {
     }
 
     pub(super) fn tell_intakes(&mut self, now: Time, body: &Body, network: &mut impl Network) {
-        for intake in self.overlay.other_intakes() {
-            send_to_intake(now, &self.overlay, intake, body, &[], &mut self.node.cx.outbox, network);
-        }
+        self.overlay.send_to_intakes(
+            now,
+            self.overlay.other_intakes(),
+            body,
+            &[],
+            &mut self.node.cx.outbox,
+            network,
+        );
     }
 }

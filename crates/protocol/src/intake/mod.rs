@@ -12,6 +12,7 @@
 mod departures;
 mod detours;
 mod holds;
+mod lease_queue;
 mod leases;
 mod network;
 mod origins;
@@ -27,10 +28,10 @@ mod witnesses;
 
 use std::net::SocketAddr;
 
-use larkspur_base::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, nearest_beat};
+use larkspur_base::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, TURN_SPACING, nearest_beat};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, Network, Roster, Standing};
 use larkspur_delivery::courier::GOODBYES;
-use larkspur_delivery::{DueAsk, Overlay, PushCapacity, Role, courier, forward, send_to_intake};
+use larkspur_delivery::{DueAsk, Overlay, PushCapacity, Role, courier, forward};
 use larkspur_frame::Frame;
 use larkspur_lease::{Aliases, EarlyClaims, Granter, OriginLeases, Receipts, Succession, Unguarded};
 use larkspur_replication::{PurgeId, Read, Recovery, Refusal, Replication, Stored, VoteRecord};
@@ -48,6 +49,7 @@ use crate::fleet::{Fleet, InTouch};
 use crate::host::IntakeHost;
 use crate::node::{Decoded, Node};
 use crate::status::{IntakeStatus, NodeStatus};
+use lease_queue::{LeaseMessage, LeaseQueue};
 use routes::OverlayRoutes;
 use table::TableDuties;
 
@@ -63,6 +65,7 @@ pub struct Intake {
     in_touch: InTouch,
     /// Names the branches on which it counts servers' positions.
     branches: u32,
+    lease_queue: LeaseQueue,
     granter: Granter,
     aliases: Aliases,
     early_claims: EarlyClaims,
@@ -119,6 +122,7 @@ impl Intake {
             succession: None,
             in_touch: Default::default(),
             branches: 0,
+            lease_queue: LeaseQueue::default(),
             granter: Granter::new(intakes),
             aliases: Aliases::default(),
             early_claims: EarlyClaims::default(),
@@ -192,8 +196,11 @@ impl Intake {
                 node.cx.outbox.send(from, &Body::Welcome(overlay.welcome(now, join, from)), host)
             }
             Body::IntakeLeave { incarnation } => self.receipts.handle_leave(incarnation),
-            Body::LeaseAsks(batch) => self.handle_lease_asks(now, from, batch, host),
-            Body::Sightings(sightings) => self.handle_sightings(now, sightings),
+            Body::LeaseAsks(batch) if batch.intake != self.replication.index() => {
+                courier::pass_up(now, from, batch, Some(overlay), &mut node.cx, host)
+            }
+            Body::LeaseAsks(batch) => self.lease_queue.push(LeaseMessage::Asks(from, batch)),
+            Body::Sightings(sightings) => self.lease_queue.push(LeaseMessage::Sightings(sightings)),
             Body::Origins(message) => self.hear_of_origins(now, *message),
             Body::Goodbye(goodbye) => self.hear_goodbye(from, *goodbye, host),
             Body::Departures(message) => self.hear_of_departures(now, *message, host),
@@ -447,6 +454,7 @@ impl Intake {
         self.publish_sealed(now);
         let node_due = self.node.poll(now, |need, tries| self.overlay.repair_source(now, need, tries), host);
         self.replication.settle(now, &mut settle_by(host));
+        self.answer_lease_messages(now, host);
         if self.next_tick <= now {
             self.next_tick = nearest_beat(now + TICK);
             self.tick(now, host);
@@ -469,7 +477,14 @@ impl Intake {
             &mut node.cx,
             host,
         );
-        seal_due.min(table_due).min(node_due).min(self.replication.due()).min(self.next_tick)
+        let leases_due = if self.lease_queue.is_empty() { Time::NEVER } else { now };
+        seal_due.min(leases_due).min(table_due).min(node_due).min(self.replication.due()).min(self.next_tick)
+    }
+
+    /// How long input may gather after the start of a turn, unless the last poll named an earlier time. A turn costs more
+    /// than most input, and beside the round trip to a far majority the wait is small.
+    pub fn turn_spacing(&self) -> Duration {
+        TURN_SPACING * u32::from(self.replication.is_majority_far())
     }
 
     fn use_disk(&mut self, now: Time, host: &mut impl IntakeHost) {
@@ -579,8 +594,15 @@ impl Intake {
         }
         let cx = &mut self.node.cx;
         let leave = Body::IntakeLeave { incarnation: cx.incarnation() };
-        for index in (0..GOODBYES).flat_map(|_| self.overlay.other_intakes()) {
-            send_to_intake(now, &self.overlay, index, &leave, &[], &mut cx.outbox, network);
+        for _ in 0..GOODBYES {
+            self.overlay.send_to_intakes(
+                now,
+                self.overlay.other_intakes(),
+                &leave,
+                &[],
+                &mut cx.outbox,
+                network,
+            );
         }
         let bequest = self.receipts.bequest(now, &self.node.clocks);
         self.replication.is_recovered().then(|| Succession::new(self.replication.quorum(), bequest))
@@ -596,6 +618,12 @@ impl Intake {
     }
 
     pub fn status(&self, now: Time) -> IntakeStatus {
+        let (cities, missing) = (self.fleet.cities(now, &self.receipts), self.fleet.missing(now));
+        IntakeStatus { cities, missing, ..self.brief_status(now) }
+    }
+
+    /// It leaves out the cities and the missing servers, which take milliseconds in a large fleet.
+    pub fn brief_status(&self, now: Time) -> IntakeStatus {
         IntakeStatus {
             node: NodeStatus {
                 upstreams: self.overlay.upstreams(now).to_vec(),
@@ -606,8 +634,8 @@ impl Intake {
             unsaved_purges: self.replication.unsaved_purges(),
             table_done: self.table_done(),
             intakes: self.replication.peers(now, self.node.cx.config(), &OverlayRoutes(&self.overlay)),
-            cities: self.fleet.cities(now, &self.receipts),
-            missing: self.fleet.missing(now),
+            cities: Vec::new(),
+            missing: Default::default(),
             may_miss_servers: !self.fleet.hears_all(now),
             is_timing_out: false,
             is_table_frozen: self.replication.quorum().is_table_frozen(now),

@@ -19,9 +19,9 @@ impl Intake {
         &self.receipts.done().positions
     }
 
-    /// Every server that is in touch has applied the purges up to these positions. It can fall back.
+    /// Every server that is in touch has applied the purges up to these positions, and has their tables. It can fall back.
     pub fn connected(&self) -> &Positions {
-        &self.in_touch.all.positions
+        &self.in_touch.all
     }
 
     /// What is done of one publisher's purges, which is further if it has a bound of its own. It changes at each
@@ -74,10 +74,8 @@ impl Intake {
         // Servers whose leases have run out are barred, even while an unguarded one keeps the receipt open.
         let are_leases_done = is_done
             || rerouted_at <= self.routes_done() && !self.unguarded.is_empty() && id.is_within(self.done());
-        let applied = &self.in_touch.all;
-        let is_connected = id.is_within(&applied.positions) && applied.table >= self.receipts.version_for(id);
         let mut receipt = self.fleet.receipt(now, id, are_leases_done, !is_done, &self.receipts);
-        (receipt.done, receipt.connected) = (is_done, is_done || is_connected);
+        (receipt.done, receipt.connected) = (is_done, is_done || id.is_within(self.connected()));
         let repeat = self.replication.repeats.bound(id, self.replication.quorum().synced());
         receipt.is_repeated = is_done && repeat.is_some_and(|bound| done.covers(bound));
         let mut awaited = BTreeSet::new();
@@ -120,21 +118,21 @@ impl Intake {
             }
             self.early_claims
                 .review(now, &self.node.streams, |asker, progress| self.granter.record(asker, progress));
-            let progress = self.granter.progress(self.node.progress());
-            self.receipts.installed = self.node.table.installed();
-            self.receipts.count(progress, self.replication.quorum());
-            self.done_unheld = self.done_for_readers(now, None, 0);
-            self.count_in_touch(now);
+            self.count_holders(now);
         }
     }
 
-    fn count_in_touch(&mut self, now: Time) {
+    fn count_holders(&mut self, now: Time) {
         let since = if now < self.in_touch.excused_until { Time::ZERO } else { now - OUT_OF_TOUCH_AFTER };
-        self.in_touch.own = self.granter.in_touch(self.node.progress(), since);
-        let mut applied = self.node.progress();
-        let others = self.replication.quorum().in_touch(now).flat_map(|report| &report.in_touch);
+        let (mut applied, quorum) = (self.node.progress(), self.replication.quorum());
+        let (progress, in_touch) = self.granter.progress(applied.clone(), since);
+        (self.receipts.installed, self.in_touch.own) = (applied.table, in_touch);
+        self.receipts.count(progress, quorum);
+        self.done_unheld = self.done_for_readers(now, None, 0);
+        let others = quorum.in_touch(now).flat_map(|report| &report.in_touch);
         others.chain(&self.in_touch.own).for_each(|progress| applied.lower_to(progress));
-        self.in_touch.all = if self.is_held(now) { Default::default() } else { applied };
+        self.in_touch.all =
+            if self.is_held(now) { Positions::default() } else { self.receipts.in_effect(applied) };
     }
 
     /// Starts a confirmation from the quorum's answers, and works out what is done from the progress that came back.
@@ -151,9 +149,8 @@ impl Intake {
             );
             node.adopt_confirmation();
         }
-        let progress = self.granter.progress(node.progress());
         self.receipts.installed = node.table.installed();
-        self.receipts.tick(now, progress, quorum, &node.clocks);
+        self.receipts.tick(now, self.granter.progress(node.progress(), Time::ZERO).0, quorum, &node.clocks);
         assert!(quorum.synced().covers(&self.receipts.settled().positions), "an unsynced frame is settled");
     }
 }

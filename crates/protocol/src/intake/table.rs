@@ -321,7 +321,5 @@ fn send_to_intakes(
     node: &mut Node,
     network: &mut impl Network,
 ) {
-    for index in overlay.other_intakes() {
-        send_to_intake(now, overlay, index, body, tail, &mut node.cx.outbox, network);
-    }
+    overlay.send_to_intakes(now, overlay.other_intakes(), body, tail, &mut node.cx.outbox, network);
 }

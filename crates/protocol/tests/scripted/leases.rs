@@ -149,3 +149,22 @@ fn assert_shortest_lease_holds(net: &mut Net, edge: NodeId) {
         assert!(age < larkspur_types::lease_term(larkspur_types::LEAST_STALENESS_BOUND), "{age:?}");
     }
 }
+
+#[test]
+fn a_storm_of_asks_is_answered_in_short_turns_which_push_purges_first() {
+    let mut net = Net::new(1);
+    let [edge] = net.add_city("north");
+    let sent = net.record(|net| net.run(secs(1)));
+    let asks = sent.iter().rfind(|packet| packet.kind() == kind::LEASE_ASKS).unwrap();
+    let answered = |net: &Net| net.status(0).counters.lease_asks + net.status(0).counters.short_lease_asks;
+    let (before, signed) = (answered(&net), net.status(0).counters.signatures_made);
+    net.submit(0, 1);
+    net.with_intake(0, |intake, now, host| {
+        (0..2000).for_each(|_| intake.handle_message(now, now, &asks.bytes, host));
+        assert_eq!(intake.poll(now, host), now);
+    });
+    assert!(answered(&net) - before < 100);
+    assert_eq!(net.status(0).counters.signatures_made, signed + 1);
+    net.run_while(secs(1), |net| net.is_serving(edge));
+    assert!(answered(&net) - before >= 2000);
+}

@@ -174,7 +174,7 @@ impl Leasing for Real {
 
     fn tick_receipts(&mut self, now: Tick, own: bool, votes: Votes) -> PurgeStatus {
         let (progress, quorum) =
-            (self.granter.progress(progress(own)), Quorum(votes, positions(votes.synced)));
+            (self.granter.progress(progress(own), Time::ZERO).0, Quorum(votes, positions(votes.synced)));
         self.receipts.tick(time(now), progress.clone(), &quorum, &self.clocks);
         let (settled, done) = (has_purge(self.receipts.settled()), has_purge(self.receipts.done()));
         PurgeStatus { progress: has_purge(&progress), settled, done, circle: self.receipts.circle() }
