@@ -12,7 +12,8 @@ All of it is in `crates/intake/src/meaning`, through which every API and the com
 |---|---|
 | Refuse them | Fragments and queries are ordinary |
 | Escape them in every URL, as a further reading | Every URL with a query would cost twice its rate, and a full batch of `?a&b` would pass the limit on readings |
-| **Escape every `#`, and a `?` whose rest has no `=` or `&`, has a space, or ends in an extension or a slash** | Chosen. A file named `a?b=c`, with no extension, is still missed |
+| **Escape every `#`, and a `?` whose rest has no `=` or `&`, has a space, or ends in an extension or a slash** | Chosen. It misses a file named `a?b=c`, with no extension |
+| **Give a copy whose path has `%3F` the key of that URL with a bare `?`** | Added later, and it closes the rest. It costs such a copy one key, and a purge nothing. A token for `/blog` can now have `/blog%3Fa` fetched again |
 
 The first draft gave a token for `/blog` a 403 for `/blog#top`, since `/blog%23top` lies outside its scope. Such a reading is now a kind of its own, and is dropped there.
 A client that cuts a request's target at `#` leaves nothing to see.
@@ -38,10 +39,26 @@ One regular expression lists the syntaxes. The hard part is what real keys have 
 | `$` | `Ke$ha`, `Map$Entry`, `user$1`, `$10`, OData's `?$filter` and `/$value` | Remix's `/routes/$slug.js` |
 | `%NAME%` | Anything whose signs begin escapes, as in `%C3%A9` | An unescaped `?q=%word%` |
 | `{name}` | JSON. In a path it stays a pattern, so `/tiles/{z}/{x}.png` purges its folder | The tag `{user}:17` |
-| `__NAME__`, `[name]`, `:name` | Always, since Next.js has such files | |
 
-`post$id` is taken as text, since it looks like `Ke$ha`. A variable that expanded to nothing cannot be seen. Nor can `{{id}}` once a client has escaped its braces, since an escape is how to send them literally.
+A variable that expanded to nothing cannot be seen.
 `/w/${slug}` used to purge its folder as a pattern. That covered the page, but hid the script's bug, so it is refused like the rest.
+
+## Spellings that real names have too
+
+At first `post$id`, `:slug`, `[slug]`, `__SLUG__` and escaped braces were all taken as text, and missed with a 200.
+
+| Way | Verdict |
+|---|---|
+| Refuse them all | MDN has `/CSS/:hover`, Next.js `/chunks/[slug].js`, and any music site `Ke$ha` |
+| **Purge the folder that the placeholder is in, or the page with any query** | Chosen for all but `$`. It covers the real name and every value, and is what the sender of a route means. A real `/CSS/:hover` costs its folder. At the top level and in tags nothing covers it, so it is refused |
+| The same for `$` inside a word | `/wiki/Ke$ha` would empty `/wiki`, and `/post$id` the host |
+| **Refuse `$` inside a word if a usual variable's name follows** | Chosen: about 90 words and endings, with any suffix in snake or camel case |
+| Refuse only if no server ever fetched the URL | The answer would depend on traffic, and cost a round to the servers |
+
+Clients escape braces by themselves, so an escaped sign no longer proves intent. An escaped letter does, since no client makes one, and every refusal now advises it.
+Scripts and bundles keep their brackets, GUIDs their braces, and SharePoint its `/:w:/`.
+
+**What stays.** A script with the variable `oft` in single quotes sends `/micro$oft`. So does a site with that page. The bytes, the token and the table are the same, and only one of the two may be refused.
 
 ## Tags that Fastly's SDKs alter
 

@@ -62,6 +62,7 @@ impl SearchSubject {
             keys.push_path(url.host(), url.segments().take(depth));
         }
         keys.push_everything();
+        url.with_bare_question_marks().inspect(|bare| keys.push_url(bare));
         Self { keys, wants_near_misses: false }
     }
 

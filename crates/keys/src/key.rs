@@ -1,6 +1,6 @@
 //! The things that a purge can name. Intakes and edges both build them here, so they always agree.
 
-use memchr::{memchr, memchr3, memrchr};
+use memchr::{memchr, memchr_iter, memchr3, memrchr};
 
 use crate::Host;
 use crate::limits::{KeyError, MAX_PREFIX_DEPTH, MAX_SPELLING_BYTES};
@@ -53,6 +53,14 @@ impl Url {
     /// In its one spelling, which is UTF-8.
     pub fn path(&self) -> &[u8] {
         &self.target[..self.path_bytes]
+    }
+
+    /// The URL that a script makes of this file's name by leaving its `?` unescaped, if it has one.
+    pub fn with_bare_question_marks(&self) -> Option<Self> {
+        let path = self.path();
+        memchr_iter(b'%', path)
+            .any(|at| path[at..].starts_with(b"%3F"))
+            .then(|| Self::from_request(self.host.clone(), spelling::text(&self.target).replace("%3F", "?")))
     }
 
     pub fn has_query(&self) -> bool {

@@ -79,6 +79,26 @@ fn a_purge_of_every_query_reaches_the_data_of_next_js() {
 }
 
 #[test]
+fn a_purge_reaches_a_file_whose_question_mark_it_left_unescaped() {
+    let reaches = |purged: &str, read: &str| {
+        let [purged, read] = [purged, read].map(|target| Url::parse(format!("a.example{target}")).unwrap());
+        keys().implicit(&read).any(|key| key == keys().url(&purged))
+    };
+    for (purged, read) in [
+        ("/a?b=c", "/a%3Fb=c"),
+        ("/a?b=c", "/a%3fb%3Dc"),
+        ("/d/é?y=2&x=1/e", "/d/%C3%A9%3Fy%3D2%26x%3D1/e"),
+        ("/a?b=c?d=e", "/a%3Fb=c%3Fd=e"),
+        ("/a?b=c?v=3", "/a%3Fb=c?v=3"),
+    ] {
+        assert!(reaches(purged, read), "{read}");
+    }
+    for (purged, read) in [("/a", "/a%3Fb=c"), ("/a%3Fb=c", "/a?b=c"), ("/a?b=c", "/a%253Fb=c")] {
+        assert!(!reaches(purged, read), "{read}");
+    }
+}
+
+#[test]
 fn prefixes_match_whole_segments() {
     for inside in ["a.example/b", "a.example/b/", "a.example/b?c", "a.example/%62/c/d"] {
         assert!(covers("a.example/b", inside) && covers("https://A.example/b/", inside), "{inside}");

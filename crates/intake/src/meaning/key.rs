@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use larkspur_keys::KeyError;
 use larkspur_protocol::MAX_REQUEST_PURGES;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode_byte, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode, percent_encode_byte};
 
 use crate::settings::MAX_BODY_BYTES;
 
@@ -115,7 +115,7 @@ pub enum Unclear {
     OneOrSeveral(char),
     #[error(
         "{0:?} looks like a variable that a shell or a template did not fill in; if it is really part of it, write {escaped}",
-        escaped = utf8_percent_encode(.0, SIGNS)
+        escaped = as_literal(.0)
     )]
     Variable(String),
     #[error(
@@ -128,6 +128,23 @@ pub enum Unclear {
          VirtualHost as %56irtualHost and ++vh++ as %2B+vh++"
     )]
     VirtualHost,
+}
+
+impl Unclear {
+    pub fn variable(text: &[u8]) -> Self {
+        Self::Variable(larkspur_keys::text(&text[..text.len().min(100)]).into())
+    }
+}
+
+/// HTTP clients escape some signs by themselves, but never a letter.
+fn as_literal(variable: &str) -> String {
+    let is_escaped = ["%25", "%3C", "%5B", "%7B"].iter().any(|it| variable.to_uppercase().starts_with(it));
+    let bytes: Vec<u8> = if is_escaped { percent_decode_str(variable).collect() } else { variable.into() };
+    let escape = |part| percent_encode(part, SIGNS);
+    let Some(at) = bytes.iter().position(u8::is_ascii_alphanumeric) else {
+        return escape(&bytes).to_string();
+    };
+    format!("{}{}{}", escape(&bytes[..at]), percent_encode_byte(bytes[at]), escape(&bytes[at + 1..]))
 }
 
 /// What comes before a ` # comment`.

@@ -7,6 +7,7 @@
 mod file_names;
 mod key;
 pub mod pattern;
+mod placeholders;
 mod query;
 mod scripts;
 mod several;

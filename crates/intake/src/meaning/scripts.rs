@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use regex::bytes::Regex;
 
 use super::key::{LiteralKind, Unclear};
+use super::placeholders::ESCAPED_FIELD;
 
 /// The first group that matches is the variable.
 const VARIABLE: &str = r#"(?x-u)
@@ -34,6 +35,15 @@ const VARIABLE: &str = r#"(?x-u)
     | (?: ^ | [-_/:=] ) ( @ [[:alpha:]] [\w.]* @ ) (?: $ | [^[:alnum:]] )
     | ( % \( \w+ \) [sd] | \[object (?: \x20 | %20 ) Object\] ) | ( % [sdv] ) (?: $ | [^[:alnum:]] )
 "#;
+/// Only its name tells the variable in `post$id` from the letter in `Ke$ha`. These are what scripts call theirs.
+const NAME: &str = r"(?:
+    [a-z]* (?: id | slug | name | path | key | num | url | file | code | hash | type | page | tag | index ) s?
+    | [fijknpv] | no | nr | pk | idx | seq | sku | ref | rev | sha | ver | version | build | commit | branch | release | env
+    | lang | locale | country | region | site | host | domain | tenant | uri | link | route | dir | folder | ext | base
+    | prefix | suffix | title | handle | label | number | item | entry | node | post | article | product | category | cat
+    | user | author | account | order | img | image | asset | doc | size | width | height | format | variant | date | time
+    | year | month | day | line | row | val | var | arg | param | query | term | target | current
+)";
 /// Python's and C#'s fields, and `xargs`. In a path, braces are a pattern, whose whole folder is purged.
 const FIELD: &str = r"(?-u)(\{(?:[[:alpha:]_][\w.]*|[0-9])\}|[-_:=]\{\})";
 /// Real paths have a dollar before these, in OData and in Azure's storage.
@@ -50,15 +60,23 @@ const OPENING_QUOTE: &str = r#"(?x-u) ^ [^?]* / (?:
 )"#;
 
 pub fn refuse(kind: LiteralKind, key: &[u8]) -> Result<(), Unclear> {
-    static PATTERNS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
-        [VARIABLE, FIELD, ESCAPED_LETTER, OPENING_QUOTE].map(|it| Regex::new(it).expect("it is valid"))
+    static PATTERNS: LazyLock<[Regex; 5]> = LazyLock::new(|| {
+        // In Java's `Map$Entry` the word before has a capital too, and ASP.NET's `form$name=` is a parameter.
+        let name = format!(r"{NAME} (?: [A-Z0-9_] \w* )?");
+        let variable = format!(
+            r"{VARIABLE} | (?: [[:alnum:]\x80-\xff] (\$ {name}) | \b [a-z]+ (\$ (?i:{NAME})) ) (?: $ | [^\w=$] )"
+        );
+        // No folder covers a tag. One that begins `{user}:` is in the style of Redis.
+        let in_tag = format!("(?-u)({ESCAPED_FIELD})(?:$|[^:])|[-_:]({ESCAPED_FIELD})");
+        [&variable, FIELD, &in_tag, ESCAPED_LETTER, OPENING_QUOTE]
+            .map(|it| Regex::new(it).expect("it is valid"))
     });
     let is_sign =
         |byte: u8| !byte.is_ascii_alphanumeric() & !matches!(byte, b'-'..=b':' | b'_' | b'=' | b'?' | b'&');
     if !key.iter().fold(false, |found, &byte| found | is_sign(byte)) {
         return Ok(());
     }
-    let [variable, field, escaped_letter, opening_quote] = &*PATTERNS;
+    let [variable, field, in_tag, escaped_letter, opening_quote] = &*PATTERNS;
     let is_address = !matches!(kind, LiteralKind::Tag | LiteralKind::Host);
     if escaped_letter.is_match(key) || is_address && opening_quote.is_match(key.trim_ascii_end()) {
         return Err(Unclear::QuotedName);
@@ -66,11 +84,10 @@ pub fn refuse(kind: LiteralKind, key: &[u8]) -> Result<(), Unclear> {
     let outside_path = if is_address { around_path(key) } else { [key, b""] };
     let all =
         variable.captures_iter(key).chain(outside_path.iter().flat_map(|part| field.captures_iter(part)));
+    let all = all.chain(in_tag.captures_iter(if is_address { b"" } else { key }));
     let mut names = all.filter_map(|groups| Some(groups.iter().skip(1).flatten().next()?.as_bytes()));
     let found = names.find(|name| !is_address || !ODATA_SEGMENTS.contains(name));
-    found.map_or(Ok(()), |name| {
-        Err(Unclear::Variable(larkspur_keys::text(&name[..name.len().min(100)]).into()))
-    })
+    found.map_or(Ok(()), |name| Err(Unclear::variable(name)))
 }
 
 /// A URL's scheme and host, and its query.

@@ -4,7 +4,7 @@ use larkspur_keys::{Escape, KeyError, Prefix, Url, is_invisible};
 
 use super::key::{Distinct, LiteralKind, Unclear, without_comment};
 use super::several::{self, ListedAddress};
-use super::{file_names, query, wildcards, zope};
+use super::{file_names, placeholders, query, wildcards, zope};
 
 pub fn is_plain(text: &[u8]) -> bool {
     let is_plain = |byte: u8| {
@@ -15,6 +15,7 @@ pub fn is_plain(text: &[u8]) -> bool {
         && query::is_plain(text)
         && file_names::spellings(text).is_empty()
         && !zope::may_be_in(text)
+        && !placeholders::may_be_in(text)
         && as_parsed(LiteralKind::Url, text).is_none()
 }
 
@@ -128,6 +129,8 @@ fn trimmed(address: &str) -> &str {
 
 /// Adds the least that covers the address both as text and as the pattern that it may be. Returns the widest kind.
 fn add(kind: LiteralKind, address: &[u8], found: &mut Distinct) -> Result<LiteralKind, Unclear> {
+    let widened = placeholders::widened(address)?;
+    let address = widened.as_deref().unwrap_or(address);
     let (page, query) = address.split_at(memchr::memchr(b'?', address).unwrap_or(address.len()));
     if let Some(folder) = wildcards::folder(page, query)? {
         found.add(LiteralKind::Prefix, folder);

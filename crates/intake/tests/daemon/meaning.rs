@@ -396,6 +396,77 @@ fn a_variable_that_was_not_filled_in_is_refused_with_a_spelling_that_is_taken() 
     }
 }
 
+/// Returns the key with the refusal's advice in place of `variable`.
+fn advised(intake: &Fixture, field: &str, key: &str, variable: &str) -> String {
+    let refusal = intake.purge(0, json!({field: [key]}));
+    let said = format!("{refusal:?}");
+    refusal.expect(400, "did not fill in");
+    let advice = said.split_once("part of it, write ").unwrap().1;
+    key.replace(variable, advice.split(['"', '\\']).next().unwrap())
+}
+
+#[test]
+fn a_variable_inside_a_word_is_told_by_its_name() {
+    let intake = Fixture::start();
+    for variable in ["$id", "$Id", "$slug", "$postId", "$post_id", "$userid", "$i", "$sku", "$fileName2"] {
+        for path in
+            [format!("/post{variable}"), format!("/w/img{variable}.png"), format!("/a?b=c{variable}&d=1")]
+        {
+            let key = format!("p0.example{path}");
+            let [literal, _] = requests(&intake, "urls", &advised(&intake, "urls", &key, variable));
+            intake.assert_purges(&literal, &[&format!("url:{key}")]);
+        }
+        advised(&intake, "tags", &format!("post{variable}"), variable);
+    }
+    for path in
+        ["/tag/ke$ha", "/Ke$ha_video", "/micro$oft", "/curren$y", "/in$ide", "/Outer$Type.html", "/a?f$id=1"]
+    {
+        let key = format!("p0.example{path}");
+        intake.assert_purges(&requests(&intake, "urls", &key)[0], &[&format!("url:{key}")]);
+    }
+}
+
+#[test]
+fn a_placeholder_that_may_be_a_real_name_purges_all_that_it_could_stand_for() {
+    let intake = Fixture::start();
+    let purges = |field, key: &str, wanted: &[&str]| {
+        requests(&intake, field, key).iter().for_each(|request| intake.assert_purges(request, wanted));
+    };
+    #[rustfmt::skip]
+    let placeholders = [
+        ":slug", ":postId", ":z", "%7Bslug%7D", "%7bpost.id%7d", "%7B%7Bid%7D%7D", "%7B%7B%20.Slug%20%7D%7D", "%7B0%7D",
+        "[slug]", "[[...path]]", "%5Bslug%5D", "%3Cint:id%3E", "__SLUG__", "%25SLUG%25",
+    ];
+    for it in placeholders {
+        for path in [format!("/w/{it}"), format!("/w/{it}.html?a=1"), format!("/w/{it}/a/{it}")] {
+            purges("urls", &format!("https://p0.example:443{path}"), &["prefix:p0.example/w"]);
+        }
+        purges("prefixes", &format!("p0.example/w/{it}/"), &["prefix:p0.example/w"]);
+        purges("urls", &format!("p0.example/a?b={it}&c=1"), &["url:p0.example/a", "queries:p0.example/a"]);
+        // Only the whole host would cover this one.
+        let key = format!("p0.example/{it}");
+        purges("urls", &advised(&intake, "urls", &key, it), &[&format!("url:{key}")]);
+    }
+    for tag in ["post-%7Bid%7D", "%7Bid%7D", "a:%7Bid%7D:b"] {
+        intake.purge(0, json!({"tags": [advised(&intake, "tags", tag, "%7Bid%7D")]})).expect(200, "id");
+    }
+    intake.purge(0, json!({"tags": ["%7Buser%7D:17", "/blog/[slug]/page", "post:id"]})).expect(200, "id");
+    for path in [
+        "/:w:/g/personal/a",
+        "/wiki/Help:contents",
+        "/wiki/:D",
+        "/css/::before",
+        "/css/:first-child",
+        "/media/%7B3F2504E0-4F89-11D3-9A0C-0305E82C3301%7D.pdf",
+        "/a?q=%7B%22b%22:1%7D&ids%5Bpost%5D=2",
+        "/_next/static/chunks/app/%5Bslug%5D/page-1f.js",
+        "/wiki/[Untitled]",
+        "/pkg/__init__.py",
+    ] {
+        purges("urls", &format!("p0.example{path}"), &[&format!("url:p0.example{path}")]);
+    }
+}
+
 #[test]
 fn a_profile_or_an_image_preset_is_no_variable() {
     let intake = Fixture::start();
