@@ -37,6 +37,21 @@ static void ignore_hang_up(ngx_event_t *event) {
     ngx_http_block_reading(r);
 }
 
+/* nginx closes a connection when a write fails, although it may have brought more purges. So a purge's reply never fails. */
+static ngx_chain_t *send_or_discard(ngx_connection_t *c, ngx_chain_t *chain, off_t limit) {
+    ngx_send_chain_pt send = ngx_send_chain;
+#if (NGX_HTTP_SSL)
+    send = c->ssl ? ngx_ssl_send_chain : send;
+#endif
+    /* Another try would make TLS refuse reads too. */
+    ngx_chain_t *rest = c->write->error ? NGX_CHAIN_ERROR : send(c, chain, limit);
+    if (rest != NGX_CHAIN_ERROR || c->read->handler != ignore_hang_up)
+        return rest;
+    c->write->error = 1;
+    c->buffered = 0;
+    return ngx_chain_update_sent(chain, NGX_MAX_OFF_T_VALUE);
+}
+
 void ngx_larkspur_recall_hang_up(ngx_http_request_t *r) {
     if (r->connection->read->handler == ignore_hang_up)
         r->connection->error |= r->connection->read->error;
@@ -47,6 +62,8 @@ bool ngx_larkspur_divert_purge(ngx_http_request_t *r) {
         return false;
     handle_request_event = r->connection->read->handler;
     r->connection->read->handler = ignore_hang_up;
+    if (r->http_version < NGX_HTTP_VERSION_20)
+        r->connection->send_chain = send_or_discard;
     server_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_larkspur_module);
     /* As if it had had its one error page already. */
     r->error_page = 1;

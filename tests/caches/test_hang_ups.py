@@ -7,12 +7,15 @@ import socket
 import ssl
 import struct
 import threading
+import time
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
 import sites
 import traffic_server
+from known_issue import known_issue
 from nginx_case import lines_in_manual
 from rig import PATIENCE_S, eventually, free_port, port_of, send
 from traffic_server import PLUGIN, Config
@@ -47,31 +50,46 @@ class Door:
     # A cache gives up a connection whose handshake it cannot finish, before any module hears of a request.
     needs_handshake: bool = True
     body: bytes = b""
+    is_chunked: bool = False
+    # In 1.2 the server has the handshake's last word. In 1.3 it writes its tickets after the request may have come.
+    tls_version: ssl.TLSVersion = ssl.TLSVersion.TLSv1_2
 
     def send(self, path: str, token: str) -> socket.socket:
+        sender = self.connect()
+        sender.sendall(self.request(path, token))
+        return sender
+
+    def connect(self) -> socket.socket:
         sender = socket.create_connection(("127.0.0.1", self.port), PATIENCE_S)
         sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.is_tls:
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
             context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-            # In this version the server has the handshake's last word.
-            context.maximum_version = ssl.TLSVersion.TLSv1_2
+            context.maximum_version = self.tls_version
             context.set_alpn_protocols([self.protocol])
             sender = context.wrap_socket(sender)
-        method, body = "PURGE", self.body
-        if self.is_api:
-            method, path, body = "POST", "/v1/purges", json.dumps({"urls": [f"p0.example{path}"]}).encode()
         if self.protocol == "h2":
             sender.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0))
             heard = b""
             while self.needs_handshake and frame(SETTINGS, ACK, 0) not in heard:
                 heard += sender.recv(4096)
-            sender.sendall(http2(method, path, token, "https" if self.is_tls else "http", body))
-        else:
-            lines = f"Host: p0.example\r\nAuthorization: Bearer {token}"
-            lines += f"\r\nContent-Length: {len(body)}" * bool(body)
-            sender.sendall(f"{method} {path} HTTP/1.1\r\n{lines}\r\n\r\n".encode() + body)
         return sender
+
+    def request(self, path: str, token: str) -> bytes:
+        method, body = "PURGE", self.body
+        if self.is_api:
+            method, path, body = "POST", "/v1/purges", json.dumps({"urls": [f"p0.example{path}"]}).encode()
+        if self.protocol == "h2":
+            return http2(method, path, token, "https" if self.is_tls else "http", body)
+        lines = f"Host: p0.example\r\nAuthorization: Bearer {token}"
+        if self.is_chunked:
+            lines, body = (
+                lines + "\r\nTransfer-Encoding: chunked",
+                b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), body),
+            )
+        elif body:
+            lines += f"\r\nContent-Length: {len(body)}"
+        return f"{method} {path} HTTP/1.1\r\n{lines}\r\n\r\n".encode() + body
 
     def endings(self) -> list[str]:
         return ["close", "reset"] + ["cancel"] * (self.protocol == "h2")
@@ -109,14 +127,14 @@ class Refuser(ThreadingHTTPServer):
 class HangUps(Case):
     numbers = itertools.count()
 
-    def await_saved(self, paths: list[str]) -> None:
-        def is_saved(path: str) -> bool:
-            token = {"Authorization": f"Bearer {self.cluster.tokens['p0']}"}
-            reply = send(self.cluster.intake_port, "GET", f"/v1/purges?url=p0.example{path}", token)
-            return reply.status == 200 and bool(json.loads(reply.body)["purges"])
+    def is_saved(self, path: str) -> bool:
+        token = {"Authorization": f"Bearer {self.cluster.tokens['p0']}"}
+        reply = send(self.cluster.intake_port, "GET", f"/v1/purges?url=p0.example{path}", token)
+        return reply.status == 200 and bool(json.loads(reply.body)["purges"])
 
+    def await_saved(self, paths: list[str]) -> None:
         for path in paths:
-            eventually(f"{path} is purged", is_saved, path)
+            eventually(f"{path} is purged", self.is_saved, path)
 
     def assert_none_is_lost(self, *doors: Door, first: Refuser | None = None) -> None:
         """With `first`, the sender goes once that intake has been asked, and before it refuses."""
@@ -132,6 +150,16 @@ class HangUps(Case):
                         # The cache has had its turn to notice by the time it answers another request.
                         send(doors[0].port, "GET", "/readyz", {"Host": "balancer"})
                         first.asked[path].set()
+                self.await_saved(paths)
+
+    def assert_no_pipelined_one_is_lost(self, *doors: Door) -> None:
+        for door, ending in ((it, ending) for it in doors for ending in it.endings()):
+            with self.subTest(door, ending=ending):
+                # More than one read's worth.
+                paths = [f"/pipelined/{next(self.numbers)}" for _ in range(100)]
+                sender = door.connect()
+                sender.sendall(b"".join(door.request(path, self.cluster.tokens["p0"]) for path in paths))
+                hang_up(sender, ending)
                 self.await_saved(paths)
 
     def nginx(self, *intakes: int, setting: str = "", http: str = "") -> list[Door]:
@@ -159,15 +187,15 @@ class HangUps(Case):
         self.enterContext(site.running(*traffic_server.command(site.folder)))
         return [Door(site.port), Door(port, is_tls=True), Door(port, "h2", is_tls=True)]
 
-    def assert_cache_loses_none(self, name: str) -> None:
-        start, intake = getattr(self, name), self.cluster.intake_port
+    def assert_loses_none(self, start: Callable[..., list[Door]]) -> None:
+        intake = self.cluster.intake_port
         self.assert_none_is_lost(*start(intake))
         first = self.enterContext(Refuser())
         self.addCleanup(first.shutdown)
         self.assert_none_is_lost(*start(first.server_port, intake), first=first)
 
     def test_at_nginx(self) -> None:
-        self.assert_cache_loses_none("nginx")
+        self.assert_loses_none(self.nginx)
 
     def test_at_an_nginx_that_delays_requests(self) -> None:
         zone = "limit_req_zone $host zone=all:1m rate=50r/s;"
@@ -179,11 +207,70 @@ class HangUps(Case):
             doors = self.nginx(self.cluster.intake_port, setting=f"proxy_request_buffering {buffering};")
             self.assert_none_is_lost(*(replace(door, body=b"{}") for door in doors))
 
+    def test_pipelined_at_nginx(self) -> None:
+        folder, port = sites.beside(self.cluster).new_site().folder, free_port()
+        folder.mkdir(exist_ok=True)
+        file = traffic_server.write_certificate(folder)
+        tls = f"listen 127.0.0.1:{port} ssl; ssl_protocols TLSv1.2 TLSv1.3;"
+        tls += f"ssl_certificate {file}; ssl_certificate_key {file};"
+        plain = self.nginx(self.cluster.intake_port, setting=tls)[0]
+        doors = [plain, Door(port, is_tls=True), Door(port, is_tls=True, tls_version=ssl.TLSVersion.TLSv1_3)]
+        self.assert_no_pipelined_one_is_lost(*doors, *(replace(door, body=b"{}") for door in doors))
+
+    def assert_a_pipeline_ends_whole(self, door: Door) -> None:
+        """First the sender reads the replies, and then it does not."""
+        for reads_replies in True, False:
+            paths = [f"/pipelined/{next(self.numbers)}" for _ in range(10)]
+            with door.connect() as sender:
+                sender.sendall(b"".join(door.request(path, self.cluster.tokens["p0"]) for path in paths))
+                heard = b""
+                while reads_replies and heard.count(b" 200 OK") < len(paths):
+                    heard += sender.recv(4096) or self.fail("it hung up")
+            self.await_saved(paths[:1])
+            time.sleep(2)
+            self.assertTrue(
+                all(map(self.is_saved, paths)), "a loss" if reads_replies else "the rest were dropped"
+            )
+
+    @known_issue("the rest were dropped")
+    def test_a_pipeline_outlives_its_sender_at_varnish(self) -> None:
+        self.assert_a_pipeline_ends_whole(self.varnish(self.cluster.intake_port)[0])
+
+    @known_issue("the rest were dropped")
+    def test_a_pipeline_outlives_its_sender_at_traffic_server(self) -> None:
+        self.assert_a_pipeline_ends_whole(self.trafficserver(self.cluster.intake_port)[0])
+
+    def test_pipelined_at_the_built_in_edge_and_an_intake(self) -> None:
+        edge = next(port_of(edge) for edge in self.cluster.edges if not edge.get("cache"))
+        intake = self.cluster.intake_port
+        self.assert_no_pipelined_one_is_lost(Door(edge), Door(intake), Door(intake, is_api=True))
+
+    def test_at_traffic_server_with_a_body(self) -> None:
+        def with_bodies(*intakes: int) -> list[Door]:
+            doors = [replace(door, body=b"{}") for door in self.trafficserver(*intakes)]
+            return [*doors, replace(doors[1], is_chunked=True)]
+
+        self.assert_loses_none(with_bodies)
+
+    def test_traffic_server_purges_nothing_for_a_body_that_an_intake_refuses(self) -> None:
+        door, token = self.trafficserver(self.cluster.intake_port)[1], self.cluster.tokens["p0"]
+        for is_chunked in False, True:
+            hang_up(replace(door, body=b'{"a":1}', is_chunked=is_chunked).send("/refused", token), "close")
+        with replace(door, body=b"x" * 5000).send("/refused", token) as sender:
+            self.assertIn(b" 400 ", sender.recv(20))
+        hang_up(replace(door, body=b"x" * 5000, is_chunked=True).send("/refused", token), "close")
+        self.assert_none_is_lost(door)
+        self.assertFalse(self.is_saved("/refused"))
+
+    def test_at_traffic_server_on_a_new_connection_of_tls_1_3(self) -> None:
+        door = self.trafficserver(self.cluster.intake_port)[1]
+        self.assert_none_is_lost(replace(door, tls_version=ssl.TLSVersion.TLSv1_3))
+
     def test_at_varnish(self) -> None:
-        self.assert_cache_loses_none("varnish")
+        self.assert_loses_none(self.varnish)
 
     def test_at_traffic_server(self) -> None:
-        self.assert_cache_loses_none("trafficserver")
+        self.assert_loses_none(self.trafficserver)
 
     def test_at_the_built_in_edge(self) -> None:
         port = next(port_of(edge) for edge in self.cluster.edges if not edge.get("cache"))

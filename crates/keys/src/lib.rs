@@ -20,7 +20,7 @@ pub use fingerprinter::{Fingerprinter, PublisherKeys, TextDigest};
 pub use host::Host;
 pub use key::{Prefix, Url, refuse_controls};
 pub use limits::{KeyError, MAX_PREFIX_DEPTH, MAX_URL_BYTES};
-pub use method::is_purge_method;
+pub use method::{MAX_BLANK_BODY_BYTES, is_blank_body, is_purge_method};
 pub use sender::{SENDER_HEADER, SenderKey};
 pub use spelling::{is_blank, is_invisible, text};
 pub use tag::{MAX_TAGS, Tag};

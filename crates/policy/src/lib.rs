@@ -3,7 +3,7 @@
 //!
 //! | Step | Calls |
 //! |---|---|
-//! | Request | [`own_answer`], [`is_purge_method`], [`sender`], [`Visit::arrive`] |
+//! | Request | [`own_answer`], [`is_purge_method`], [`is_blank_body`], [`sender`], [`Visit::arrive`] |
 //! | Lookup | [`Visit::judge`], or [`Visit::choose`] where a lookup meets several copies; [`Visit::stands_in`] |
 //! | Fetch | [`Refill::begin`], [`Refill::replaces`], [`Refill::ask_shield`] |
 //! | Reply | [`Refill::hear_shield`], [`Refill::hear`], [`Refill::fate`], [`Refill::stamp`] |
@@ -45,7 +45,7 @@ pub use delivery::{is_tag_header, reader_has_date};
 pub use directives::Directives;
 pub use displace::{CopyStanding, displaces};
 pub use larkspur_gate::validators::Usable;
-pub use larkspur_keys::is_purge_method;
+pub use larkspur_keys::{MAX_BLANK_BODY_BYTES, is_blank_body, is_purge_method};
 pub use larkspur_shm::{CacheRequest, HeaderLine, Joint, Likeness, SharedGate, Spelling, Wishes};
 pub use refill::{Fate, OldCopy, Refill, Sent, StoragePlan};
 pub use request::{

@@ -19,8 +19,6 @@ use crate::read::{ReaderRequest, origin_uri};
 use crate::reply::{self, ErrorReply, Response};
 use crate::rules::fields::{self, CDN_LOOP};
 
-/// An intake takes only a blank body, such as `null`.
-const MAX_BODY_BYTES: usize = 64;
 /// For each intake. It holds a request back for a second at most, and then needs a round trip to a majority.
 const PATIENCE: Duration = Duration::from_secs(3);
 const ID_HEADER: &str = "larkspur-purge-id";
@@ -38,7 +36,9 @@ pub fn headers(request: &Parts, read: &ReaderRequest, sender: IpAddr, key: Sende
 }
 
 pub async fn answer(proxy: Arc<Proxy>, mut read: ReaderRequest, body: Incoming) -> Response {
-    let Ok(Ok(body)) = timeout(PATIENCE, Limited::new(body, MAX_BODY_BYTES).collect()).await else {
+    let Ok(Ok(body)) =
+        timeout(PATIENCE, Limited::new(body, larkspur_keys::MAX_BLANK_BODY_BYTES).collect()).await
+    else {
         return ErrorReply(StatusCode::BAD_REQUEST, "nothing was purged: this request takes no body")
             .response();
     };

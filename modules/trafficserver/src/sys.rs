@@ -17,6 +17,7 @@ pub const TS_HTTP_RESPONSE_TRANSFORM_HOOK: c_int = 7;
 pub const TS_HTTP_TXN_CLOSE_HOOK: c_int = 10;
 pub const TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK: c_int = 13;
 pub const TS_HTTP_POST_REMAP_HOOK: c_int = 15;
+pub const TS_HTTP_REQUEST_BUFFER_READ_COMPLETE_HOOK: c_int = 27;
 pub const TS_LIFECYCLE_PORTS_READY_HOOK: c_int = 1;
 pub const TS_EVENT_ERROR: c_int = 3;
 pub const TS_EVENT_VCONN_READ_READY: c_int = 100;
@@ -136,6 +137,7 @@ unsafe extern "C" {
     pub fn TSHttpTxnTransformedRespCache(txn: Handle, is_on: c_int);
     pub fn TSHttpTxnUntransformedRespCache(txn: Handle, is_on: c_int);
     pub fn TSHttpTxnRedirectUrlGet(txn: Handle, length: &mut c_int) -> *const u8;
+    pub fn TSHttpTxnPostBufferReaderGet(txn: Handle) -> Handle;
     pub fn TSHttpTxnIsInternal(txn: Handle) -> c_int;
     pub fn TSHttpTxnClientAddrGet(txn: Handle) -> *const sockaddr;
     pub fn TSHttpTxnServerFdGet(txn: Handle, socket: &mut c_int) -> c_int;

@@ -10,7 +10,7 @@ use std::ptr::null_mut;
 use larkspur_policy::{BodyEnding, BodyTail};
 
 use crate::sys::*;
-use crate::transaction::Transaction;
+use crate::transaction::{Transaction, drain};
 
 pub struct TrailerTap {
     tail: BodyTail,
@@ -96,20 +96,5 @@ impl Drop for TrailerTap {
             // SAFETY: see above.
             unsafe { TSContDestroy(self.continuation) };
         }
-    }
-}
-
-unsafe fn drain(reader: Handle, mut take: impl FnMut(&[u8])) {
-    unsafe {
-        let mut block = TSIOBufferReaderStart(reader);
-        while !block.is_null() {
-            let mut length = 0;
-            let start = TSIOBufferBlockReadStart(block, reader, &mut length);
-            if length > 0 {
-                take(std::slice::from_raw_parts(start, length as usize));
-            }
-            block = TSIOBufferBlockNext(block);
-        }
-        TSIOBufferReaderConsume(reader, TSIOBufferReaderAvail(reader));
     }
 }

@@ -155,6 +155,17 @@ impl Transaction {
         unsafe { TSHttpTxnIsInternal(self.0) != 0 }
     }
 
+    /// Only at the hook that ends the buffering of a request. A chunked body keeps its framing.
+    pub fn buffered_body(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        unsafe {
+            let reader = TSHttpTxnPostBufferReaderGet(self.0);
+            drain(reader, |bytes| body.extend(bytes));
+            TSIOBufferReaderFree(reader);
+        }
+        body
+    }
+
     /// As it was before any remap rule.
     pub fn readers_scheme(&self) -> Option<Vec<u8>> {
         let (mut buffer, mut url) = (null_mut(), null_mut());
@@ -229,5 +240,20 @@ impl Transaction {
             TSHttpTxnStatusSet(self.0, status.into());
             TSHttpTxnErrorBodySet(self.0, copy(body), body.len(), copy(b"text/plain"));
         }
+    }
+}
+
+pub unsafe fn drain(reader: Handle, mut take: impl FnMut(&[u8])) {
+    unsafe {
+        let mut block = TSIOBufferReaderStart(reader);
+        while !block.is_null() {
+            let mut length = 0;
+            let start = TSIOBufferBlockReadStart(block, reader, &mut length);
+            if length > 0 {
+                take(std::slice::from_raw_parts(start, length as usize));
+            }
+            block = TSIOBufferBlockNext(block);
+        }
+        TSIOBufferReaderConsume(reader, TSIOBufferReaderAvail(reader));
     }
 }

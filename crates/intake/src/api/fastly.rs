@@ -112,7 +112,7 @@ pub async fn purge_head(
     let api = if head.method == Method::POST { Api::Fastly } else { Api::Varnish };
     let saved = service
         .purge(publisher, api, body, |body| {
-            if !is_blank(body) {
+            if !larkspur_keys::is_blank_body(body) {
                 let message = "this request takes no body; to purge a list of keys, POST it to /v1/purges";
                 return Err(ApiError::BadRequest(message.into()));
             }
@@ -120,11 +120,6 @@ pub async fn purge_head(
         })
         .await?;
     Ok(vendor_reply(&saved, &json!({"status": "ok", "id": saved.text})))
-}
-
-/// SDKs send one of these when they have nothing to send.
-fn is_blank(body: &[u8]) -> bool {
-    matches!(body.trim_ascii(), b"" | b"null" | b"{}" | b"[]" | b"\"\"")
 }
 
 async fn purge_batch(
@@ -139,7 +134,7 @@ async fn purge_batch(
     let mut tags: Vec<_> = lines.flat_map(|line| Tag::words(line.as_bytes())).map(<[u8]>::to_vec).collect();
     let saved = service
         .purge(publisher, Api::Fastly, body, |body| {
-            if !is_blank(body) {
+            if !larkspur_keys::is_blank_body(body) {
                 let listed = parse_object::<SurrogateKeys>(body)?.surrogate_keys.0;
                 tags.extend(listed.iter().map(|tag| tag.0.as_bytes().to_vec()));
             }

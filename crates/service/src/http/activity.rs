@@ -75,6 +75,10 @@ pub(super) struct ActivityState {
     pub is_blocked: bool,
     /// It has been told to close, so it is timed as if the server were crowded.
     pub is_leaving: bool,
+    /// A write has failed.
+    pub is_client_gone: bool,
+    /// Whether the latest request is carried through after its client has gone.
+    pub outlives_client: bool,
     is_http2: bool,
     is_wide: bool,
     /// The parts of the width that the `working` requests have been told to count in a share.
@@ -91,6 +95,13 @@ pub(super) struct ActivityState {
     stall: Option<Stall>,
     /// The bytes and pace that `stall` stands for.
     reported: (usize, bool),
+}
+
+impl ActivityState {
+    /// In HTTP/2, a read shows that the client has gone.
+    pub fn is_work_for_client_alone(&self) -> bool {
+        !self.is_http2 && self.requests > 0 && !self.outlives_client
+    }
 }
 
 impl ConnectionActivity {

@@ -67,7 +67,7 @@ pub(super) struct HttpExchange {
 }
 
 impl HttpExchange {
-    /// `None` if there is no memory for another stream.
+    /// `None` if there is no memory for another stream, or no use in an answer.
     pub fn begin(activity: &Arc<ConnectionActivity>, request: &mut Request<impl Body>) -> Option<Arc<Self>> {
         let charged_bytes = stream_bytes(request.version(), request.uri(), request.headers());
         let unread_bytes = unread_bytes(request.version(), request.body());
@@ -76,6 +76,11 @@ impl HttpExchange {
             return None;
         }
         let mut state = activity.state.lock();
+        state.outlives_client = (activity.limits.outlives_client)(request.method());
+        // A purge may be pipelined behind it.
+        if state.is_client_gone && !state.outlives_client && request.version() != Version::HTTP_2 {
+            return None;
+        }
         (state.requests, state.working, state.head_bytes) = (state.requests + 1, state.working + 1, 0);
         let width = activity.part_of_width(&state, unread_bytes);
         if width > 0 {

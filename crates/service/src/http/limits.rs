@@ -18,7 +18,7 @@ pub struct HttpLimits {
     pub drain_timeout: Duration,
     /// Bodies may lie unread for long, so each HTTP/2 stream needs a window that it shares with no other.
     pub uploads_may_stall: bool,
-    /// Which requests are carried through after their HTTP/2 client has gone, as all are on HTTP/1.
+    /// Which requests are carried through after their client has gone.
     pub outlives_client: fn(&Method) -> bool,
 }
 

@@ -17,6 +17,7 @@ use tokio_util::either::Either;
 
 use super::acknowledge::{self, FIRST_BYTE};
 use super::activity::ConnectionActivity;
+use super::hang_up::ClientSocket;
 
 /// Every HTTP/2 client begins with it, whether it chose by ALPN or by prior knowledge.
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -34,7 +35,7 @@ pub enum StreamEnd {
     CutShort,
 }
 
-type MaybeTls = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+type MaybeTls = Either<ClientSocket, Box<TlsStream<ClientSocket>>>;
 
 /// Reads no more than the connection has memory for.
 pub struct MeteredStream {
@@ -60,6 +61,7 @@ impl MeteredStream {
         let options = SockRef::from(&socket);
         options.set_tcp_user_timeout(Some(limits.stall_timeout))?;
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(limits.stall_timeout))?;
+        let socket = ClientSocket::new(socket, Arc::clone(&activity));
         let transport = match tls {
             None => Either::Left(socket),
             Some(tls) => {
@@ -107,7 +109,7 @@ impl MeteredStream {
             Either::Left(socket) => socket,
             Either::Right(tls) => tls.get_ref().0,
         };
-        let _ = SockRef::from(socket).set_linger(reset.then_some(Duration::ZERO));
+        let _ = SockRef::from(&socket.tcp).set_linger(reset.then_some(Duration::ZERO));
     }
 
     fn write<T>(&mut self, write: impl FnOnce(Pin<&mut MaybeTls>) -> Poll<T>) -> Poll<T> {

@@ -285,3 +285,28 @@ async fn a_broken_renewal_leaves_the_good_certificate_of_a_host_that_nobody_had_
     std::fs::write(file, "-----BEGIN CERT").unwrap();
     assert!(connect_tls(&server, "a.example", Some(&good)).await.is_ok());
 }
+
+/// The server shares the client's thread, so it reads nothing, not even the end of the handshake, before the reset.
+#[tokio::test]
+async fn requests_outlive_the_reset_of_a_new_tls_connection() {
+    let folder = tempfile::tempdir().unwrap();
+    let (file, issued) =
+        (folder.path().join("a.pem"), rcgen::generate_simple_self_signed(["a.example".into()]));
+    let issued = issued.unwrap();
+    std::fs::write(&file, issued.cert.pem() + &issued.signing_key.serialize_pem()).unwrap();
+    let files = TlsFiles { certificate: file.clone(), key: file.clone(), hosts: None };
+    let limits = HttpLimits { outlives_client: |method| method == "PURGE", ..HttpLimits::default() };
+    let mut server = serve(Some(files.acceptor().unwrap()), limits);
+
+    let mut client = connect_tls(&server, "a.example", Some(&file)).await.unwrap();
+    client.get_ref().0.set_nodelay(true).unwrap();
+    // A read that was carried out would be held too.
+    let requests = format!("PURGE /held HTTP/1.1\r\n\r\n{GET_HELD}").repeat(3);
+    client.write_all(requests.as_bytes()).await.unwrap();
+    socket2::SockRef::from(client.get_ref().0).set_linger(Some(Duration::ZERO)).unwrap();
+    drop(client);
+    for _ in 0..3 {
+        timeout(PATIENCE, server.held.recv()).await.expect("a purge was lost").unwrap().cancel();
+    }
+    assert!(timeout(Duration::from_millis(200), server.held.recv()).await.is_err());
+}

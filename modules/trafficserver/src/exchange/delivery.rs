@@ -2,7 +2,7 @@
 
 use larkspur_policy::{self as policy, Served, unkept};
 
-use super::{Exchange, NextHook, settles_purge};
+use super::{Exchange, NextHook, has_body, settles_purge};
 use crate::fallback;
 use crate::head::MessageHead;
 use crate::parts;
@@ -15,7 +15,9 @@ use crate::transaction::Transaction;
 impl Exchange {
     pub(super) fn deliver(&mut self, transaction: &Transaction) -> Option<NextHook> {
         let (gate, mut reply) = (&self.settings.gate, transaction.reply()?);
-        self.unanswered = None;
+        // Traffic Server takes a body to one intake only, but the copy has none.
+        let has_body = || transaction.request().is_some_and(|request| has_body(&request));
+        self.unanswered.take_if(|_| settles_purge(&reply) || !has_body());
         if transaction.is_internal() && !self.is_for_intake && self.names.publishers_host().is_some() {
             parts::note(gate, self.part_of);
         }

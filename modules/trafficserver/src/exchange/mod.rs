@@ -62,6 +62,8 @@ pub struct Exchange {
     is_for_intake: bool,
     /// A copy of that purge, until it is answered. Traffic Server ends a transaction whose sender hangs up.
     unanswered: Option<Box<BackgroundRequest>>,
+    /// The same, until the purge's body has proved to be blank.
+    without_body: Option<Box<BackgroundRequest>>,
     fetch: Option<Box<OriginFetch>>,
     body: Option<Box<ChunkedBody>>,
     /// Whether a transform's output must stay out of the cache.
@@ -109,6 +111,7 @@ impl Exchange {
             own_status: None,
             is_for_intake: false,
             unanswered: None,
+            without_body: None,
             fetch: None,
             body: None,
             withholds_output: false,
@@ -142,6 +145,7 @@ impl Exchange {
         let next = match hook {
             TS_HTTP_POST_REMAP_HOOK if self.relay.is_some() => skip_cache(transaction),
             TS_HTTP_POST_REMAP_HOOK => keep_templates_apart(transaction),
+            TS_HTTP_REQUEST_BUFFER_READ_COMPLETE_HOOK => self.take_body_of_purge(transaction),
             TS_HTTP_CACHE_LOOKUP_COMPLETE_HOOK => self.settle_lookup(transaction),
             TS_HTTP_SEND_REQUEST_HDR_HOOK => self.ask(transaction),
             TS_HTTP_READ_RESPONSE_HDR_HOOK => self.settle_reply(transaction),
@@ -184,11 +188,12 @@ impl Exchange {
             return changes_lookup.then_some(NextHook::ComeLast(TS_HTTP_POST_REMAP_HOOK));
         }
         // Without its body, a request that an intake would refuse could purge more than it meant.
-        let has_body = request.get("Transfer-Encoding").is_some()
-            || request.get("Content-Length").is_some_and(|length| length != b"0");
-        if !is_internal && !has_body {
-            let url = self.names.as_sent();
-            self.unanswered = BackgroundRequest::like(transaction, method, b"http", url, b"").map(Box::new);
+        let length =
+            request.get("Content-Length").and_then(|text| str::from_utf8(text).ok()?.parse::<usize>().ok());
+        if !is_internal && length.is_none_or(|length| length <= policy::MAX_BLANK_BODY_BYTES) {
+            let copy = BackgroundRequest::like(transaction, method, b"http", self.names.as_sent(), b"");
+            *(if has_body(&request) { &mut self.without_body } else { &mut self.unanswered }) =
+                copy.map(Box::new);
         }
         let address = transaction.sender().map(|address| address.to_string()).unwrap_or_default();
         request.set("Larkspur-Sender", policy::sender(gate, self.names.as_sent().host, address.as_bytes()));
@@ -197,6 +202,21 @@ impl Exchange {
         transaction.set_control(TS_HTTP_CNTL_SKIP_REMAPPING, true);
         (self.is_for_intake, self.route) =
             (true, ShieldRoute::to_intakes(transaction, intakes).map(Box::new));
+        self.without_body.as_ref()?;
+        transaction.override_setting("http.request_buffer_enabled", 1);
+        Some(NextHook::ComeLast(TS_HTTP_REQUEST_BUFFER_READ_COMPLETE_HOOK))
+    }
+
+    fn take_body_of_purge(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        let (whole, is_chunked) =
+            (transaction.buffered_body(), transaction.request()?.get("Transfer-Encoding").is_some());
+        // Any chunk but the first leaves its size here, which is not blank.
+        let body = if is_chunked {
+            whole.strip_suffix(b"0\r\n\r\n")?.splitn(2, |&byte| byte == b'\n').last()?
+        } else {
+            &whole
+        };
+        self.unanswered = self.without_body.take().filter(|_| policy::is_blank_body(body));
         None
     }
 
@@ -214,6 +234,11 @@ fn skip_cache(transaction: &Transaction) -> Option<NextHook> {
     transaction.override_setting("http.cache.http", 0);
     transaction.override_setting("http.uncacheable_requests_bypass_parent", 0);
     None
+}
+
+fn has_body(request: &MessageHead<'_>) -> bool {
+    request.get("Transfer-Encoding").is_some()
+        || request.get("Content-Length").is_some_and(|length| length != b"0")
 }
 
 fn settles_purge(reply: &MessageHead<'_>) -> bool {
