@@ -2,6 +2,9 @@
 //!
 //! A frame is lost once it has been known to exist for the loss delay. Each source is then given its own round
 //! trip to supply it, and the waits back off. A parent that misses the time it named is probed in the same way.
+//!
+//! A wait is over only when the node has read all that came during it. So a node that is behind pulls nothing that lies
+//! in its own socket, and asks less often the further behind it is.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -34,9 +37,12 @@ const GAPS_OF_AN_OVERFLOW: usize = 12;
 const WINDOW_TIME_AFTER_OVERFLOW: Duration = Duration::from_millis(24);
 const QUEUE_AFTER_OVERFLOW: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: u32 = 4;
+/// A parent that is heard this soon after a probe was only late, as on a machine whose threads wait for cores. Each
+/// such probe lengthens the waits, by up to this, and each review shortens them. That leaves about two a second.
+const MOST_HESITATION: Duration = Duration::from_millis(32);
 /// A longer gap comes of an outage, which the parents may have shared. It is pulled only once a digest has offered
 /// it, and leaves half the window to the losses of the moment.
-const SHORT_GAP_FRAMES: u64 = 64;
+pub const SHORT_GAP_FRAMES: u64 = 64;
 
 /// What to ask of each node.
 pub type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
@@ -76,6 +82,8 @@ struct SilenceWatch {
     /// When that parent's next packet is overdue, and how many probes have been sent since its last.
     due: Time,
     probes: u8,
+    /// When the first of those probes was sent.
+    first_probed: Time,
     /// The round trip to the node that was probed last.
     round_trip: Duration,
     /// Who has brought new frames meanwhile.
@@ -89,6 +97,7 @@ impl Default for SilenceWatch {
             last_pushed: Time::ZERO,
             due: Time::NEVER,
             probes: 0,
+            first_probed: Time::ZERO,
             round_trip: BEAT,
             stand_in: None,
         }
@@ -123,6 +132,10 @@ pub struct Puller {
     /// Pulls share datagrams as pushes do, so each round of them is followed by a short rest.
     rests_until: Time,
     backoff: u32,
+    /// What is added to the wait before a probe or a further try, since parents have often been only late.
+    hesitation: Duration,
+    /// What came in this last stretch of time may still lie in the node's socket.
+    pub unread: Duration,
     has_overflowed: bool,
     /// Catch-up is reading a long gap.
     pub leaves_backlog: bool,
@@ -186,7 +199,7 @@ impl Puller {
     fn timeout(&self, round_trip: Duration, tries: u8) -> Duration {
         let least = if self.has_overflowed { QUEUE_AFTER_OVERFLOW } else { Duration::ZERO };
         let queue = if round_trip > LEAST_SPACING { self.queue.max(least) } else { Duration::ZERO };
-        (round_trip + queue) * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2))
+        (round_trip + queue) * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2)) + self.hesitation
     }
 
     /// A parent has pushed a new frame, which `overtook` these positions.
@@ -212,14 +225,20 @@ impl Puller {
     /// Call it after the frames of each packet. The parent promises another packet within `next_ms`, unless that is
     /// zero. Returns when that packet will be overdue.
     pub fn hear_packet(&mut self, now: Time, from: SocketAddr, next_ms: u8, stock: &impl FrameStock) -> Time {
-        let overdue = now + Duration::from_millis(next_ms.into()) + self.loss_delay();
+        let is_its = |watch: &SilenceWatch| !self.is_in_overlay || watch.parent == Some(from);
+        let was_needless =
+            |watch: &SilenceWatch| watch.probes > 0 && now - watch.first_probed < MOST_HESITATION;
+        if self.watches.iter().any(|watch| is_its(watch) && was_needless(watch)) {
+            self.hesitation = (self.hesitation * 3 / 2 + REPAIR_GRACE).min(MOST_HESITATION);
+        }
+        let overdue = now + Duration::from_millis(next_ms.into()) + self.loss_delay() + self.hesitation;
         let due = match (next_ms, self.is_in_overlay) {
             (0, _) => Time::NEVER,
             (_, true) => next_beat(overdue),
             (_, false) => overdue,
         };
         for watch in &mut self.watches[..stock.streams()] {
-            if !self.is_in_overlay || watch.parent == Some(from) {
+            if is_its(watch) {
                 *watch = SilenceWatch { parent: Some(from), due, probes: 0, stand_in: None, ..*watch };
             }
         }
@@ -341,6 +360,7 @@ impl Puller {
 
     /// Backs off while much is ordered in vain. Then nodes are slow or the link is full, and asking more makes it worse.
     pub fn review(&mut self) {
+        self.hesitation = self.hesitation * 4 / 5;
         let [pushed, ordered, repaired] =
             [&mut self.pushed_frames, &mut self.ordered_frames, &mut self.repaired_frames]
                 .map(std::mem::take);
@@ -361,14 +381,17 @@ impl Puller {
         stock: &impl FrameStock,
         source: impl Fn(PullReason, u8) -> Option<PullSource>,
     ) -> Pulls {
-        let mut pulls = Pulls::new();
+        let (mut pulls, read_through) = (Pulls::new(), now - self.unread);
         self.wants.retain(|want| {
-            !stock.held(want.stream).contains(want.span) && (want.tries < MAX_TRIES || want.due > now)
+            !stock.held(want.stream).contains(want.span)
+                && (want.tries < MAX_TRIES || want.due > read_through)
         });
         self.has_overflowed =
             self.link_bytes_per_s.is_some() && !self.leaves_backlog && self.wants.len() > GAPS_OF_AN_OVERFLOW;
         for stream in 0..stock.streams() as u8 {
-            if let Some(asked) = self.probe(now, stream, &source) {
+            if self.watches[usize::from(stream)].due <= read_through
+                && let Some(asked) = self.probe(now, stream, &source)
+            {
                 let after = stock.held(stream).highest();
                 let frames = LONG_GAP_FRAMES.min((2 * self.window() / stock.mean_frame_bytes(stream)) as u64);
                 let beyond = Span { after, through: Position(after.0.saturating_add(frames)) };
@@ -376,11 +399,11 @@ impl Puller {
             }
         }
         self.ordered_frames += pulls.len();
-        if self.due() > now {
+        if self.due() > read_through {
             return pulls;
         }
         // Taking those nearly due as well lets them share a request.
-        let soon = now + self.loss_delay() / 3;
+        let soon = read_through + self.loss_delay() / 3;
         let on_order = self.wants.iter().filter(|want| want.due > soon).map(|want| want.ordered_bytes).sum();
         let window = self.window();
         let mut room = window.saturating_sub(on_order);
@@ -450,7 +473,7 @@ impl Puller {
         stream: u8,
         source: impl Fn(PullReason, u8) -> Option<PullSource>,
     ) -> Option<SocketAddr> {
-        let watch = Some(self.watches[usize::from(stream)]).filter(|watch| watch.due <= now)?;
+        let watch = self.watches[usize::from(stream)];
         self.watches[usize::from(stream)].due = Time::NEVER;
         // Behind a long queue the push is only late, and the answer would repeat all that the queue holds. On the
         // thinnest links, catch-up needs the room.
@@ -467,8 +490,9 @@ impl Puller {
             None => source(PullReason::News { stream }, watch.probes)?,
         };
         let due = now + self.timeout(self.between_probes(round_trip), watch.probes);
+        let first_probed = if watch.probes == 0 { now } else { watch.first_probed };
         self.watches[usize::from(stream)] =
-            SilenceWatch { due, probes: watch.probes + 1, round_trip, ..watch };
+            SilenceWatch { due, probes: watch.probes + 1, first_probed, round_trip, ..watch };
         Some(address)
     }
 
@@ -538,7 +562,46 @@ mod tests {
                 holder,
                 &streams,
             );
-            assert_eq!(puller.take_due(now + puller.loss_delay(), &streams, |_, _| None).len(), 1);
+            let due = now + puller.loss_delay();
+            assert_eq!(puller.take_due(due, &streams, |_, _| None).len(), 1);
         }
+    }
+
+    #[test]
+    fn a_parent_that_is_often_a_little_late_is_seldom_probed() {
+        let (parent, stock) = (SocketAddr::from(([127, 0, 0, 1], 1)), SpanSet::default());
+        let (at, mut puller) = (|ms| Time::ZERO + Duration::from_millis(ms), Puller::default());
+        let mut probes = |during: std::ops::Range<u64>, every| -> usize {
+            let turn = |ms| {
+                if ms % every == 0 {
+                    puller.hear_packet(at(ms), parent, 8, &stock);
+                }
+                if ms % 250 == 0 {
+                    puller.review();
+                }
+                puller
+                    .take_due(at(ms), &stock, |_, _| Some(PullSource { address: parent, round_trip: BEAT }))
+                    .len()
+            };
+            during.map(turn).sum()
+        };
+        assert!(probes(0..4000, 20) < 20);
+        assert_eq!(probes(4000..8000, 8), 0);
+        assert_eq!(probes(8000..8012, 1000), 1, "it still hesitates long after the parent was last late");
+    }
+
+    #[test]
+    fn nothing_is_pulled_while_the_frames_may_lie_unread() {
+        let (parent, stock) = (SocketAddr::from(([127, 0, 0, 1], 1)), SpanSet::default());
+        let (at, mut puller) = (|ms| Time::ZERO + Duration::from_millis(ms), Puller::default());
+        puller.hear_pushed(at(100), parent, 0, Span { after: Position(0), through: Position(1) }, &stock);
+        puller.hear_packet(at(100), parent, 8, &stock);
+        let mut spans = |now, read_through| {
+            let source = |_, _| Some(PullSource { address: parent, round_trip: BEAT });
+            puller.unread = at(now) - at(read_through);
+            puller.take_due(at(now), &stock, source).into_values().flatten().count()
+        };
+        // The gap is due first. Its retry then waits for the answer to be read, while the two probes go.
+        assert_eq!([spans(200, 100), spans(205, 105), spans(250, 150), spans(300, 200)], [0, 1, 2, 0]);
     }
 }

@@ -283,6 +283,7 @@ impl Multicast {
             frames.iter().for_each(|(frame, signature)| _ = packer.add(frame, |_| *signature));
             pushed_bytes += packer.finish();
         }
+        self.puller.unread = cx.input.lag();
         for (source, wanted) in self.puller.take_due(now, &HeldFrames(streams), repair_source) {
             cx.outbox.send(source, &Body::Pull(Pull { wanted }), network);
             cx.counters.repair_requests_sent += 1;

@@ -1,8 +1,11 @@
 //! Pull repair. Each script shows what one of its rules gains.
 
-use larkspur_protocol::Tuning;
+use larkspur_protocol::{Position, Tuning};
+use larkspur_push::batch::whole_frames;
+use larkspur_types::span::Span;
+use larkspur_wire::{Body, Message, Outbox, Pull};
 
-use crate::network::{Fate, Net, NodeId, kind, ms, secs};
+use crate::network::{Fate, Net, NodeId, address, kind, ms, secs};
 
 /// An intake that is 40 ms from two neighbouring cities, each with it as its only parent.
 fn far_pair() -> (Net, [NodeId; 2]) {
@@ -131,4 +134,28 @@ fn an_intake_signs_no_frame_again_however_often_it_is_pulled() {
     let [first, second] = [pull_again(), pull_again()];
     assert!(second.repair_bytes_sent > first.repair_bytes_sent);
     assert_eq!(second.signatures_made, first.signatures_made);
+}
+
+#[test]
+fn a_node_that_is_behind_sends_no_backlog_and_nothing_twice() {
+    let (mut net, [north, _]) = far_pair();
+    let mut outbox = Outbox::new(address(north));
+    outbox.network = net.status(0).network;
+    let wanted = vec![(0, Span { after: Position(0), through: Position(u64::MAX) })];
+    let pull = outbox.encode(&Body::Pull(Pull { wanted }), &[]).to_vec();
+    let mut frames_for = |pulls, waited| {
+        net.run(secs(1));
+        let sent = net.record(|net| {
+            for _ in 0..pulls {
+                net.with_intake(0, |intake, now, host| intake.handle_message(now, now - waited, &pull, host));
+            }
+        });
+        let repairs = sent.iter().filter(|packet| packet.kind() == kind::REPAIR);
+        repairs
+            .map(|it| whole_frames(Message::decode(&it.bytes, 1).unwrap().0.tail, 1).count())
+            .sum::<usize>()
+    };
+    let all = frames_for(1, ms(0));
+    assert!(all > 400, "{all}");
+    assert_eq!([frames_for(2, ms(0)), frames_for(3, ms(5)), frames_for(1, ms(50))], [2 * all, all, 64]);
 }
