@@ -6,9 +6,8 @@
 use arrayvec::ArrayVec;
 use larkspur_frame::trailer::{Link, Tip};
 use larkspur_types::position::Position;
-use larkspur_types::span::Span;
 
-use crate::proof::{MAX_FRAMES_READ, Proof};
+use crate::proof::Proof;
 
 pub const MAX_LINKED_RUNS: usize = 4;
 
@@ -68,29 +67,22 @@ impl Holding<'_> {
         runs.unwrap_or_else(|| [self.all()].into_iter().collect())
     }
 
-    /// `None` if they are too many or too long. It reads only the frames above the first gap.
+    /// `None` if they are too many.
     fn linked_runs(self) -> Option<ArrayVec<LinkedRun, MAX_LINKED_RUNS>> {
-        let (highest, link) = match (self.proof.sole_claim(), self.proof.proven().highest()) {
-            (Some(claim), _) => (claim.position, Some(claim.link)),
-            (None, highest) => (highest, self.proof.link_at_end(highest)),
-        };
-        let unbroken = LinkedRun { after: None, through: highest, link };
-        let as_run = |(span, tip, follows): (Span, Tip, _)| {
-            (LinkedRun { after: Some(span.after), through: span.through, link: Some(tip.link) }, follows)
-        };
-        let doubted = self.proof.doubted().rev().map(as_run).take_while(|(run, _)| run.through > highest);
-        let (mut runs, mut named) = (ArrayVec::<LinkedRun, _>::new(), None);
-        for (read, (run, follows)) in doubted.chain([(unbroken, None)]).enumerate() {
-            match runs.last_mut() {
-                _ if read == MAX_FRAMES_READ => return None,
-                Some(last) if last.after == Some(run.through) && named.is_some() && named == run.link => {
-                    last.after = run.after;
-                }
-                _ => runs.try_push(run).ok()?,
+        let through = self.proof.proven().highest();
+        let (link, mut runs) = (self.proof.link_at_end(through), ArrayVec::new());
+        let mut doubted =
+            self.proof.doubted().runs().rev().take_while(|run| run.tip.position > through).peekable();
+        while let Some(run) = doubted.next() {
+            let goes_on =
+                doubted.peek().is_none() && link.is_some() && (run.after, run.follows) == (through, link);
+            let after = (!goes_on).then_some(run.after);
+            runs.try_push(LinkedRun { after, through: run.tip.position, link: Some(run.tip.link) }).ok()?;
+            if goes_on {
+                return Some(runs);
             }
-            named = follows;
         }
-        Some(runs)
+        runs.try_push(LinkedRun { after: None, through, link }).ok().map(|()| runs)
     }
 
     fn all(self) -> LinkedRun {

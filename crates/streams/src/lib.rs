@@ -19,6 +19,7 @@
 
 mod clock;
 mod dates;
+mod doubts;
 mod history;
 mod holding;
 mod marks;

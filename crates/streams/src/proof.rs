@@ -10,7 +10,6 @@
 //! after has named it. Repairs come newest first, so that costs no round trip.
 
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
 
 use larkspur_base::timing::{LONG_HISTORY, UNVOUCHED_PASSED_ON_FOR, WARY_FOR, WORD_TRUSTED_FOR};
 use larkspur_frame::FrameRef;
@@ -20,6 +19,7 @@ use larkspur_types::position::Position;
 use larkspur_types::span::{Span, SpanSet};
 use larkspur_wire::CHUNK_FRAMES;
 
+use crate::doubts::{Doubted, Doubts};
 use crate::runs::AppliedRun;
 
 /// Past this many, frames in doubt are forgotten and fetched again, and further wanted ones are not remembered.
@@ -31,9 +31,6 @@ const MAX_STRAYS: usize = 2 * CHUNK_FRAMES as usize;
 /// More than two confirmed intakes differ by.
 const RECENT_LINKS: usize = 512;
 
-/// Bounds the work for each turn during a catch-up.
-pub(super) const MAX_FRAMES_READ: usize = 2048;
-
 /// More would let a liar flood the network, since each new frame is passed on.
 const MAX_RIVALS: usize = 3;
 
@@ -43,8 +40,7 @@ pub struct Proof {
     proven: SpanSet,
     /// The link of the last frame in each span of `proven`, unless that was skipped.
     ends: BTreeMap<Position, Link>,
-    /// Frames that have been applied. A run of late ones within a chunk has one entry, which bounds a catch-up's.
-    doubted: BTreeMap<Tip, Doubted>,
+    doubted: Doubts,
     /// True frames that have yet to come. No frame in doubt covers any of these positions.
     wanted: BTreeMap<Position, Link>,
     /// The end of a run of frames in doubt that goes on from the proven prefix.
@@ -73,12 +69,6 @@ pub struct Proof {
     has_strays: bool,
     /// Rises whenever what is proven, doubted or claimed may have changed.
     edition: u64,
-}
-
-struct Doubted {
-    after: Position,
-    follows: Option<Link>,
-    came: Time,
 }
 
 /// What becomes of a frame that an edge is offered.
@@ -129,7 +119,7 @@ impl Proof {
     }
 
     pub(super) fn last_doubted(&self) -> Position {
-        self.doubted.last_key_value().map_or(Position(0), |(tip, _)| tip.position)
+        self.doubted.last().map_or(Position(0), |frame| frame.tip.position)
     }
 
     /// Of a frame that ends a span of proven ones.
@@ -137,18 +127,13 @@ impl Proof {
         self.ends.get(&position).copied()
     }
 
-    /// The frames in doubt, oldest first, each with the link of the one that it follows.
-    pub(super) fn doubted(&self) -> impl DoubleEndedIterator<Item = (Span, Tip, Option<Link>)> {
-        let describe = |(&tip, frame): (&Tip, &Doubted)| {
-            (Span { after: frame.after, through: tip.position }, tip, frame.follows)
-        };
-        self.doubted.iter().map(describe)
+    pub(super) fn doubted(&self) -> &Doubts {
+        &self.doubted
     }
 
     /// The frame that one in doubt follows.
     pub(super) fn before(&self, tip: Tip) -> Option<Tip> {
-        let frame = self.doubted.get(&tip)?;
-        Some(Tip { position: frame.after, link: frame.follows? })
+        self.doubted.get(tip)?.named()
     }
 
     /// Whether a vouch or a frame that has been taken names this one, which shows that an intake made it.
@@ -158,8 +143,8 @@ impl Proof {
 
     /// The frames at this position that are so named.
     pub fn named_at(&self, position: Position) -> impl Iterator<Item = Tip> {
-        let next = self.doubted.range(Tip::all_at(position.next()).start()..).take(MAX_RIVALS);
-        let followed = next.filter_map(move |(_, frame)| frame.follows.filter(|_| frame.after == position));
+        let next = self.doubted.since(position.next()).take(MAX_RIVALS);
+        let followed = next.filter_map(move |frame| frame.follows.filter(|_| frame.after == position));
         let links = self.wanted.get(&position).copied().into_iter().chain(followed);
         links.map(move |link| Tip { position, link })
     }
@@ -167,16 +152,6 @@ impl Proof {
     /// Whether it knows which frame belongs at this position, and lacks it.
     pub(super) fn wants(&self, position: Position) -> bool {
         self.wanted.contains_key(&position)
-    }
-
-    /// The claim, if the links lead from it through every frame in doubt up to there to the end of all that is proven.
-    pub(super) fn sole_claim(&self) -> Option<Tip> {
-        let (claim, end, (&first, _)) = (self.claim?, self.end()?, self.doubted.first_key_value()?);
-        let later =
-            self.doubted.keys().rev().take(MAX_FRAMES_READ).take_while(|it| it.position > claim.position);
-        let has_no_other = (self.doubted.len() - later.count()) as u64 == claim.position.0 - end.position.0;
-        (has_no_other && self.proven.highest() == end.position && self.before(first) == Some(end))
-            .then_some(claim)
     }
 
     /// When this very frame first came, if it has been forgotten.
@@ -221,14 +196,14 @@ impl Proof {
     pub(super) fn grow_wary(&mut self, now: Time) {
         if !self.is_wary(now) {
             let (vouched, limit) = (self.vouched, self.vouched.0.saturating_add(MAX_UNSETTLED as u64));
-            self.forget(.., |span, _| span.through > vouched && (span.len() > 1 || span.through.0 > limit));
+            self.forget_if(|span, _| span.through > vouched && (span.len() > 1 || span.through.0 > limit));
         }
         self.wary_until = now + WARY_FOR;
     }
 
     pub fn bytes(&self) -> usize {
-        // A tree's nodes are about half full.
-        2 * (self.doubted.len() * size_of::<(Tip, Doubted)>() + self.wanted.len() * size_of::<Tip>())
+        // Queues and a tree's nodes are about half full.
+        2 * (self.doubted.len() * size_of::<Doubted>() + self.wanted.len() * size_of::<Tip>())
     }
 
     /// A position that is not proven and never will be, because no later frame names the frame there.
@@ -240,9 +215,7 @@ impl Proof {
     /// All that is proven or in doubt.
     pub(super) fn held(&self) -> SpanSet {
         let mut held = self.proven.clone();
-        for (tip, frame) in &self.doubted {
-            held.insert(Span { after: frame.after, through: tip.position });
-        }
+        self.doubted.runs().for_each(|run| held.insert(run.span()));
         held
     }
 
@@ -296,14 +269,14 @@ impl Proof {
     /// all up to it had been sealed when the peer spoke.
     pub(super) fn presume(&mut self, now: Time, tip: Tip) {
         if tip.position > self.proven.prefix() && self.wanted.range(..=tip.position).next().is_none() {
-            self.doubted.insert(tip, Doubted { after: Position(0), follows: None, came: now });
+            self.doubted.insert(Doubted { tip, after: Position(0), follows: None, came: now });
             self.edition += 1;
         }
     }
 
     /// What it has taken a peer's word for, while that is in doubt.
     pub(super) fn presumed(&self) -> Option<Tip> {
-        self.doubted.iter().find(|(_, frame)| frame.after == Position(0)).map(|(&tip, _)| tip)
+        self.doubted.iter().find(|frame| frame.after == Position(0)).map(|frame| frame.tip)
     }
 
     pub(super) fn receive(
@@ -314,8 +287,8 @@ impl Proof {
         is_fresh: bool,
         is_in_chunk: bool,
     ) -> Reception {
-        let doubted = Doubted { after: frame.span().after, follows: frame.follows(), came: now };
-        self.doubt(doubted, tip, !is_fresh && frame.skipped == 0, is_in_chunk)
+        let doubted = Doubted { tip, after: frame.span().after, follows: frame.follows(), came: now };
+        self.doubt(doubted, !is_fresh && frame.skipped == 0, is_in_chunk)
     }
 
     pub(super) fn receive_run(
@@ -324,11 +297,11 @@ impl Proof {
         AppliedRun { after, follows, tip, .. }: AppliedRun,
     ) -> Reception {
         assert!(tip.position <= self.vouched, "a later vouch could name a frame inside the run");
-        self.doubt(Doubted { after, follows, came: now }, tip, true, true)
+        self.doubt(Doubted { tip, after, follows, came: now }, true, true)
     }
 
-    fn doubt(&mut self, mut doubted: Doubted, tip: Tip, may_join_run: bool, is_in_chunk: bool) -> Reception {
-        let (now, span) = (doubted.came, Span { after: doubted.after, through: tip.position });
+    fn doubt(&mut self, mut doubted: Doubted, may_join_run: bool, is_in_chunk: bool) -> Reception {
+        let (now, tip, span) = (doubted.came, doubted.tip, doubted.span());
         if let Some(&link) = self.wanted.get(&tip.position) {
             if link != tip.link {
                 // One relay's lie says nothing of what the logs hold, however long they take to answer.
@@ -339,7 +312,7 @@ impl Proof {
                 self.notice_lies(now, 1);
                 return Reception::Refused;
             }
-            self.doubted.insert(tip, doubted);
+            self.doubted.insert(doubted);
             self.prove(now, tip);
             return Reception::New;
         }
@@ -348,33 +321,28 @@ impl Proof {
         }
         // Most frames are the newest, and need no search.
         let is_newest = self.last_doubted() < tip.position;
-        if !is_newest && self.doubted.contains_key(&tip) {
+        if !is_newest && self.doubted.get(tip).is_some() {
             return Reception::Known;
         }
-        let is_crowded = !is_newest && self.doubted.range(Tip::all_at(tip.position)).count() >= MAX_RIVALS;
+        let is_crowded = !is_newest && self.doubted.at(tip.position).count() >= MAX_RIVALS;
         if is_crowded || self.is_wary(now) && !is_in_chunk && !self.is_plausible(span) {
             return Reception::Refused;
         }
         if self.doubted.len() >= MAX_UNSETTLED {
-            self.forget(.., |_, _| true);
+            self.forget_if(|_, _| true);
         }
         // Only a vouch that was overtaken, or comes from an intake that is behind, can name a frame inside such a run.
         // The run is then fetched again.
         if may_join_run
             && tip.position <= self.vouched
             && !doubted.after.0.is_multiple_of(CHUNK_FRAMES)
-            && let Some(link) = doubted.follows
-            && let Some(run) = self.doubted.remove(&Tip { position: doubted.after, link })
+            && let Some(run) = doubted.named().and_then(|named| self.doubted.remove(named))
         {
             // The run may begin with a frame that came by push, long ago.
-            self.note_stray(Tip { position: doubted.after, link }, &run);
-            doubted = run;
+            self.note_stray(&run);
+            doubted = Doubted { tip, ..run };
         }
-        let named = doubted.follows.map(|link| Tip { position: tip.position.previous(), link });
-        let goes_on =
-            is_newest && named.is_some() && named == self.claim && doubted.after.next() == tip.position;
-        self.doubted.insert(tip, doubted);
-        self.claim = if goes_on { Some(tip) } else { self.claim };
+        self.doubted.insert(doubted);
         self.extend_claim();
         Reception::New
     }
@@ -389,12 +357,12 @@ impl Proof {
             self.ends.insert(tip.position, tip.link);
         }
         self.prove(now, tip);
-        let last = self.doubted.last_key_value().filter(|(last, _)| last.position > tip.position);
-        let unvouched_for = last.map(|(_, frame)| now - frame.came);
+        let last = self.doubted.last().filter(|last| last.tip.position > tip.position);
+        let unvouched_for = last.map(|frame| now - frame.came);
         self.has_strays = unvouched_for > Some(UNVOUCHED_PASSED_ON_FOR);
         // A false frame far ahead would otherwise leave a gap for good.
         if unvouched_for > Some(LONG_HISTORY) {
-            self.forget(.., |span, came| span.through > tip.position && now - came > LONG_HISTORY);
+            self.forget_if(|span, came| span.through > tip.position && now - came > LONG_HISTORY);
         }
     }
 
@@ -404,14 +372,14 @@ impl Proof {
             if let own @ Some(_) = self.wanted.get(&tip.position).copied().filter(|&it| it != tip.link) {
                 self.junctions.push(Junction { tip, own, is_covered: false });
             }
-            let found = self.doubted.remove(&tip);
-            let rivals = self.forget(Tip::all_at(tip.position), |_, _| true);
+            let found = self.doubted.remove(tip);
+            let rivals = self.forget(self.doubted.at(tip.position).copied().collect());
             self.notice_lies(now, rivals);
             let Some(found) = found else {
                 self.want(now, tip);
                 break;
             };
-            let (after, follows) = self.take_run(tip, &found);
+            let Doubted { after, follows, .. } = self.take_run(found);
             self.wanted.extract_if(after.next()..=tip.position, |_, _| true).count();
             if let Some(link) = follows.filter(|_| self.proven.contains(Span::at(after))) {
                 let own = self.link_at_end(after);
@@ -430,24 +398,18 @@ impl Proof {
     }
 
     /// Takes the frames before a true one out of doubt, so that one step proves them all. It stops at a position that has
-    /// a rival, or is wanted or proven. Returns the position before the run, and the link that the run gives for that.
-    fn take_run(&mut self, last: Tip, frame: &Doubted) -> (Position, Option<Link>) {
+    /// a rival, or is wanted or proven. Returns the oldest.
+    fn take_run(&mut self, mut first: Doubted) -> Doubted {
         self.recent_links.resize(RECENT_LINKS, [0; _]);
-        let (mut first, mut frame) = (last, frame);
-        let mut earlier = self.doubted.range(..last).rev().peekable();
         loop {
-            self.recent_links[first.position.0 as usize % RECENT_LINKS].copy_from_slice(&first.link.0[..4]);
-            if let Some((&tip, before)) = earlier.next()
-                && (tip.position, Some(tip.link)) == (frame.after, frame.follows)
-                && earlier.peek().is_none_or(|(next, _)| next.position < tip.position)
-                && !self.wanted.contains_key(&tip.position)
-                && !self.proven.contains(Span::at(tip.position))
-            {
-                (first, frame) = (tip, before);
-            } else {
-                let start = (frame.after, frame.follows);
-                self.doubted.extract_if(first..last, |_, _| true).count();
-                return start;
+            let Tip { position, link } = first.tip;
+            self.recent_links[position.0 as usize % RECENT_LINKS].copy_from_slice(&link.0[..4]);
+            let is_plain = self.doubted.at(first.after).count() == 1
+                && !self.wanted.contains_key(&first.after)
+                && !self.proven.contains(Span::at(first.after));
+            match first.named().filter(|_| is_plain).and_then(|named| self.doubted.remove(named)) {
+                Some(before) => first = before,
+                None => return first,
             }
         }
     }
@@ -457,14 +419,13 @@ impl Proof {
         if self.wanted.len() < MAX_UNSETTLED {
             self.wanted.insert(tip.position, tip.link);
         }
-        let mut later = self.doubted.range(Tip::all_at(tip.position).start()..);
-        if later.any(|(_, frame)| frame.after < tip.position) {
+        if self.doubted.runs().any(|run| run.span().intersection(Span::at(tip.position)).is_some()) {
             // While false frames go on below the last ones, more are cleared each time.
             let last = self.cleared.filter(|last| (last.after..=last.through).contains(&tip.position));
             let depth = last.map_or(1, |last| last.len().saturating_mul(CHUNK_FRAMES));
             let cleared =
                 Span { after: Position(tip.position.0.saturating_sub(depth)), through: tip.position };
-            self.forget(.., |span, _| span.intersection(cleared).is_some());
+            self.forget_if(|span, _| span.intersection(cleared).is_some());
             self.cleared = Some(cleared);
             // The first may have been a true frame that writes off others.
             if last.is_some() {
@@ -473,23 +434,25 @@ impl Proof {
         }
     }
 
+    fn forget_if(&mut self, is_forgotten: impl Fn(Span, Time) -> bool) {
+        self.forget(self.doubted.iter().filter(|it| is_forgotten(it.span(), it.came)).copied().collect());
+    }
+
     /// Takes frames out of doubt without proving them, so that they are fetched again. Returns how many.
-    fn forget(&mut self, among: impl RangeBounds<Tip>, is_forgotten: impl Fn(Span, Time) -> bool) -> usize {
-        let span = |tip: &Tip, frame: &Doubted| Span { after: frame.after, through: tip.position };
-        let gone = self.doubted.extract_if(among, |tip, frame| is_forgotten(span(tip, frame), frame.came));
-        let before = self.forgotten.len();
+    fn forget(&mut self, gone: Vec<Doubted>) -> usize {
         self.edition += 1;
-        for (tip, frame) in Vec::from_iter(gone) {
-            self.forgotten.push((tip, span(&tip, &frame)));
-            self.note_stray(tip, &frame);
+        gone.iter().rev().for_each(|frame| _ = self.doubted.remove(frame.tip));
+        for frame in &gone {
+            self.forgotten.push((frame.tip, frame.span()));
+            self.note_stray(frame);
         }
-        self.claim.take_if(|_| self.forgotten.len() > before);
-        self.forgotten.len() - before
+        self.claim.take_if(|_| !gone.is_empty());
+        gone.len()
     }
 
     /// For an entry that has left `doubted`.
-    fn note_stray(&mut self, tip: Tip, frame: &Doubted) {
-        let span = Span { after: frame.after, through: tip.position };
+    fn note_stray(&mut self, frame: &Doubted) {
+        let (tip, span) = (frame.tip, frame.span());
         // A run has only the time of its first frame, and never lies beyond the last vouch.
         if (span.len() == 1 || tip.position > self.vouched) && !self.proven.contains(span) {
             self.strays.entry(tip).or_insert(frame.came);
@@ -502,7 +465,7 @@ impl Proof {
     /// Drops what the proven prefix has passed.
     fn tidy(&mut self) {
         let prefix = self.proven.prefix();
-        self.forget(..=*Tip::all_at(prefix).end(), |_, _| true);
+        self.forget(self.doubted.iter().take_while(|it| it.tip.position <= prefix).copied().collect());
         self.wanted.extract_if(..=prefix, |_, _| true).count();
         self.strays.extract_if(..=*Tip::all_at(prefix).end(), |_, _| true).count();
         self.ends.extract_if(..prefix, |_, _| true).count();
@@ -518,12 +481,9 @@ impl Proof {
             if self.last_doubted() <= last {
                 return;
             }
-            let mut rivals = self.doubted.range(Tip::all_at(last.next()));
-            let follows = |frame: &Doubted| {
-                self.claim.is_none_or(|claim| frame.after == last && frame.follows == Some(claim.link))
-            };
-            match rivals.find(|(tip, frame)| tip.position > last && follows(frame)) {
-                Some((&tip, _)) => self.claim = Some(tip),
+            let follows = |frame: &&Doubted| self.claim.is_none_or(|claim| frame.named() == Some(claim));
+            match self.doubted.at(last.next()).find(follows).map(|frame| frame.tip) {
+                Some(tip) => self.claim = Some(tip),
                 None => return,
             }
         }

@@ -304,7 +304,7 @@ proptest! {
             let is_kept = |frame: &Frame| {
                 let proof = &child.get(0).proof;
                 proof.proven().contains(frame.borrowed().span())
-                    || proof.doubted().any(|(_, tip, _)| tip == frame.borrowed().tip())
+                    || proof.doubted().get(frame.borrowed().tip()).is_some()
             };
             if meets(shield.holding(0, Position(0)), child.holding(0, Position(0))) {
                 prop_assert!(frames.iter().zip(applied[0]).all(|(frame, has)| has || !is_kept(frame)));
