@@ -52,10 +52,10 @@ pub trait HoldingsOwner: Send + Sync {
         });
     }
 
-    /// Call it just before an expected frame is applied. It returns the dates to give its purges.
-    fn admit(&self, frame: &FrameRef<'_>, mut dates: Dates) -> Dates {
+    /// Call it just before expected frames are applied. It returns the dates to give their purges.
+    fn admit(&self, frames: &[FrameRef<'_>], mut dates: Dates) -> Dates {
         self.update(&mut |holdings| {
-            if frame.skipped > 0 {
+            if frames.iter().any(|frame| frame.skipped > 0) {
                 holdings.write_off(dates.heard_by);
             }
             dates = no_earlier_than(dates, holdings.date_floor());
@@ -123,7 +123,7 @@ mod tests {
         TierKeys::new([7]).demand(&holdings, fetched, CopyTerms::default);
         let mut copy = fetch.finish([], None);
         copy.mark_second_hand(shield_had_it_for);
-        let dates = holdings.admit(&frame(0), Dates { drop_by: at(10), heard_by: at(15) });
+        let dates = holdings.admit(&[frame(0)], Dates { drop_by: at(10), heard_by: at(15) });
         gate.apply_late([Purge::new(key, false)], dates.drop_by, dates.heard_by);
         gate.confirm(at(30));
         copy.check(at(30))
@@ -150,7 +150,7 @@ mod tests {
     fn only_a_frame_that_covers_others_has_a_shield_check_its_copies() {
         let holdings = Holdings::default();
         let written_off = [0, 3].map(|skipped| {
-            holdings.admit(&frame(skipped), Dates { drop_by: at(4), heard_by: at(5) });
+            holdings.admit(&[frame(skipped)], Dates { drop_by: at(4), heard_by: at(5) });
             holdings.written_off()
         });
         assert_eq!(written_off, [Time::ZERO, at(5)]);

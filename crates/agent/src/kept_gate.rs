@@ -48,11 +48,11 @@ impl KeptGate {
 }
 
 impl Sink for KeptGate {
-    fn apply(&self, frame: &FrameRef<'_>, dates: Dates) {
-        if frame.skipped > 0 {
+    fn apply(&self, frames: &[FrameRef<'_>], dates: Dates) {
+        if frames.iter().any(|frame| frame.skipped > 0) {
             self.gate.apply([Purge::new(Holdings::WRITTEN_OFF, true)], dates.heard_by);
         }
-        Sink::apply(&self.gate, frame, dates);
+        Sink::apply(&self.gate, frames, dates);
     }
 
     fn invalidate_all(&self) {

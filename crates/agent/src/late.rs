@@ -24,7 +24,7 @@ impl ChunkHost for LateEffects {
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
         let _timer = Work::AppliedFrame.time();
         Work::AppliedPurge.count(frame.purges().len());
-        self.gate.apply(&frame, self.holder.admit(&frame, dates));
+        self.gate.apply(&[frame], self.holder.admit(&[frame], dates));
         self.stopwatch.count(self.clock.now(), &frame);
         if let Some(observer) = &self.observer {
             observer.applied(frame.stream, frame.position);

@@ -153,12 +153,19 @@ impl EdgeHost for AgentIo<'_> {
     }
 
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
+        self.apply_all(&[frame], dates);
+    }
+
+    fn apply_all(&mut self, frames: &[FrameRef<'_>], dates: Dates) {
         let _timer = Work::AppliedFrame.time();
-        Work::AppliedPurge.count(frame.purges().len());
-        self.0.gate.apply(&frame, self.0.holder.admit(&frame, dates));
-        self.0.stopwatch.count(self.0.clock.now(), &frame);
-        if let Some(observer) = &self.0.observer {
-            observer.applied(frame.stream, frame.position);
+        self.0.gate.apply(frames, self.0.holder.admit(frames, dates));
+        let now = self.0.clock.now();
+        for frame in frames {
+            Work::AppliedPurge.count(frame.purges().len());
+            self.0.stopwatch.count(now, frame);
+            if let Some(observer) = &self.0.observer {
+                observer.applied(frame.stream, frame.position);
+            }
         }
     }
 

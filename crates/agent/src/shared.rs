@@ -104,8 +104,8 @@ impl HoldingsOwner for SharedGateOwner {
 }
 
 impl Sink for SharedGateOwner {
-    fn apply(&self, frame: &FrameRef<'_>, dates: Dates) {
-        self.purger.apply(frame.purges(), dates.drop_by, dates.heard_by);
+    fn apply(&self, frames: &[FrameRef<'_>], dates: Dates) {
+        self.purger.apply(frames.iter().flat_map(FrameRef::purges), dates.drop_by, dates.heard_by);
     }
 
     fn invalidate_all(&self) {

@@ -8,9 +8,9 @@ use larkspur_types::{STALENESS_BOUND, Time};
 
 /// The writing side of a gate, in this process or in shared memory.
 pub trait Sink: Send + Sync {
-    /// Records a frame's purges. The protocol thread and the bulk thread both call it, and must not wait long for each
+    /// Records the frames' purges. The protocol thread and the bulk thread both call it, and must not wait long for each
     /// other.
-    fn apply(&self, frame: &FrameRef<'_>, dates: Dates);
+    fn apply(&self, frames: &[FrameRef<'_>], dates: Dates);
 
     fn invalidate_all(&self);
 
@@ -43,8 +43,8 @@ pub trait Sink: Send + Sync {
 }
 
 impl Sink for Gate {
-    fn apply(&self, frame: &FrameRef<'_>, dates: Dates) {
-        self.apply_late(frame.purges(), dates.drop_by, dates.heard_by);
+    fn apply(&self, frames: &[FrameRef<'_>], dates: Dates) {
+        self.apply_late(frames.iter().flat_map(FrameRef::purges), dates.drop_by, dates.heard_by);
     }
 
     fn invalidate_all(&self) {

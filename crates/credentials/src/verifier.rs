@@ -48,14 +48,9 @@ struct Term<'a> {
 }
 
 fn sum(terms: &[Term]) -> EdwardsPoint {
-    const AHEAD: usize = 4;
-    terms.iter().take(AHEAD).for_each(|term| prefetch(term.point));
-    let mut sum = EdwardsPoint::default();
-    for (index, &Term { point, is_negative }) in terms.iter().enumerate() {
-        terms.get(index + AHEAD).inspect(|term| prefetch(term.point));
-        sum = if is_negative { sum - point } else { sum + point };
-    }
-    sum
+    terms.iter().for_each(|term| prefetch(term.point));
+    let add = |sum, &Term { point, is_negative }: &Term| if is_negative { sum - point } else { sum + point };
+    terms.iter().fold(EdwardsPoint::default(), add)
 }
 
 /// The tables are seldom in the processor's cache, and waiting for them would take a third of the time.

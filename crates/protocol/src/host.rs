@@ -24,6 +24,11 @@ pub trait EdgeHost: TableHost {
     /// vouched for at or before `heard_by`. It must have taken effect when it returns.
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates);
 
+    /// The same for frames that have the same dates, as most of one turn's do. A gate takes them faster in one call.
+    fn apply_all(&mut self, frames: &[FrameRef<'_>], dates: Dates) {
+        frames.iter().for_each(|&frame| self.apply(frame, dates));
+    }
+
     /// The edge is now in this network. If it `has_left` another, the next table replaces the one in force, whatever
     /// their versions, and no position that it has named counts any longer. No table is being installed.
     fn enter_network(&mut self, _: NetworkId, _has_left: bool) {}

@@ -161,7 +161,7 @@ impl Node {
             .map(|run| run[0].frame.stream)
     }
 
-    pub fn take_arrivals(&mut self) -> impl Iterator<Item = Arrival> {
+    pub fn take_arrivals(&mut self) -> std::vec::Drain<'_, Arrival> {
         self.arrivals.drain(..)
     }
 

@@ -279,12 +279,17 @@ impl Batches {
     ) -> usize {
         let (own, named) = (Some((frame.stream, tip)), frame.named().map(|tip| (frame.stream, tip)));
         let signature = LazyCell::new(signature);
+        let least_bytes = frame.payload.0.len().saturating_sub(LINK_BYTES);
         // Looking further back would make a long backlog take quadratic time.
         for index in self.all.len().saturating_sub(4).. {
             if index == self.all.len() {
-                self.all.push(OpenBatch { runs: Vec::with_capacity(LARGE_BYTES), ..OpenBatch::default() });
+                let runs = Vec::with_capacity(LARGE_BYTES + least_bytes);
+                self.all.push(OpenBatch { runs, ..OpenBatch::default() });
             }
             let batch = &mut self.all[index];
+            if batch.frames > 0 && batch.runs.len() + least_bytes > self.most_bytes {
+                continue;
+            }
             // Every server keeps the signature of a chunk's last frame, to go with the chunks that it cuts.
             let is_named = batch.named == own;
             let signature = if is_named && !tip.ends_chunk() { None } else { *signature };

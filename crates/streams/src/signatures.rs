@@ -34,7 +34,10 @@ impl Signatures {
         }
         let most = if self.serves_other_cities { RECENT_AT_A_FEEDER } else { RECENT };
         self.recent.drain(..self.recent.len().saturating_sub(most - 1));
-        if let Err(index) = self.recent.binary_search_by_key(&tip, |&(tip, _)| tip) {
+        // Nearly every one is the newest, and a search would read memory that has left the processor's cache.
+        if self.recent.back().is_none_or(|&(newest, _)| newest < tip) {
+            self.recent.push_back((tip, signature));
+        } else if let Err(index) = self.recent.binary_search_by_key(&tip, |&(tip, _)| tip) {
             self.recent.insert(index, (tip, signature));
         }
     }

@@ -48,7 +48,7 @@ kinds! {
     OfferedFrame "offered_frame",
     AcceptedFrame "accepted_frame",
     AcceptedPurge "accepted_purge",
-    /// A frame that is written to the gate.
+    /// One call into the gate, with frames that have the same dates.
     AppliedFrame "applied_frame",
     AppliedPurge "applied_purge",
     Request "request",

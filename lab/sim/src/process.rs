@@ -261,9 +261,13 @@ impl TableHost for CacheHost<'_, '_, '_> {
 }
 
 impl EdgeHost for CacheHost<'_, '_, '_> {
+    fn apply_all(&mut self, frames: &[FrameRef<'_>], dates: Dates) {
+        Work::AppliedFrame.count(1);
+        frames.iter().for_each(|&frame| self.apply(frame, dates));
+    }
+
     #[inline]
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
-        Work::AppliedFrame.count(1);
         Work::AppliedPurge.count(frame.purges().len());
         self.host.charge_counts();
         // An edge makes a sweep of its own at position zero.

@@ -1,6 +1,7 @@
 //! Where an edge stands in the streams: where it starts or resumes, and when it gives up on a gap.
 
 use larkspur_base::{Event, Skip};
+use larkspur_frame::FrameRef;
 use larkspur_push::LONG_GAP_FRAMES;
 use larkspur_streams::{Bookmark, HeldPrefixes, Holding, Resumption, Start, Stream};
 use larkspur_table::Replica;
@@ -34,10 +35,13 @@ impl Edge {
         for stream in self.node.arriving() {
             host.expect(stream, self.knows_holdings().then(|| self.holding(stream)));
         }
-        for arrival in self.node.take_arrivals() {
-            let frame = arrival.frame.borrowed();
-            if frame.position > self.inherited[usize::from(frame.stream)] {
-                host.apply(frame, arrival.dates);
+        let arrivals = self.node.take_arrivals();
+        for alike in arrivals.as_slice().chunk_by(|one, next| one.dates == next.dates) {
+            let frames = alike.iter().map(|arrival| arrival.frame.borrowed());
+            let is_new = |frame: &FrameRef| frame.position > self.inherited[usize::from(frame.stream)];
+            let frames = Vec::from_iter(frames.filter(is_new));
+            if !frames.is_empty() {
+                host.apply_all(&frames, alike[0].dates);
             }
         }
     }
