@@ -27,6 +27,7 @@ mod tellings;
 mod witnesses;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_base::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, TURN_SPACING, nearest_beat};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, Network, Roster, Standing};
