@@ -120,9 +120,9 @@ pub struct Tuning {
     pub parents: u8,
     /// How many cities one node feeds with this intake's stream, unless more have no other way to get it.
     pub wide_fan_out: u8,
-    /// The least time between an intake's frames, or half of it while they hold few purges.
+    /// The least time between an intake's frames.
     pub frame_spacing_us: u64,
-    /// The longest time between a parent's datagrams inside a city. It sets most of an edge's protocol CPU.
+    /// The longest that a stream's frames wait for each other inside a city. Less costs every edge CPU.
     pub city_spacing_us: u64,
     /// The time between gossip rounds.
     pub gossip_ms: u64,
@@ -145,7 +145,7 @@ impl Default for Tuning {
             parents: 2,
             wide_fan_out: 6,
             frame_spacing_us: 2000,
-            city_spacing_us: 24_000,
+            city_spacing_us: 44_000,
             gossip_ms: 100,
             progress_ms: 100,
             repair_mbit_s: 100,

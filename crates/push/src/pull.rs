@@ -299,7 +299,7 @@ impl Puller {
     ) {
         // While the push is flowing, frames beyond the newest are merely on their way.
         let last_pushed = self.watches[usize::from(stream)].last_pushed;
-        let is_flowing = now < last_pushed + PUSH_FLOWING_FOR * (1 << self.backoff);
+        let is_flowing = now < last_pushed + self.spacing(stream) + PUSH_FLOWING_FOR * (1 << self.backoff);
         // A stream that a thin link cannot carry is left to catch-up.
         let is_left = self.leaves_backlog && self.link_bytes_per_s.is_some();
         let through =

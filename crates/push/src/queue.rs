@@ -1,7 +1,11 @@
 //! Decides when the frames for one link leave, and which packets carry sums.
 //!
-//! The main costs are datagrams and wake-ups. So frames wait briefly to share a datagram, and a sum goes with a later
-//! batch if it can.
+//! The main costs are wake-ups, datagrams, and a signature check for each run. So each stream's frames wait for as long
+//! as its spacing allows, and a sum goes with a later batch if it can.
+//!
+//! A stream's clock is divided into *windows*. The first frame of each *ripens* itself and all before it, and a run is
+//! cut there if it can be. Windows are powers of two, so a frame that ends a long one ends every shorter one too. The
+//! waits along a route therefore overlap and do not add up, and a second way brings the very runs that the first did.
 
 use std::time::Duration;
 
@@ -9,16 +13,15 @@ use larkspur_frame::Frame;
 use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
 use larkspur_types::Time;
+use larkspur_types::position::MAX_INTAKES;
 
 use crate::batch::{Batches, LARGE_BYTES, LastWhole};
 use crate::code::SumEncoder;
 use crate::packet::PACKET_HEADER_BYTES;
 use crate::room::{Loss, Room};
 use crate::subscription::Spacing;
-use crate::timing::{BEAT, LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
+use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
 
-/// Frames that fill this much leave without waiting for more. A longer train saves little, and queues behind others.
-const TRAIN_BYTES: usize = 4800;
 /// How many sums follow the last batch before a lull. No later packet would reveal its loss.
 const SUMS_IN_A_LULL: f32 = 3.0;
 /// Short sums go on for this long, which outlasts most spells of loss.
@@ -42,9 +45,28 @@ pub(crate) struct QueuedFrame {
     pub signature: Option<Signature>,
 }
 
+/// One stream's frames that wait for a link.
+#[derive(Clone)]
+pub(crate) struct WaitingRun {
+    frames: Vec<QueuedFrame>,
+    /// So many of them are ripe.
+    ripe: usize,
+    /// The stamp of the last frame that ripened.
+    ripened_us: u64,
+    spacing: Spacing,
+    due: Time,
+}
+
+impl Default for WaitingRun {
+    fn default() -> Self {
+        Self { frames: Vec::new(), ripe: 0, ripened_us: 0, spacing: Spacing::NONE, due: Time::NEVER }
+    }
+}
+
 pub(crate) struct SendQueue {
-    waiting: Vec<QueuedFrame>,
-    waiting_bytes: usize,
+    /// Each run leaves as it ripens. Otherwise it then waits for a more urgent one, to share its wake-up.
+    is_in_step: bool,
+    runs: [WaitingRun; MAX_INTAKES],
     last_whole: LastWhole,
     encoder: SumEncoder,
     /// How many sums are owed.
@@ -54,16 +76,17 @@ pub(crate) struct SendQueue {
     lone_sums: u8,
     /// The mean time between the last few departures of frames.
     mean_gap: Duration,
-    /// The least spacing among the newest frames, which leave or have left together.
+    /// The least spacing among the frames that left last.
     spacing: Spacing,
-    due: Time,
+    sum_due: Time,
+    frames_due: Time,
 }
 
 impl SendQueue {
-    pub fn new(first_number: u32) -> Self {
+    pub fn new(first_number: u32, is_in_step: bool) -> Self {
         Self {
-            waiting: Vec::new(),
-            waiting_bytes: 0,
+            is_in_step,
+            runs: Default::default(),
             last_whole: LastWhole::default(),
             encoder: SumEncoder::new(first_number),
             owed: 0.0,
@@ -71,71 +94,108 @@ impl SendQueue {
             lone_sums: 0,
             mean_gap: Duration::ZERO,
             spacing: Spacing::NONE,
-            due: Time::NEVER,
+            sum_due: Time::NEVER,
+            frames_due: Time::NEVER,
         }
     }
 
-    /// The frames that are waiting, and when they are to leave.
-    pub fn unsent(&self) -> (Vec<QueuedFrame>, Time) {
-        (self.waiting.clone(), self.due)
+    /// The frames that are waiting, by stream.
+    pub fn unsent(&self) -> Vec<WaitingRun> {
+        self.runs.to_vec()
     }
 
     /// Prepares for a new subscriber: each stream's next frame goes whole. `unsent` has any frames that were waiting
     /// for that subscriber in another queue.
-    pub fn begin_afresh(&mut self, (unsent, due): (Vec<QueuedFrame>, Time)) {
-        for queued in unsent {
-            if self.waiting.iter().all(|known| known.link != queued.link) {
-                (self.due, self.waiting_bytes) =
-                    (self.due.min(due), self.waiting_bytes + queued.frame.payload.len());
-                self.waiting.push(queued);
+    pub fn begin_afresh(&mut self, unsent: Vec<WaitingRun>) {
+        for (run, mut other) in self.runs.iter_mut().zip(unsent) {
+            other.frames.retain(|queued| run.frames.iter().all(|known| known.link != queued.link));
+            if !other.frames.is_empty() {
+                run.frames.append(&mut other.frames);
+                (run.due, run.spacing) = (run.due.min(other.due), other.spacing);
+                self.frames_due = self.frames_due.min(run.due);
             }
         }
         self.last_whole = LastWhole::default();
     }
 
+    /// No packet leaves later than the last one said.
     pub fn due(&self) -> Time {
-        self.due
+        self.frames_due.min(self.sum_due)
     }
 
-    /// The least spacing among the frames that are waiting.
+    /// Whether a node that is awake anyway should send now. Frames that are nearly due then need no timer.
+    pub fn is_ready(&self, now: Time) -> bool {
+        let early = if self.is_in_step { Duration::ZERO } else { self.spacing.duration() / 4 };
+        self.sum_due <= now || self.frames_due <= now + early
+    }
+
+    /// The least spacing among the frames that have just left, unless that was only a sum.
     pub fn urgency(&self) -> Option<Spacing> {
-        (!self.waiting.is_empty()).then_some(self.spacing)
+        (self.lone_sums == 0).then_some(self.spacing)
     }
 
-    /// A frame that finds the link idle leaves at once. None waits beyond the time that the last packet named.
+    /// A frame that finds the link idle leaves at once.
     pub fn push(&mut self, now: Time, queued: QueuedFrame, spacing: Spacing) {
-        self.spacing = if self.waiting.is_empty() { spacing } else { self.spacing.min(spacing) };
-        let spaced = self.last_sent + spacing.duration();
-        let due = if spacing.duration() < BEAT || spaced <= now { spaced } else { nearest_beat(spaced) };
-        self.due = self.due.min(due.max(now));
-        self.waiting_bytes += queued.frame.payload.len();
-        self.waiting.push(queued);
-        if self.waiting_bytes >= TRAIN_BYTES {
-            self.hurry(now);
+        let run = &mut self.runs[usize::from(queued.frame.stream)];
+        (run.spacing, run.due) = (spacing, run.due.min(now.max(self.last_sent + spacing.duration())));
+        let (stamp_us, is_signed, window_us) =
+            (queued.frame.stamp_us, queued.signature.is_some(), spacing.window_us());
+        run.frames.push(queued);
+        // Frames that were sealed together have one stamp.
+        if is_signed && (stamp_us / window_us != run.ripened_us / window_us || stamp_us == run.ripened_us) {
+            (run.ripe, run.ripened_us) = (run.frames.len(), stamp_us);
+            if self.is_in_step {
+                run.due = now;
+            }
         }
+        self.frames_due = self.frames_due.min(run.due);
     }
 
     /// Lets the frames that are waiting leave as soon as any may.
     pub fn hurry(&mut self, now: Time) {
-        if !self.waiting.is_empty() {
-            self.due = self.due.min(now.max(self.last_sent + LEAST_SPACING));
+        for run in self.runs.iter_mut().filter(|run| !run.frames.is_empty()) {
+            (run.ripe, run.due) = (run.frames.len(), run.due.min(now.max(self.last_sent + LEAST_SPACING)));
+            self.frames_due = self.frames_due.min(run.due);
         }
     }
 
+    /// Takes what is ripe, and all of each run that would not last until the next departure.
+    fn take_frames(&mut self, now: Time) -> Vec<QueuedFrame> {
+        let waiting = self.runs.iter().filter(|run| !run.frames.is_empty());
+        let Some(least) = waiting.map(|run| run.spacing).min() else { return Vec::new() };
+        let to_next = if self.is_in_step { Duration::ZERO } else { least.duration() };
+        let mut frames = Vec::new();
+        (self.spacing, self.frames_due) = (least, Time::NEVER);
+        for run in self.runs.iter_mut().filter(|run| !run.frames.is_empty()) {
+            let is_due = run.due <= now + to_next || self.sum_due <= now;
+            let is_whole = run.spacing.duration() <= 2 * to_next || run.ripe == 0 && is_due;
+            let count = if is_whole { run.frames.len() } else { std::mem::take(&mut run.ripe) };
+            frames.extend(run.frames.drain(..count));
+            if run.frames.is_empty() {
+                (run.ripe, run.due) = (0, Time::NEVER);
+            } else if count > 0 {
+                run.due = now + run.spacing.duration();
+            }
+            self.frames_due = self.frames_due.min(run.due);
+        }
+        frames
+    }
+
     pub fn take_packets(&mut self, now: Time, link: &Conditions) -> Vec<Vec<u8>> {
-        if self.waiting.is_empty() {
+        let frames = self.take_frames(now);
+        if frames.is_empty() {
             self.lone_sums += 1;
         } else {
             self.mean_gap = (3 * self.mean_gap + (now - self.last_sent).min(LONGEST_QUEUE)) / 4;
-            (self.last_sent, self.lone_sums, self.waiting_bytes) = (now, 0, 0);
+            (self.last_sent, self.lone_sums) = (now, 0);
         }
-        self.due = self.next_sum(now, link);
-        let next_ms = (self.due - now).as_micros().div_ceil(1000).try_into().unwrap_or(0);
+        self.sum_due = self.next_sum(now, link);
+        let next_ms = (self.sum_due - now).as_micros().div_ceil(1000).try_into().unwrap_or(0);
         let packets = match self.lone_sums {
-            0 => self.pack(next_ms, link),
+            0 => self.pack(frames, next_ms, link),
             _ => vec![self.packet(next_ms, true, Vec::new())],
         };
-        if self.due == Time::NEVER {
+        if self.sum_due == Time::NEVER {
             self.encoder.forget();
         }
         packets
@@ -150,13 +210,14 @@ impl SendQueue {
             || is_cheap && quiet < SHORT_SUMS_FOR
             || f32::from(self.lone_sums) < (share * SUMS_IN_A_LULL).min(link.room.most_sums);
         // Where frames are few, none is likely to come and give the sum a ride.
+        let is_sparse = is_cheap && self.mean_gap > (3 * LULL).max(2 * self.spacing.duration());
         let least = match () {
-            _ if is_cheap && self.mean_gap > 3 * LULL => 2 * LEAST_SPACING,
+            _ if is_sparse => 2 * LEAST_SPACING,
             _ if link.is_far => 2 * LULL,
             _ => LULL,
         };
         let lull = match self.lone_sums {
-            0 => least.max(self.spacing.duration() * 3 / 2),
+            0 => least.max(self.spacing.duration() * if is_sparse { 1 } else { 3 } / 2),
             _ => (quiet + least / 2).min(2 * LULL + quiet / 4),
         };
         // Without room, a stream of many short lulls must not have a sum in each.
@@ -173,11 +234,11 @@ impl SendQueue {
         self.encoder.packet(next_ms, has_sum, batch)
     }
 
-    fn pack(&mut self, next_ms: u8, link: &Conditions) -> Vec<Vec<u8>> {
+    fn pack(&mut self, mut frames: Vec<QueuedFrame>, next_ms: u8, link: &Conditions) -> Vec<Vec<u8>> {
         let most_bytes = link.packet_bytes - PACKET_HEADER_BYTES;
         let mut batches = Batches::new(most_bytes);
-        self.waiting.sort_by_key(|QueuedFrame { frame, .. }| (frame.stream, frame.position));
-        for QueuedFrame { frame, link, signature } in self.waiting.drain(..) {
+        frames.sort_by_key(|QueuedFrame { frame, .. }| (frame.stream, frame.position));
+        for QueuedFrame { frame, link, signature } in frames {
             batches.add(frame.borrowed(), link, signature, &mut self.last_whole);
         }
         let mut packets = Vec::new();
@@ -186,7 +247,12 @@ impl SendQueue {
             if self.owed >= 1.0 && self.encoder.sum_bytes() + batch.len() > most_bytes {
                 packets.push(self.packet(next_ms, true, Vec::new()));
             }
+            let is_oversized = batch.len() > most_bytes;
             packets.push(self.packet(next_ms, self.owed >= 1.0, batch));
+            // Only the logs of earlier releases have so large a frame, and no sum of it would fit a datagram.
+            if is_oversized {
+                self.encoder.forget();
+            }
             self.owed += sums;
         }
         // A long sum would not fit beside the next batch, so it gains nothing by waiting.

@@ -13,7 +13,7 @@ use crate::batch::LARGE_BYTES;
 use crate::queue::{Conditions, QueuedFrame, SendQueue};
 use crate::room::{Inflow, Loss, Outflow, Room, StreamRates, on_the_wire};
 use crate::subscription::{Feed, Spacing, Subscription};
-use crate::timing::{BEAT, LEAST_SPACING, QUICKENED_SPACINGS};
+use crate::timing::{BEAT, LEAST_SPACING};
 
 const MAX_SUBSCRIBERS: usize = 1024;
 /// What a server's link is taken to carry, and a site's unless it is known to be less: 1 Gbit/s.
@@ -22,6 +22,9 @@ const USUAL_LINK_BYTES_PER_S: u32 = 125_000_000;
 const MOST_IN_A_FAR_GROUP: usize = 4;
 /// Where there is room for only one way, the link could carry this much between two datagrams. Headers then take a tenth.
 const BYTES_BETWEEN_DATAGRAMS: f32 = 6000.0;
+/// A stream's frames wait until they fill this much at most. Urgent frames may have to queue behind a train for each child.
+const TRAIN_BYTES: f32 = 24_000.0;
+const THIN_TRAIN_BYTES: f32 = 4800.0;
 
 pub struct Subscriber {
     pub address: SocketAddr,
@@ -62,9 +65,13 @@ impl SubscriberGroup {
         self.members.swap_remove(index);
     }
 
-    /// The spacing that a feed really gets. It is wider on a thin link, to save headers and signatures. It is narrower on a
-    /// first way when time is short, since a member that leaves its second way unread no longer gets the sooner of two copies.
-    fn spacing(&self, Feed { spacing, is_second }: Feed, frame: &Frame) -> Spacing {
+    /// The spacing that a feed really gets. It is narrower where so long a wait would gather more than a train, and wider
+    /// on a thin link, to save headers and signatures.
+    fn spacing(&self, feed: Feed, frame: &Frame, bytes_per_s: f32, is_site_thin: bool) -> Spacing {
+        let is_thin = self.is_far && (is_site_thin || self.wants.link_bytes_per_s.is_some());
+        let train_bytes = if is_thin { THIN_TRAIN_BYTES } else { TRAIN_BYTES };
+        let filled_after = Duration::from_secs_f32(train_bytes / bytes_per_s.max(1.0));
+        let spacing = feed.spacing.min(Spacing::new(filled_after.max(LEAST_SPACING)));
         if let Some(link) = self.wants.link_bytes_per_s.filter(|_| self.is_far && !self.room.has_second_ways)
         {
             let least = Duration::from_secs_f32(BYTES_BETWEEN_DATAGRAMS / link.max(1) as f32);
@@ -75,20 +82,17 @@ impl SubscriberGroup {
             };
             return spacing.max(Spacing::new(wait));
         }
-        let is_quickened = !self.has_beat && !is_second && QUICKENED_SPACINGS.contains(&spacing.duration());
-        if is_quickened { Spacing::new(spacing.duration() * 5 / 8) } else { spacing }
+        spacing
     }
 
-    /// Whether the next packets can wait until something else wakes their receivers.
+    /// Whether the packets that have just left can wait until something else wakes their receivers.
     fn is_patient(&self) -> bool {
         let can_wait = |least| self.queue.urgency().is_none_or(|spacing| spacing.duration() >= least);
-        match self.has_beat {
-            true => can_wait(LEAST_SPACING),
-            false => {
-                self.wants.feeds.iter().flatten().all(|feed| feed.is_second)
-                    && can_wait(*QUICKENED_SPACINGS.start())
-            }
-        }
+        if self.has_beat { can_wait(LEAST_SPACING) } else { self.is_second() && can_wait(2 * LEAST_SPACING) }
+    }
+
+    fn is_second(&self) -> bool {
+        self.wants.feeds.iter().flatten().all(|feed| feed.is_second)
     }
 
     fn loss_percent(&self) -> u8 {
@@ -143,7 +147,7 @@ impl PushSender {
         let suits = |group: &SubscriberGroup| {
             group.wants == wants && (group.has_beat, group.is_far) == (has_beat, is_far)
         };
-        let mut unsent = (Vec::new(), Time::NEVER);
+        let mut unsent = Vec::new();
         let place = self.groups.iter().position(|group| group.addresses.contains(&address));
         if let Some((group, index)) = Self::find(&mut self.groups, address) {
             if suits(group) {
@@ -162,7 +166,10 @@ impl PushSender {
             suits(group) && (!is_far || group.addresses.len() < MOST_IN_A_FAR_GROUP)
         };
         let index = self.groups.iter().position(is_open).unwrap_or_else(|| {
-            let queue = SendQueue::new(self.random.u32(..));
+            // On a thin link, streams wait for each other to share headers.
+            let is_in_step =
+                wants.link_bytes_per_s.is_none() && (is_far || has_beat && self.own_stream.is_some());
+            let queue = SendQueue::new(self.random.u32(..), is_in_step);
             let ((addresses, members, is_fed), room) = (Default::default(), Room::AMPLE);
             let place = place.unwrap_or(usize::MAX).min(self.groups.len());
             self.groups.insert(
@@ -214,15 +221,13 @@ impl PushSender {
         if self.next_review <= now {
             self.review_room(now);
         }
+        let bytes_per_s = self.rates.bytes_per_s(now)[usize::from(frame.stream)];
         for group in self.groups.iter_mut().filter(|group| group.addresses != from.as_slice()) {
             if let Some(feed) = group.wants.feed(frame.stream)
                 && group.is_fed[usize::from(frame.stream)]
             {
-                group.queue.push(
-                    now,
-                    QueuedFrame { frame: frame.clone(), link, signature },
-                    group.spacing(feed, frame),
-                );
+                let spacing = group.spacing(feed, frame, bytes_per_s, self.site_bytes_per_s.is_some());
+                group.queue.push(now, QueuedFrame { frame: frame.clone(), link, signature }, spacing);
                 self.due = self.due.min(group.queue.due());
             }
         }
@@ -297,9 +302,9 @@ impl PushSender {
         }
     }
 
-    /// Lets all frames that are waiting leave now.
+    /// Lets all frames that are waiting for a first way leave now.
     pub fn hurry(&mut self, now: Time) {
-        for group in &mut self.groups {
+        for group in self.groups.iter_mut().filter(|group| !group.is_second()) {
             group.queue.hurry(now);
             self.due = self.due.min(group.queue.due());
         }
@@ -309,18 +314,21 @@ impl PushSender {
         self.due
     }
 
+    /// Whether anything is due, or so nearly that it should leave while the node is awake.
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.due <= now || self.groups.iter().any(|group| group.queue.is_ready(now))
+    }
+
     /// Sends what is due, in packets of up to `packet_bytes`.
     pub fn send(&mut self, now: Time, packet_bytes: usize, mut send: impl FnMut(Outgoing)) {
-        if self.due > now {
-            return;
-        }
         self.due = Time::NEVER;
         for group in &mut self.groups {
-            if group.queue.due() <= now {
-                let is_patient = group.is_patient();
+            if group.queue.is_ready(now) {
                 let loss = Loss::from_percent(group.loss_percent());
                 let link = Conditions { packet_bytes, is_far: group.is_far, loss, room: group.room };
-                for packet in &group.queue.take_packets(now, &link) {
+                let packets = group.queue.take_packets(now, &link);
+                let is_patient = group.is_patient();
+                for packet in &packets {
                     send(Outgoing { to: &group.addresses, is_patient, packet });
                 }
             }

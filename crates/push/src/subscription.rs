@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_types::position::PerIntake;
 use serde::{Deserialize, Serialize};
 
-/// The least time between datagrams, in milliseconds. Frames that come sooner wait, and share the next one.
+/// How long a stream's frames may wait for each other, in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Spacing(u8);
 
@@ -19,6 +19,12 @@ impl Spacing {
 
     pub fn duration(self) -> Duration {
         Duration::from_millis(self.0.into())
+    }
+
+    /// The windows of a stream's clock at which its runs are cut. The rest of the spacing is left for the frame that
+    /// opens the next one to come.
+    pub(crate) fn window_us(self) -> u64 {
+        (u32::from(self.0) * 3 / 4).checked_ilog2().map_or(1, |log| 1000 << log)
     }
 }
 

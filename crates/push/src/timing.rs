@@ -1,6 +1,5 @@
 //! The push's intervals and timeouts.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use larkspur_types::Time;
@@ -9,9 +8,6 @@ use larkspur_types::Time;
 pub const BEAT: Duration = Duration::from_millis(4);
 /// The least spacing of datagrams inside a city. The farthest cities use it, and so does any city in a flood.
 pub const LEAST_SPACING: Duration = Duration::from_millis(1);
-/// Inside a city, frames with less spacing than these wake a member on both ways, and those with more have time to spare.
-pub(crate) const QUICKENED_SPACINGS: RangeInclusive<Duration> =
-    Duration::from_millis(3)..=Duration::from_millis(8);
 /// The least lull after which a sum is sent alone. Further ones come at doubling intervals.
 pub(crate) const LULL: Duration = Duration::from_millis(8);
 /// The longest that a member waits for a parent's announced packet while it leaves other messages unread.

@@ -23,8 +23,6 @@ use crate::request::{PurgeId, Refusal, SaveResult};
 
 /// About a second of the fastest load.
 pub(super) const MAX_UNSAVED_PURGES: usize = 1 << 20;
-/// After a frame with fewer, the whole spacing would gather little, and the farthest cities have no time to spare.
-const BUSY_FRAME_PURGES: usize = 4;
 
 struct Unsaved {
     ticket: u64,
@@ -200,8 +198,7 @@ impl Framer {
     /// Seals the open purges if it is time, and returns when it next will be. The log has `discarded` the stream up to there.
     pub fn poll(&mut self, now: Time, discarded: Position) -> Time {
         if !self.open.is_empty() && self.next_seal <= now {
-            let is_quiet = self.open.len() < BUSY_FRAME_PURGES * Purge::BYTES;
-            self.next_seal = now + if is_quiet { self.spacing / 2 } else { self.spacing };
+            self.next_seal = now + self.spacing;
             self.seal_open(now);
         }
         // Some edges have applied the frames of refused requests, so the rest must get them too, or a child could refill

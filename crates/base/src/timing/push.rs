@@ -28,9 +28,11 @@ fits!(LOAD_INTERVAL, LOAD_INTERVAL => BACKPRESSURE_LAG);
 pub const AIM: Duration = ms(120);
 /// By then a frame should have reached every server. The rest of the 150 ms is for real machines' delays.
 pub const DEADLINE: Duration = ms(142);
-/// A frame that can spare no more than this spacing in its city waits nowhere on its way there.
-pub const URGENT_SPACING: Duration = ms(8);
-/// Between datagrams from a second parent city, and on a thin link.
+/// A frame that cannot spare this spacing in its city waits nowhere on its first way there.
+pub const URGENT_SPACING: Duration = ms(7);
+/// The longest that a feeder leaves patient datagrams unread. Whatever wakes it sooner has them read too.
+pub const FEEDER_RESTS_FOR: Duration = ms(6);
+/// The spacing of a spare, and the most that a second way inside a city is slowed to.
 pub const BACKUP_SPACING: Duration = ms(12);
 /// Another city that falls silent may only be cut off. Its subscription lasts this long, so that the first
 /// frames after a heal wait for no probe and no round trip.

@@ -270,7 +270,7 @@ impl Multicast {
             self.puller.hear_packet(came, from, next_ms, &HeldFrames(streams));
         }
         let mut pushed_bytes = 0;
-        if self.push.due() <= now {
+        if self.push.is_ready(now) {
             let packet_bytes = MAX_WHOLE_BYTES - cx.outbox.encode(&Body::Push, &[]).len();
             self.push.send(now, packet_bytes, |Outgoing { to, is_patient, packet }| {
                 let message = cx.outbox.encode_as(is_patient, &Body::Push, packet);

@@ -20,7 +20,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkspur_base::timing::{LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
+use larkspur_base::timing::{FEEDER_RESTS_FOR, LONG_HISTORY, SHORT_HISTORY, TICK, nearest_beat};
 use larkspur_base::{Config, Counters, Events, Skip};
 use larkspur_delivery::courier::{Courier, Schedule};
 use larkspur_delivery::{Membership, courier, forward};
@@ -57,6 +57,8 @@ pub struct Edge {
     pool: Option<std::sync::Arc<dyn larkspur_streams::PayloadPool>>,
     /// The parent on its own way has pushed since the last poll.
     is_hurried: bool,
+    /// When any parent last pushed.
+    last_pushed: Time,
     next_tick: Time,
     /// What the last poll returned.
     next_poll: Time,
@@ -93,6 +95,7 @@ impl Edge {
             next_tick: now + TICK.mul_f32(node.cx.rng.f32()),
             next_poll: Time::NEVER,
             is_hurried: false,
+            last_pushed: Time::ZERO,
             leaves_by: Time::NEVER,
             node,
         }
@@ -123,6 +126,7 @@ impl Edge {
         let (node, city) = (&mut self.node, &mut self.city);
         if matches!(body, Body::Push) {
             self.is_hurried |= city.hear_push(now, from);
+            self.last_pushed = now;
             node.handle_transfer(now, Message { from, body, tail }, host);
             return self.apply_arrivals(host);
         }
@@ -303,9 +307,10 @@ impl Edge {
         self.next_poll
     }
 
-    /// Until then a member's patient messages can wait, since its own way is to wake it. A feeder has its beat instead.
+    /// Until then its patient messages can wait. A member's own way is to wake it, and a feeder's urgent frames may.
     pub fn rests_until(&self) -> Option<Time> {
-        self.city.first_parent().map(|parent| self.node.multicast.receiver.overdue(parent))
+        let own = self.city.is_feeder().then(|| self.last_pushed + FEEDER_RESTS_FOR);
+        self.city.first_parent().map(|parent| self.node.multicast.receiver.overdue(parent)).or(own)
     }
 
     fn tick(&mut self, now: Time, host: &mut impl EdgeHost) {

@@ -185,7 +185,7 @@ fn an_id_says_where_its_purges_lie() {
 }
 
 #[test]
-fn a_frame_is_sealed_at_once_after_a_lull_and_otherwise_after_the_spacing_or_half_of_it() {
+fn a_frame_is_sealed_at_once_after_a_lull_and_otherwise_after_the_spacing() {
     let mut net = Net::starting(1, Tuning { frame_spacing_us: 8000, ..Default::default() });
     net.settle();
     net.run(ms(50));
@@ -194,7 +194,7 @@ fn a_frame_is_sealed_at_once_after_a_lull_and_otherwise_after_the_spacing_or_hal
         let request = net.submit(0, purges);
         net.run_until(secs(1), |net| net.outcome(request).is_some())
     });
-    assert_eq!(waits, [ms(2), ms(8), ms(8), ms(4)]);
+    assert_eq!(waits, [ms(2), ms(8), ms(8), ms(8)]);
 }
 
 #[test]

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use larkspur_base::Tuning;
 use larkspur_base::timing::{
-    ASK_AS_FEEDER, ASK_AS_STANDBY, ASK_IN_CITY, BEAT, LATE_AFTER, MEMBER_ROUND_TRIP, PARENT_LINGERS_FOR,
+    ASK_AS_FEEDER, ASK_AS_STANDBY, ASK_IN_CITY, BACKUP_SPACING, BEAT, LATE_AFTER, MEMBER_ROUND_TRIP,
+    PARENT_LINGERS_FOR,
 };
 use larkspur_push::{Direct, Feed, PullReason, PullSource, Spacing, Subscription};
 use larkspur_types::Time;
@@ -59,9 +60,10 @@ impl Membership {
 
     /// For each stream, how long the other way may take to bring a frame that one has lost.
     pub fn spacings(&self) -> PerIntake<Spacing> {
-        let spacings = self.view.iter().flat_map(|view| &view.spacings);
-        // Feeders pass each other what they get, on the beat.
-        spacings.map(|&spacing| if self.is_feeder() { Spacing::new(BEAT) } else { spacing }).collect()
+        match self.overlay() {
+            Some(overlay) => overlay.feed_spacings().map(|it| Spacing::new(it.max(BEAT))).collect(),
+            None => self.view.iter().flat_map(|view| view.spacings.clone()).collect(),
+        }
     }
 
     fn near_subscription(&self, parent: SocketAddr) -> Option<Subscription> {
@@ -71,7 +73,10 @@ impl Membership {
             Some(place) => place != usize::from(view.way.index) && !self.is_feeder(),
             None => self.stand_in.filter(|&it| it == parent).map(|_| false)?,
         };
-        let feeds = self.spacings().into_iter().map(|spacing| Some(Feed { spacing, is_second }));
+        // While the first way is on time, the second is read only when that wakes the member.
+        let slower = |it: Duration| if is_second { (it * 8 / 5).min(BACKUP_SPACING).max(it) } else { it };
+        let spacings = self.spacings().into_iter().map(|it| Spacing::new(slower(it.duration())));
+        let feeds = spacings.map(|spacing| Some(Feed { spacing, is_second }));
         Some(Subscription::new(feeds.collect(), None))
     }
 

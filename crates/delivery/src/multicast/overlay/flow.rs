@@ -3,6 +3,8 @@
 //! All sites behind a cut find that out at the same moment, with no message between them. The stream may also have
 //! paused at its intake, so it only starts a search for a peer that still gets it.
 
+use std::time::Duration;
+
 use larkspur_base::timing::TICK;
 use larkspur_types::Time;
 use larkspur_types::position::Position;
@@ -22,6 +24,8 @@ pub(super) struct FlowWatch {
     /// They are counted and not timed, so a stall of this node is no drought.
     idle_ticks: u32,
     ran_dry: Option<Time>,
+    /// How long frames may wait at the parent. None is missed during that wait, or the next if a datagram is lost.
+    pub spacing: Duration,
 }
 
 impl FlowWatch {
@@ -56,7 +60,7 @@ impl FlowWatch {
     }
 
     fn frames_missed(&self) -> f32 {
-        self.idle_ticks as f32 * self.frames_per_tick
+        (self.idle_ticks as f32 - self.spacing.div_duration_f32(TICK) * 2.0) * self.frames_per_tick
     }
 
     /// When it ran dry, if that was lately. What peers said of their routes before then does not count.

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use larkspur_base::timing::{
-    BACKUP_SPACING, BEAT, DEADLINE, HOUSEKEEPING_INTERVAL, LEAST_SPACING, OFFER_STANDS_FOR,
-    PATIENT_ROUND_TRIP, ROUTE_PROVEN_AFTER, TICK, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
+    AIM, BACKUP_SPACING, BEAT, DEADLINE, FEEDER_RESTS_FOR, HOUSEKEEPING_INTERVAL, LEAST_SPACING,
+    OFFER_STANDS_FOR, PATIENT_ROUND_TRIP, ROUTE_PROVEN_AFTER, TICK, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
 };
 use larkspur_base::{Event, RouteCause, Tuning};
 use larkspur_push::{Feed, PullSource, Spacing, Subscription};
@@ -91,6 +91,11 @@ impl Overlay {
     /// For each stream, the time between a parent's datagrams inside this city.
     pub(crate) fn city_spacings(&self) -> &[Spacing] {
         &self.city_spacings
+    }
+
+    /// For each stream, how long it may wait on its way to this node.
+    pub(crate) fn feed_spacings(&self) -> impl Iterator<Item = Duration> {
+        self.flows.iter().map(|flow| flow.spacing)
     }
 
     /// Weighs its parents if it is time, and works out what to ask of each.
@@ -335,27 +340,28 @@ impl Overlay {
     fn spacings(&self, now: Time, stream: u8) -> [Duration; WAYS] {
         let in_city = self.city_spacings[usize::from(stream)].duration();
         let is_near = |intake: PullSource| intake.round_trip < PATIENT_ROUND_TRIP;
+        let patient = FEEDER_RESTS_FOR.max(in_city * 7 / 10);
         let own = match in_city {
             // An intake reads them on the beat on which it commits. Beside a short round trip a beat is long.
             _ if self.own_stream.is_some() => {
                 let is_near = self.source(now, self.intake_address(stream)).is_some_and(is_near);
                 [LEAST_SPACING * u32::from(!is_near); _]
             }
-            _ if in_city <= BEAT => [Duration::ZERO; _],
-            _ if in_city <= URGENT_SPACING => [Duration::ZERO, BEAT],
-            _ if in_city < 2 * URGENT_SPACING => [BEAT, BEAT],
-            _ => [2 * BEAT, BACKUP_SPACING],
+            _ if in_city < URGENT_SPACING / 2 => [Duration::ZERO; _],
+            _ if in_city < URGENT_SPACING => [Duration::ZERO, patient],
+            _ => [patient; _],
         };
         let children = self.peers.all.values().filter(|it| it.is_child(now));
         let children = children.filter(|it| it.profile.as_ref().is_some_and(|it| !self.is_fellow_feeder(it)));
         let wanted = children.filter_map(|it| Some(it.wants.feed(stream)?.spacing.duration()));
-        // Any spacing at all would leave them unread until the beat.
-        let wanted = wanted.map(|it| if it < BEAT { Duration::ZERO } else { it }).min();
+        // Any spacing at all would leave them unread during a rest, and an intake has time for only one such wait.
+        let wanted = wanted.map(|it| if it == LEAST_SPACING { Duration::ZERO } else { it }).min();
         own.map(|own| wanted.map_or(own, |wanted| wanted.min(own)))
     }
 
     fn renew_subscriptions(&mut self, now: Time) {
         let spacings = PerIntake::from_iter((0..self.choices.len() as u8).map(|it| self.spacings(now, it)));
+        self.flows.iter_mut().zip(&spacings).for_each(|(flow, [first, _])| flow.spacing = *first);
         let subscription = |peer: &OverlayPeer| {
             let address = Some(peer.contact.address);
             let feed = |(stream, ways): (u8, &[ParentChoice; WAYS])| {
@@ -370,7 +376,7 @@ impl Overlay {
                     || !self.way.leads(self.city.tag(), stream) && self.fellows_route(stream).is_some();
                 let is_spare = slot > 0 && self.way != Way::ONLY;
                 let spacing = if is_spare {
-                    BACKUP_SPACING
+                    BACKUP_SPACING.max(spacings[usize::from(stream)][1])
                 } else {
                     spacings[usize::from(stream)][usize::from(is_second)]
                 };
@@ -399,11 +405,16 @@ fn way_bytes_per_s(purges_per_s: f32) -> f32 {
     14.0 * purges_per_s + 40.0 * purges_per_s.clamp(100.0, 500.0)
 }
 
-/// A quarter of the time that is left, since the last of thousands of servers has lost a few datagrams in a row.
+/// A stream's spacing inside the city, from which its spacings between cities follow.
+///
+/// It is half of the time that is left before the aim, since a lost datagram doubles the wait. Far sites miss the aim
+/// anyway. They take a sixth of what is left before the deadline, since the last of thousands of servers has lost a few
+/// datagrams in a row.
 fn city_spacing(choice: &ParentChoice, tuning: &Tuning) -> Spacing {
     let Some(route) = choice.route() else { return Spacing::new(BEAT) };
-    let left = DEADLINE.saturating_sub(Duration::from_micros(route.cost_us.into()));
-    Spacing::new((left / 4).min(Duration::from_micros(tuning.city_spacing_us)).max(LEAST_SPACING))
+    let left = |until: Duration| until.saturating_sub(Duration::from_micros(route.cost_us.into()));
+    let spacing = (left(AIM) / 2 + LEAST_SPACING).max(left(DEADLINE + BEAT) / 6);
+    Spacing::new(spacing.min(Duration::from_micros(tuning.city_spacing_us)).max(LEAST_SPACING))
 }
 
 /// The offer to take now, and the peers to ask because theirs may be better.
