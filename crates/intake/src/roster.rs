@@ -94,7 +94,7 @@ impl RosterRules {
 
 pub fn list(machine: &mut IntakeMachine, now: Time) -> Option<anyhow::Result<Vec<PeerStatus>>> {
     // Unlike the protocol's own status, it knows whose disk hangs.
-    let CoreReport::Intake(status) = machine.report(now) else { return None };
+    let CoreReport::Intake(status) = machine.brief_report(now) else { return None };
     (status.state != IntakeState::Unlisted).then_some(Ok(status.intakes))
 }
 

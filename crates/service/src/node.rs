@@ -312,7 +312,7 @@ async fn follow_status<M: Machine>(protocol: Protocol<M>, intakes: watch::Sender
     let mut logged = None;
     for pause in [Duration::ZERO].into_iter().chain(std::iter::repeat(READINESS_INTERVAL)) {
         tokio::time::sleep(pause).await;
-        let Some(report) = protocol.call(|machine, now| machine.report(now)).await else {
+        let Some(report) = protocol.call(|machine, now| machine.brief_report(now)).await else {
             continue;
         };
         if let CoreReport::Edge(edge) = &report {
