@@ -100,7 +100,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [stolen-edge](stolen-edge.md) | Give each edge its own keys, and let the intakes revoke it. | |
 | [signed-frames](signed-frames.md) | Sign each run of frames, beside the frames, so that no server can forge a purge. | |
 | [one-check-for-a-run](one-check-for-a-run.md) | Check only the newest signature of each run, once a turn, and pass on no other. | |
-| [replacing-the-intake-key](replacing-the-intake-key.md) | Replace the intake key in three steps, with no lease lost. | |
+| [replacing-the-intake-key](replacing-the-intake-key.md) | Replace the intake key in three steps, with no lease lost and no visit to a server. | |
 | [demands-name-frames](demands-name-frames.md) | A child names its frames by their hashes, so no liar can make a shield meet a demand falsely. | |
 | [true-frames](true-frames.md) | Each frame names the hash of the one before, so no relay can pass off a false one. | |
 
@@ -184,6 +184,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [green-means-served](green-means-served.md) | Base the status on what readers get, not on the protocol alone. | **Partly**, by [dead-or-unguarded](dead-or-unguarded.md): a cache without the module. |
 | [packages](packages.md) | Ship Debian packages, and let caches open the gate by an ACL. | |
 | [servers-by-name](servers-by-name.md) | A list of servers that is for people only, and draining. | |
+| [following-the-address](following-the-address.md) | A server asks the intakes where it is, and starts again at a new address. | |
 | [join-tokens](join-tokens.md) | Why the intake chooses a new server's name, and how an edge finds its address. | |
 | [timing-purges-in-production](timing-purges-in-production.md) | The histogram's clock, and how it compares with the lab. | |
 

@@ -19,4 +19,4 @@ Two limits followed. A program that makes a token each hour would fill the opera
 
 The edge asks the kernel which address it would send to an intake from, at each start, so a container that comes back at another address keeps its name. Behind one-to-one NAT that is wrong, and the address that the intake saw is right. Behind a proxy it is the other way round. Nothing tells the two apart, so `--nat` is the operator's choice.
 
-`tests/install/container` runs the container file's entry point in a network namespace, against three intakes with TLS, after a revocation has changed the packet key. No container engine has built the image, and `--nat` has run only where no address is translated.
+`tests/install/container` runs the container file's entry point in a network namespace, against three intakes with TLS, after a revocation has changed the packet key. No container engine has built the image. [Later work](following-the-address.md) made the address follow a change.

@@ -74,7 +74,7 @@ def install() -> list[Job]:
     from_sources = step("install/build-from-sources", "tests/install/run build-from-sources")
     debs = step("install/build-debs", "tests/install/run build-debs")
     needs = dict.fromkeys(["from-git", "from-package"], from_sources)
-    needs |= dict.fromkeys(["deployed", "packages", "container"], debs)
+    needs |= dict.fromkeys(["deployed", "packages", "container", "addresses"], debs)
     return [
         Job(f"install/{name}", f"tests/install/run {name}", needs=(need,)) for name, need in needs.items()
     ]

@@ -13,7 +13,7 @@ use larkspur_runtime::{Clock, FreezeWatch, Protocol, Seams};
 use larkspur_service::inquiry::{PageState, RequestedPage};
 use larkspur_service::{
     Admin, BoundNode, CacheKeys, CancellationToken, Installer, KeysInForce, LivePublishers, NodeConfig,
-    RoleSettings,
+    ReplyName, RoleSettings,
 };
 use larkspur_shm::Layout;
 use larkspur_tier::{HeldStream, Holdings};
@@ -62,7 +62,7 @@ pub struct Guard {
     /// For demands and for `Larkspur-Sender`. They change while the edge runs.
     pub keys: Arc<RwLock<CacheKeys>>,
     /// For the header `Larkspur-Edge`.
-    pub name: String,
+    pub name: ReplyName,
     /// Whether load balancers should be told to send no readers.
     pub draining: Arc<AtomicBool>,
 }
@@ -138,9 +138,9 @@ impl Agent {
         }
     }
 
-    /// For an edge with no folder. It ends the origin leases of the processes that had its address in this boot.
+    /// For an edge with no folder. It ends the origin leases of the processes that had its name in this boot.
     pub fn succeed_in_memory(&mut self) {
-        let name = digest(&self.guard().fingerprinter, &[&self.node.protocol.address.to_string()]);
+        let name = digest(&self.guard().fingerprinter, &[self.node.name.get()]);
         match crate::lineage::folder_in_memory(name) {
             Ok(folder) => {
                 self.take_lock(&folder.join("process"), None);

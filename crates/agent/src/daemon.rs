@@ -120,12 +120,12 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
     let listeners = open_listeners(&config.role)?;
     agent.lasting_file = Some(listeners.into());
     agent.succeed(&config.role.gate.with_added_extension("process"), Some(&config.role.gate));
-    writer.set_name(&agent.guard().name);
     let gate = Arc::new(SharedGateOwner::new(writer, fingerprinter));
     CacheWatch::start(&gate, listeners, config.role.gate.with_added_extension("knocks"))?;
-    let keyed = Arc::clone(&gate);
+    let (keyed, name) = (Arc::clone(&gate), agent.guard().name);
     follow_keys(agent.node_keys(), move |keys| {
         let writer = keyed.writer.lock();
+        writer.set_name(name.get());
         writer.set_tier_keys(keys.tier);
         writer.set_sender_key(keys.sender);
     });

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use larkspur_service::BoundNode;
 use larkspur_service::inquiry::{EdgeView, Inquiry, PageState, RequestedPage};
+use larkspur_service::{BoundNode, ReplyName};
 use parking_lot::Mutex;
 
 use crate::table_copies::TableCopies;
@@ -12,10 +12,9 @@ use crate::table_copies::TableCopies;
 pub type Look = Arc<dyn Fn(&RequestedPage) -> PageState + Send + Sync>;
 
 pub fn answer(node: &BoundNode, look: Option<Look>, copies: Arc<Mutex<TableCopies>>) {
-    let (own, keys) = (node.name.clone(), node.keys.clone());
+    let own = node.name.clone();
     node.questions.answer_with(move |question| {
-        let (own, look, enrolled_as) =
-            (own.clone(), look.clone(), keys.borrow().node.enrolled_as().map(String::from));
+        let (own, look) = (own.get(), look.clone());
         let copies = Arc::clone(&copies);
         // The cache may have to read its disk.
         let answer = tokio::task::spawn_blocking(move || {
@@ -23,10 +22,9 @@ pub fn answer(node: &BoundNode, look: Option<Look>, copies: Arc<Mutex<TableCopie
                 return copies.lock().answer(question).unwrap_or_default();
             }
             let answer = serde_json::from_slice(&question).and_then(|Inquiry { page, name }| {
-                let is_meant = name.is_none_or(|name| {
-                    enrolled_as.iter().chain([&own]).any(|mine| name.eq_ignore_ascii_case(mine))
-                });
-                let view = look.filter(|_| is_meant).map(|look| EdgeView { name: own, holding: look(&page) });
+                let is_meant = name.is_none_or(|name| ReplyName::spell(&name).eq_ignore_ascii_case(own));
+                let view =
+                    look.filter(|_| is_meant).map(|look| EdgeView { name: own.into(), holding: look(&page) });
                 serde_json::to_vec(&view)
             });
             answer.unwrap_or_default()

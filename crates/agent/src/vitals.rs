@@ -66,7 +66,7 @@ impl Vitals {
     pub fn follow_drains(&self, edge: &Edge, gate: &dyn Sink) {
         // Until it has a table, a cache goes by what the last agent told it.
         if let Some(table) = Some(self.publishers.current()).filter(|table| table.version() > 0) {
-            let is_draining = table.drains.cover(&edge.keys().name, &self.city);
+            let is_draining = table.drains.cover(edge.keys().names(), &self.city);
             self.draining.store(is_draining, Ordering::Relaxed);
             gate.set_draining(is_draining);
         }

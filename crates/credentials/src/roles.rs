@@ -49,12 +49,19 @@ pub struct EdgeKeys {
     pub id: EdgeId,
     /// What the ID was made from, if anything.
     pub name: String,
+    /// The name that it had before, until it has seen that this is not drained. New keys must not end a drain.
+    pub former_name: Option<String>,
     /// Known to this edge and the intakes.
     pub key: MacKey,
     pub intakes: PublicKey,
 }
 
 impl EdgeKeys {
+    /// Its name, and any former one.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        [self.name.as_str()].into_iter().chain(self.former_name.as_deref())
+    }
+
     /// The name by which to revoke the former intake key, while this edge accepts one.
     pub fn former_key_name(&self) -> Option<String> {
         self.intakes.1.map(key_name)
@@ -177,6 +184,7 @@ impl IntakeKeys {
         EdgeKeys {
             id,
             name: String::new(),
+            former_name: None,
             key: self.0.root.child("edge key", &id),
             intakes: self.public_key(),
         }

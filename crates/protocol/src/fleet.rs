@@ -4,6 +4,7 @@
 
 mod absent;
 mod after_reboots;
+mod first_format;
 mod hearing;
 mod lag;
 mod retirements;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use larkspur_base::timing::{
     ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER,
 };
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::{EdgeId, KeyTag};
 use larkspur_lease::Receipts;
 use larkspur_replication::PurgeId;
 use larkspur_types::position::{Position, Positions, Progress};
@@ -99,7 +100,8 @@ impl KnownServer {
     }
 
     fn is_draining(&self, drains: &Drains) -> bool {
-        drains.cover(self.name.as_deref().unwrap_or_default(), &self.about.city.name)
+        drains
+            .cover(self.name.iter().chain(&self.about.former_name).map(String::as_str), &self.about.city.name)
     }
 
     fn state(&self, now: Time) -> ServerState {
@@ -197,9 +199,14 @@ pub(crate) struct Fleet {
     /// How many the intake knew that last told it of silent ones.
     others_known: u32,
     pub drains: Arc<Drains>,
+    newest_key: KeyTag,
 }
 
 impl Fleet {
+    pub fn new(newest_key: KeyTag) -> Self {
+        Self { newest_key, ..Self::default() }
+    }
+
     pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, mut progress, about, .. }: Sighting) {
         let same = self.server(edge).filter(|server| server.nonce.incarnation == nonce.incarnation);
         if dated == Time::NEVER {
@@ -216,7 +223,7 @@ impl Fleet {
         }
         same.inspect(|server| progress.raise_to(&server.progress));
         let by_own_clock = same.map(|last| (last.heard + (nonce.sent - last.nonce.sent), last.lag));
-        self.changes += u64::from(by_own_clock.is_none());
+        self.changes += u64::from(same.is_none_or(|last| last.about.intake_keys != about.intake_keys));
         let came = self.hearing.date(now);
         let (heard, lag) = by_own_clock.map_or((came, None), |(sent, last)| lag::date(came, sent, last));
         let name = about.true_name(edge).map(String::from);
@@ -548,7 +555,13 @@ impl Fleet {
 
     /// Those of the first city whose name comes after this one.
     pub fn servers_after(&self, now: Time, city: Option<&str>, receipts: &Receipts) -> Vec<ServerStatus> {
-        let status = |server: &KnownServer| ServerStatus {
+        let next = self.cities.iter().find(|(name, _)| Some(name.as_str()) > city);
+        let servers = next.into_iter().flat_map(|(_, city)| city.servers.values());
+        servers.map(|server| self.status_of(now, server, receipts)).collect()
+    }
+
+    fn status_of(&self, now: Time, server: &KnownServer, receipts: &Receipts) -> ServerStatus {
+        ServerStatus {
             name: server.name(),
             city: server.about.city.name.clone(),
             address: server.about.address,
@@ -556,13 +569,13 @@ impl Fleet {
             may_be_well: server.state(now) == ServerState::Down && !self.hears_all(now),
             version: server.about.release.map(|number| number.to_string()).join("."),
             draining: server.is_draining(&self.drains),
+            drained_as: server.about.former_name.clone().filter(|name| self.drains.servers.contains(name)),
+            key_behind: !server.about.intake_keys.has(self.newest_key),
             lag_ms: server
                 .is_live(now)
                 .then(|| receipts.lag(server.heard, &server.progress.positions).as_millis() as u64),
             silent_ms: server.silence(now).as_millis() as u64,
-        };
-        let next = self.cities.iter().find(|(name, _)| Some(name.as_str()) > city);
-        next.into_iter().flat_map(|(_, city)| city.servers.values()).map(status).collect()
+        }
     }
 }
 

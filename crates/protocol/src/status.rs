@@ -194,6 +194,12 @@ pub struct ServerStatus {
     #[serde(default)]
     pub may_be_well: bool,
     pub draining: bool,
+    /// A former name, whose drain it has kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drained_as: Option<String>,
+    /// It is not known to have the newest intake key.
+    #[serde(default)]
+    pub key_behind: bool,
     /// The release that it runs.
     pub version: String,
     /// The age of the oldest saved purge that it has not reported applied, unless it is down.

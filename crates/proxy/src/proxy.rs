@@ -51,13 +51,12 @@ impl Proxy {
         shutdown: CancellationToken,
     ) {
         let (is_tls, readers) = (tls.is_some(), Arc::clone(&self.readers));
-        // Static, so that requests do not contend for a reference count.
-        let name = self.name;
         let handler = move |request, address, local| {
+            let name = self.name.get();
             Arc::clone(&self).answer(request, address, local, outer, is_tls).map(move |mut response| {
                 // A child gets the origin's headers and no others.
                 if !response.headers().contains_key(&LABEL) {
-                    response.headers_mut().insert(&EDGE, name.clone());
+                    response.headers_mut().insert(&EDGE, http::HeaderValue::from_static(name));
                 }
                 response
             })

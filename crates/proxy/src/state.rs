@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use http::HeaderValue;
 use ipnet::IpNet;
 use larkspur_agent::{Guard, OriginLease};
 use larkspur_gate::{Fetch, Gate};
@@ -49,7 +48,7 @@ pub struct Proxy {
     pub(crate) metrics: ProxyMetrics,
     /// Requests and hits.
     pub(crate) per_publisher: PerPublisher<2>,
-    pub(crate) name: &'static HeaderValue,
+    pub(crate) name: larkspur_service::ReplyName,
     pub(crate) default_ttl_s: u64,
     pub(crate) trusted_proxies: Vec<IpNet>,
     pub(crate) purge_intakes: Vec<url::Url>,
@@ -92,8 +91,7 @@ impl Proxy {
                 ("publisher_requests", "Requests, for the busiest publishers"),
                 ("publisher_hits", "Reads served at once from a fresh copy, for the busiest publishers"),
             ]),
-            // Static, so that replies do not contend for a reference count.
-            name: Box::leak(Box::new(HeaderValue::from_static(name.leak()))),
+            name,
             default_ttl_s: settings.default_ttl_s,
             trusted_proxies: settings.trusted_proxies.clone(),
             purge_intakes: settings.purge_intakes.clone(),

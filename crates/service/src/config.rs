@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::intake_entry::{any_ip_like, socket_to};
 use crate::{IntakeEntry, files};
 
-const MAX_NAME_BYTES: usize = 160;
 pub const EDGE_UDP_PORT: u16 = 7410;
 
 /// The section that holds one role's own settings.
@@ -43,7 +42,7 @@ pub struct NodeConfig<S> {
     /// The local UDP address, if it differs.
     pub bind: Option<SocketAddr>,
     pub city: String,
-    /// What an edge calls itself in its replies. The default is its city and a hash of its address.
+    /// Earlier releases put it in replies. It only causes a warning.
     pub name: Option<String>,
     /// Latitude and longitude, for the status map.
     pub location: Option<(f32, f32)>,
@@ -69,7 +68,7 @@ pub struct NodeConfig<S> {
     pub protocol: Tuning,
     /// For the test equipment, which reads it and gives the node its [`larkspur_runtime::Seams`].
     pub lab: Option<toml::Table>,
-    /// Why some intakes' names have no address.
+    /// Such as why some intakes' names have no address.
     #[serde(skip)]
     pub warnings: Vec<String>,
     /// Every address of the listed intakes, unless this node's own address is fixed.
@@ -176,6 +175,11 @@ impl<S: RoleSettings> NodeConfig<S> {
         }
         config.resolve_intakes()?;
         config.check()?;
+        if config.name.is_some() {
+            config
+                .warnings
+                .push("`name` is ignored, since a server goes by the name that it was enrolled under".into());
+        }
         config.secrets = folder.join(&config.secrets);
         config.publishers = folder.join(&config.publishers);
         config.spool = folder.join(&config.spool);
@@ -229,7 +233,8 @@ impl<S: RoleSettings> NodeConfig<S> {
             if !has_enough {
                 return Err(failure.context("too few of [[intakes]] have an address"));
             }
-            self.warnings.push(format!("{failure:#}"));
+            self.warnings
+                .push(format!("{failure:#}, so that intake's address must be learned from other nodes"));
         }
         Ok(())
     }
@@ -254,14 +259,6 @@ impl<S: RoleSettings> NodeConfig<S> {
 
     pub fn check(&self) -> Result<()> {
         check_city(&self.city)?;
-        let is_name = |name: &String| {
-            (1..=MAX_NAME_BYTES).contains(&name.len())
-                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.%".contains(&byte))
-        };
-        ensure!(
-            self.name.as_ref().is_none_or(is_name),
-            "`name` must be 1 to {MAX_NAME_BYTES} letters, digits, '-', '_', '.' or '%'"
-        );
         ensure!(
             self.threads.is_none_or(|threads| (1..=1024).contains(&threads)),
             "`threads` must be from 1 to 1024"

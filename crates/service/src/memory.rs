@@ -1,9 +1,8 @@
 //! What a node keeps across restarts of how to reach the network: the roster of intakes, the packet key, and
 //! on an edge some nodes to join through.
 //!
-//! An edge also keeps the proof of its table's version. No promise depends on it, since an intake has the roster in
-//! its log too. There is no file until there is
-//! something to keep.
+//! An edge also keeps the proof of its table's version, and its name. No promise depends on it, since an intake has the
+//! roster in its log too. There is no file until there is something to keep.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -31,6 +30,9 @@ struct Remembered {
     /// So that a restarted edge still shows intakes that they have lost a change.
     #[serde(default)]
     table: Option<FormerTable>,
+    /// So that a start with new keys ends no drain.
+    #[serde(default)]
+    name: Option<String>,
     packet_key: SecretKey,
     /// Of a table that the packet key follows from.
     version: u64,
@@ -64,6 +66,7 @@ impl Memory {
         let members =
             stored.iter().flat_map(|stored| &stored.roster).flat_map(|signed| &signed.roster.members);
         let peers = members.filter(|it| it.standing != Standing::Removed).map(|it| it.address).collect();
+        let name = stored.as_ref().and_then(|stored| stored.name.clone());
         let intakes_public_key = Some(public_key);
         let stored = stored
             .filter(|stored| stored.secrets == secrets || stored.intakes_public_key == intakes_public_key)
@@ -75,6 +78,7 @@ impl Memory {
             roster: None,
             peers,
             table: None,
+            name,
             packet_key,
             version: 0,
         };
@@ -94,6 +98,10 @@ impl Memory {
         self.contents.roster.as_ref()
     }
 
+    pub fn name(&self) -> Option<&str> {
+        self.contents.name.as_deref()
+    }
+
     pub fn peers(&self) -> &[SocketAddr] {
         &self.contents.peers
     }
@@ -109,11 +117,12 @@ impl Memory {
     pub async fn update(
         &mut self,
         node: &NodeStatus,
+        name: Option<String>,
         peers: &[SocketAddr],
         packet_key: SecretKey,
         version: u64,
     ) {
-        let mut contents = self.contents.clone();
+        let mut contents = Remembered { name, ..self.contents.clone() };
         let is_of_use = |signed: &&SignedRoster| {
             (signed.roster.version > 0 || node.network.is_named()) && node.network.0 >= contents.network_id
         };

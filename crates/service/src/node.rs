@@ -7,14 +7,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use aws_lc_rs::hmac;
 use larkspur_path::Paths;
 use larkspur_protocol::{ChunkWorker, City, FormerTable, NetworkId, Roster, SignedRoster, TableEntry};
 use larkspur_runtime::{
     BulkThread, Clock, CoreReport, Machine, Observer, Protocol, Seams, Socket, WANTED_BUFFER_BYTES, Wiring,
     boot_time,
 };
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use prometheus_client::registry::Registry;
 use rustc_hash::FxBuildHasher;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -33,7 +31,9 @@ use crate::rekeying::whereabouts::Whereabouts;
 use crate::rekeying::{self, Rekeyer};
 use crate::reload::Reloader;
 use crate::stopwatch::{ClockReader, Stopwatch};
-use crate::{Admin, KeysInForce, LivePublishers, NodeConfig, NodeKeys, Questions, RoleSettings, http};
+use crate::{
+    Admin, KeysInForce, LivePublishers, NodeConfig, NodeKeys, Questions, ReplyName, RoleSettings, http,
+};
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const READINESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,8 +44,8 @@ const REKEYING_INBOX_DATAGRAMS: usize = 4096;
 /// from the public fields, builds its [`Machine`] and calls [`BoundNode::run`].
 pub struct BoundNode {
     pub clock: Clock,
-    /// As in [`NodeConfig::name`]. A header can carry it as it is.
-    pub name: String,
+    /// An intake's is its city.
+    pub name: ReplyName,
     /// The role's [`Machine`] must pass briefs to it, and take its notes.
     pub bulk: Bulk,
     pub calls: Calls,
@@ -91,9 +91,11 @@ impl BoundNode {
         let shutdown = on_signals(Arc::clone(&config.has_moved))?;
 
         let secrets_file = FileWatch::new(&config.secrets);
-        let secrets = NodeKeys::of(config)?;
+        let mut secrets = NodeKeys::of(config)?;
+        let name = ReplyName::from(secrets.enrolled_as().unwrap_or(&config.city));
 
         let memory = Memory::open(config, &secrets);
+        secrets.succeed(memory.name());
         let whereabouts = Whereabouts::of(config, &memory);
         let remembered_table = memory.table();
         let remembered_roster = memory.roster().map(|roster| (memory.network(), roster.clone()));
@@ -114,6 +116,7 @@ impl BoundNode {
         let reloader = Reloader {
             publishers: publishers.clone(),
             files: KeyFiles::of(config),
+            name: name.clone(),
             watch: secrets_file,
             trades,
             keys: keys.clone(),
@@ -140,7 +143,7 @@ impl BoundNode {
             "starting"
         );
         for warning in &config.warnings {
-            tracing::warn!(warning, "this intake's address must be learned from other nodes");
+            tracing::warn!(warning, "the config needs attention");
         }
         let thread = BulkThread::new()?;
         let calls = Calls::new(config.address, thread.clone());
@@ -154,7 +157,7 @@ impl BoundNode {
             thread,
         );
         Ok(Self {
-            name: config.name.clone().unwrap_or_else(|| default_name(config, &secrets)),
+            name,
             questions: Questions {
                 calls: calls.clone(),
                 keys: keys.subscribe(),
@@ -202,7 +205,6 @@ impl BoundNode {
             protocol: protocol.clone(),
             role: admin,
             registry: std::mem::take(&mut self.registry),
-            name: self.name.clone(),
             city: self.protocol.city.name.clone(),
             address: self.protocol.address,
             started: boot_time(),
@@ -230,24 +232,6 @@ impl BoundNode {
         }
         Ok(protocol)
     }
-}
-
-/// Readers see it, so it tells the city and hides the address. A name that does not begin with the city may be a machine's
-/// own, and would not tell `explain` where to ask.
-fn default_name<S>(config: &NodeConfig<S>, secrets: &NodeKeys) -> String {
-    let start = format!("{}-", city_in_name(&config.city)).to_ascii_lowercase();
-    if let Some(name) = secrets.enrolled_as().filter(|name| name.to_ascii_lowercase().starts_with(&start)) {
-        return name.into();
-    }
-    let key = hmac::Key::new(hmac::HMAC_SHA256, &secrets.fingerprint_key.0);
-    let hash = hmac::sign(&key, format!("larkspur node name {}", config.address).as_bytes());
-    format!("{}-{}", city_in_name(&config.city), hex::encode(&hash.as_ref()[..3]))
-}
-
-/// How a city is spelt at the start of its nodes' names.
-pub fn city_in_name(city: &str) -> String {
-    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
-    utf8_percent_encode(city, ESCAPED).to_string()
 }
 
 fn bind<S>(config: &NodeConfig<S>) -> Result<Socket> {

@@ -40,6 +40,18 @@ impl NodeKeys {
         KeyFiles::of(config).load()
     }
 
+    /// The name whose drain must outlast any new keys.
+    pub(crate) fn lasting_name(&self) -> Option<&str> {
+        self.credentials.edge()?.names().last()
+    }
+
+    /// Takes over from keys with that lasting name.
+    pub(crate) fn succeed(&mut self, name: Option<&str>) {
+        if let Credentials::Edge(keys) = &mut self.credentials {
+            keys.former_name = name.filter(|&name| name != keys.name).map(String::from);
+        }
+    }
+
     /// An edge's name.
     pub fn enrolled_as(&self) -> Option<&str> {
         self.credentials.edge().map(|keys| keys.name.as_str())

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use larkspur_credentials::{Credentials, EdgeId};
 use larkspur_runtime::{Machine, Protocol};
 use larkspur_types::STALENESS_BOUND;
 use tokio::sync::{mpsc, watch};
@@ -10,13 +11,14 @@ use tokio::time::sleep;
 
 use crate::files::FileWatch;
 use crate::node_keys::{KeyFiles, TradedKeys};
-use crate::{KeysInForce, LivePublishers};
+use crate::{KeysInForce, LivePublishers, NodeKeys, ReplyName};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const BUSY: &str = "the protocol thread is busy";
 
 pub(crate) struct Reloader {
     pub files: KeyFiles,
+    pub name: ReplyName,
     pub watch: FileWatch,
     pub trades: mpsc::Receiver<TradedKeys>,
     pub keys: watch::Sender<KeysInForce>,
@@ -33,12 +35,17 @@ impl Reloader {
                 Some(traded) = self.trades.recv() => unsaved = Some(traded),
                 () = sleep(INTERVAL) => {}
             }
+            // If the protocol thread is busy, the next turn tries again.
+            _ = self.drop_former(&protocol).await;
             if self.watch.settled_change().await {
                 unsaved = None;
             } else if unsaved.is_none() && self.error.borrow().is_none() {
                 continue;
             }
-            let outcome = self.save(&mut unsaved).await.and(self.reload(&protocol).await);
+            let outcome = match self.save(&mut unsaved).await {
+                Ok(()) => self.reload(&protocol).await,
+                failed => failed,
+            };
             let error = outcome.err().map(|error| format!("{error:#}"));
             let last_error = self.error.send_replace(error.clone());
             match &error {
@@ -62,7 +69,7 @@ impl Reloader {
     /// All that can change is which edge this is, and from which intake keys its own follow.
     async fn reload<M: Machine>(&self, protocol: &Protocol<M>) -> Result<()> {
         let (path, old) = (&self.files.secrets, self.keys.borrow().node.clone());
-        let new = self.files.load()?;
+        let mut new = self.files.load()?;
         ensure!(
             new.fingerprint_key == old.fingerprint_key,
             "the fingerprint key in {} is not the one that this node started with",
@@ -83,22 +90,37 @@ impl Reloader {
                 path.display()
             );
         }
-        let [was_drained, is_drained] = [&old, &new].map(|keys| {
-            keys.enrolled_as().is_some_and(|name| self.publishers.current().drains.servers.contains(name))
-        });
-        // A server whose keys no longer work could never hear of the new drain.
-        ensure!(
-            is_drained || !was_drained || self.keys.borrow().is_revoked || is_unconfirmed(protocol).await?,
-            "this server is drained, and the name in {} is not: run `larkspur node drain --unlisted {}`",
-            path.display(),
-            new.enrolled_as().unwrap_or_default()
-        );
-        if let Some(keys) = new.credentials.edge().cloned() {
-            let replace = move |machine: &mut M, _| machine.set_edge_keys(keys);
-            protocol.call(replace).await.context(BUSY)?;
+        new.succeed(old.lasting_name());
+        self.put_in_force(new, protocol).await?;
+        self.drop_former(protocol).await
+    }
+
+    /// An edge drops a former intake key once the table has revoked it, and a former name that is not drained.
+    async fn drop_former<M: Machine>(&self, protocol: &Protocol<M>) -> Result<()> {
+        let (mut node, table) = (self.keys.borrow().node.clone(), self.publishers.current().clone());
+        let Credentials::Edge(keys) = &mut node.credentials else { return Ok(()) };
+        if keys.former_key_name().is_some_and(|name| table.revoked_edges().contains(EdgeId::named(&name))) {
+            (keys.key, keys.intakes.1) = (keys.key.clone().also_accepting(None), None);
+            tracing::info!("the former intake key is no longer accepted");
+        } else if keys.former_name.is_none()
+            || is_unconfirmed(protocol).await?
+            || keys
+                .former_name
+                .take_if(|name| !self.publishers.current().drains.servers.contains(name))
+                .is_none()
+        {
+            return Ok(());
         }
+        self.put_in_force(node, protocol).await
+    }
+
+    async fn put_in_force<M: Machine>(&self, new: NodeKeys, protocol: &Protocol<M>) -> Result<()> {
+        if let Some(keys) = new.credentials.edge().cloned() {
+            protocol.call(move |machine, _| machine.set_edge_keys(keys)).await.context(BUSY)?;
+        }
+        new.enrolled_as().inspect(|name| self.name.set(name));
         self.keys.send_modify(|keys| {
-            keys.is_revoked &= new.enrolled_as() == old.enrolled_as();
+            keys.is_revoked &= new.enrolled_as() == keys.node.enrolled_as();
             keys.node = new;
         });
         Ok(())
@@ -106,6 +128,6 @@ impl Reloader {
 }
 
 async fn is_unconfirmed<M: Machine>(protocol: &Protocol<M>) -> Result<bool> {
-    let age_ms = protocol.call(|machine, now| machine.report(now).node().confirmation_age_ms);
+    let age_ms = protocol.call(|machine, now| machine.brief_report(now).node().confirmation_age_ms);
     Ok(age_ms.await.context(BUSY)?.is_none_or(|ms| Duration::from_millis(ms) > STALENESS_BOUND))
 }

@@ -241,6 +241,7 @@ impl EdgeSecrets {
         EdgeKeys {
             id: EdgeId::named(&self.name),
             name: self.name.clone(),
+            former_name: None,
             key: MacKey::new(&self.edge_key.0).also_accepting(other.map(|it| &it.edge_key.0)),
             intakes: PublicKey(self.intakes_public_key.0, other.map(|it| it.intakes_public_key.0)),
         }

@@ -27,6 +27,7 @@ pub struct ServerQuery {
     pub state: Option<ServerState>,
     pub draining: Option<bool>,
     pub version: Option<String>,
+    pub key_behind: Option<bool>,
     /// Only those that the autoscaler with this token ID has joined.
     #[serde(skip)]
     pub autoscaler: Option<String>,
@@ -38,23 +39,33 @@ pub struct ServerPage {
     /// How many match, on all pages.
     pub total: usize,
     pub next: Option<String>,
+    /// The newest that this intake has, by which it judges `key_behind`. Only the operators' API gives it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub intake_key: Option<String>,
 }
 
 impl ServerQuery {
-    /// By name. `None` if the protocol thread does not answer.
-    pub async fn run<M: Machine>(&self, protocol: &Protocol<M>, size: usize) -> Option<ServerPage> {
+    /// The listed servers and the `unlisted`, by name. `None` if the protocol thread does not answer.
+    pub async fn run<M: Machine>(
+        &self,
+        protocol: &Protocol<M>,
+        size: usize,
+        unlisted: Vec<ServerStatus>,
+    ) -> Option<ServerPage> {
         let [name, city] = [&self.name, &self.city].map(|text| text.as_deref().map(str::to_lowercase));
         let matches = |server: &ServerStatus| {
             self.state.is_none_or(|state| state == server.state)
                 && self.version.as_ref().is_none_or(|version| *version == server.version)
                 && self.autoscaler.as_deref().is_none_or(|id| autoscaler_of(&server.name) == Some(id))
                 && self.draining.is_none_or(|draining| draining == server.draining)
+                && self.key_behind.is_none_or(|is_behind| is_behind == server.key_behind)
                 && city.as_ref().is_none_or(|city| server.city.to_lowercase() == *city)
                 && name.as_ref().is_none_or(|it| {
                     server.name.to_lowercase().contains(it) || server.address.to_string() == *it
                 })
         };
-        let (mut servers, mut last_city) = (Vec::new(), None::<String>);
+        let (mut servers, mut last_city) =
+            (Vec::from_iter(unlisted.into_iter().filter(matches)), None::<String>);
         loop {
             let some = protocol.call(move |it, now| it.servers_after(now, last_city.as_deref())).await?;
             let Some(first) = some.first() else { break };
@@ -66,6 +77,6 @@ impl ServerQuery {
         servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         let next = (servers.len() > size).then(|| servers[size - 1].name.clone());
         servers.truncate(size);
-        Some(ServerPage { servers, total, next })
+        Some(ServerPage { servers, total, next, intake_key: None })
     }
 }

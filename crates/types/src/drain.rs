@@ -28,8 +28,9 @@ pub struct Drains {
 }
 
 impl Drains {
-    pub fn cover(&self, server: &str, city: &str) -> bool {
-        self.servers.contains(server) || self.cities.contains(city)
+    /// A server has its own name, and perhaps a former one under which it was drained.
+    pub fn cover<'a>(&self, names: impl IntoIterator<Item = &'a str>, city: &str) -> bool {
+        names.into_iter().any(|name| self.servers.contains(name)) || self.cities.contains(city)
     }
 
     pub fn set(&mut self, Drain { kind, name, draining }: &Drain) {

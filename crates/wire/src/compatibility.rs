@@ -236,6 +236,8 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         health: 3,
         name: "oslo-1".into(),
         release: [0, 5, 1],
+        intake_keys: larkspur_credentials::HeldKeys(0xa1a2_a3a4),
+        former_name: Some("oslo-0".into()),
     };
     let ask = LeaseAsk {
         edge: EdgeId(5),

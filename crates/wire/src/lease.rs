@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 use larkspur_base::{City, MAX_CITY_NAME_BYTES, MAX_WHOLE_BYTES, NetworkId};
-use larkspur_credentials::{EdgeId, Mac, MacKey, ShortKey, Subject};
+use larkspur_credentials::{EdgeId, HeldKeys, Mac, MacKey, ShortKey, Subject};
 use larkspur_types::Time;
 use larkspur_types::position::Progress;
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,12 @@ pub struct About {
     pub predecessor: Option<u64>,
     /// An earlier process of this edge, which this one has proven to serve no more.
     pub ended: Option<u64>,
+    /// The files of earlier releases lack these two.
+    #[serde(default)]
+    pub intake_keys: HeldKeys,
+    /// A name under which it may have been drained.
+    #[serde(default)]
+    pub former_name: Option<String>,
 }
 
 impl About {

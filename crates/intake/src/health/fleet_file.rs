@@ -4,19 +4,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use larkspur_history::wall_ms;
 use larkspur_protocol::{KeptRetirements, KeptServer};
 use larkspur_runtime::Protocol;
 use larkspur_service::files;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::machine::IntakeMachine;
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A large fleet is always changing, and its file must not take the disk from the log.
@@ -25,7 +25,7 @@ const REST_PER_SERVER: Duration = Duration::from_millis(1);
 const LAST_WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// In postcard. [`KeptRetirements`] follow it, unless the file is from an earlier release.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct KeptFleet {
     format: u8,
     written_ms: u64,
@@ -104,8 +104,29 @@ fn read(path: &Path) -> Result<(Vec<KeptServer>, KeptRetirements, Duration)> {
         return Ok(Default::default());
     }
     let bytes = std::fs::read(path)?;
-    let (KeptFleet { format, written_ms, servers }, rest) = postcard::take_from_bytes(&bytes)?;
-    ensure!(format == FORMAT, "it has the format {format}");
+    let ((format, written_ms), rest) = postcard::take_from_bytes::<(u8, u64)>(&bytes)?;
+    let (servers, rest) = match format {
+        1 => KeptServer::take_first_format(rest)?,
+        FORMAT => postcard::take_from_bytes(rest)?,
+        _ => bail!("it has the format {format}"),
+    };
     let retired = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
     Ok((servers, retired, Duration::from_millis(wall_ms().saturating_sub(written_ms))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_the_first_format_has_its_servers() {
+        const ONE_SERVER: &str = "01fbd4ddf1af340158de734f5b83675165a0a68cf813749cd2deb1cf914400a0c3c71e0180808080\
+            802001007f000003f239046c696d6101000040c100009ac2010001000000000000066c696d612d310005000001000000";
+        let (file, first) = (tempfile::NamedTempFile::new().unwrap(), hex::decode(ONE_SERVER).unwrap());
+        std::fs::write(&file, &first).unwrap();
+        // After the format and the date, it differs only by no keys and no former name.
+        let (has_agent_stopped, rest) = first[7..].split_last().unwrap();
+        let servers = postcard::to_stdvec(&read(file.path()).unwrap().0).unwrap();
+        assert_eq!(servers, [rest, &[0, 0, *has_agent_stopped]].concat());
+    }
 }

@@ -1,14 +1,15 @@
 //! Asks edges what they hold of a page, and the history what was purged.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Purview, Query, Relation, SearchSubject};
 use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
-use larkspur_service::city_in_name;
 use larkspur_service::inquiry::{CopyView, EdgeView, Inquiry, PageState, RequestedPage};
-use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
+use larkspur_service::servers::ServerQuery;
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 
 use super::asking::History;
 use super::diagnosis::{diagnose, has_every_cover};
@@ -158,11 +159,28 @@ impl History {
         .ok()
     }
 
+    /// A header has escaped any letters that are not ASCII.
+    async fn edge_named(&self, name: &str) -> Result<Vec<(String, SocketAddr)>, ApiError> {
+        let spellings =
+            BTreeSet::from([name, &percent_decode_str(name).decode_utf8_lossy()].map(str::to_lowercase));
+        for name in spellings {
+            let query = ServerQuery { name: Some(name.clone()), ..ServerQuery::default() };
+            let page = query.run(&self.peers.protocol, usize::MAX, Vec::new()).await.ok_or(ApiError::BUSY)?;
+            if let Some(server) = page.servers.into_iter().find(|it| it.name.to_lowercase() == name) {
+                return Ok(vec![(server.city, server.address)]);
+            }
+        }
+        Ok(Vec::new())
+    }
+
     async fn edges(
         &self,
         ticket: &ExplainQuery,
         warnings: &mut Vec<String>,
     ) -> Result<Vec<(String, SocketAddr)>, ApiError> {
+        if let Some(name) = &ticket.edge {
+            return self.edge_named(name).await;
+        }
         let rosters = self.peers.protocol.call(|machine, now| machine.edges(now));
         let mut rosters = rosters.await.ok_or(ApiError::BUSY)?;
         if let Some(wanted) = &ticket.city {
@@ -170,24 +188,14 @@ impl History {
             if rosters.is_empty() {
                 return Err(ApiError::NotFound("this intake knows of no edges in that city"));
             }
-        } else if let Some(name) = &ticket.edge {
-            let name = name.to_ascii_lowercase();
-            rosters.retain(|(city, ..)| {
-                name.starts_with(&format!("{}-", city_in_name(city).to_ascii_lowercase()))
-            });
-            if rosters.is_empty() {
-                return Err(ApiError::NotFound(
-                    "that edge's name does not begin with a known city, so give the city too",
-                ));
-            }
         }
-        let quota = if ticket.edge.is_some() { usize::MAX } else { MAX_EDGES.div_ceil(rosters.len().max(1)) };
+        let quota = MAX_EDGES.div_ceil(rosters.len().max(1));
         let (mut edges, mut unasked) = (Vec::new(), 0);
         for (city, roster, absent) in rosters {
             let servers = roster.len() + absent as usize;
             if roster.is_empty() {
                 warnings.push(format!("this intake cannot reach the edges in {city}"));
-            } else if absent > 0 && ticket.edge.is_none() {
+            } else if absent > 0 {
                 warnings.push(format!("this intake cannot reach {absent} of the {servers} edges in {city}"));
             }
             unasked += roster.len().saturating_sub(quota);

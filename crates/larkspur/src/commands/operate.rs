@@ -9,6 +9,7 @@ mod join;
 mod network;
 mod node;
 mod publisher;
+mod rekey;
 mod servers;
 mod status;
 mod table;
@@ -46,16 +47,8 @@ pub enum OperateCommand {
     /// Enrol, drain and revoke edges
     #[command(subcommand)]
     Node(node::NodeAction),
-    /// Write the intakes' secrets with a new intake key, for the same logs and history. Every edge must be enrolled again
-    Rekey {
-        /// The intakes' secrets, from this release or an earlier one
-        old: PathBuf,
-        /// The file to write
-        new: PathBuf,
-        /// Write the next of three steps, in which no edge restarts or loses its lease. After a theft, leave it out
-        #[arg(long)]
-        rolling: bool,
-    },
+    /// Write the intakes' secrets with a new intake key, for the same logs and history
+    Rekey(rekey::RekeyArgs),
 }
 
 impl OperateCommand {
@@ -72,7 +65,7 @@ impl OperateCommand {
             Self::Audit(args) => audit::run(args)?,
             Self::Intakes(action) => return intakes::run(action),
             Self::Node(action) => return action.run(),
-            Self::Rekey { old, new, rolling } => files::rekey(&old, &new, rolling)?,
+            Self::Rekey(args) => args.run()?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -178,21 +178,6 @@ fn a_stop_in_a_split_forgets_no_crashed_process_of_an_edge_with_no_data_folder()
 }
 
 #[test]
-fn a_drained_server_takes_a_new_name_only_once_that_is_drained_too() {
-    let mut machines = start_intakes();
-    start_edge(&mut machines);
-    machines.run(0, "node drain lima-1");
-    let site = &machines.site;
-    site.ok("node enrol lima-2");
-    let secrets = site.path().join(NODES[EDGE]).join("lima-1.secrets.toml");
-    fs::rename(site.path().join("lima-2.secrets.toml"), secrets).unwrap();
-    machines.await_file_error(EDGE, "node drain --unlisted lima-2");
-    machines.run(0, "node drain --unlisted lima-2");
-    site.await_status(EDGE, |status| status["enrolled_as"] == "lima-2");
-    assert_eq!(site.status(EDGE)["draining"], true);
-}
-
-#[test]
 fn giving_up_the_unlisted_fails_while_a_listed_server_holds_receipts() {
     let mut machines = start_intakes();
     start_edge(&mut machines);

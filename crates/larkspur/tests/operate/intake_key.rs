@@ -32,9 +32,13 @@ fn alarms(node: &Value) -> [Option<u64>; 4] {
         .map(|it| node["counters"][it].as_u64())
 }
 
+fn behind(site: &Site) -> Value {
+    let list: Value = serde_json::from_str(&site.ok("status --servers --key-behind --json")).unwrap();
+    list["servers"].as_array().unwrap().iter().map(|server| server["name"].clone()).collect()
+}
+
 fn await_trade(site: &Site) {
-    eventually("it has traded", || site.path().join(TRADED).exists());
-    std::thread::sleep(Duration::from_secs(3));
+    eventually("no server is behind", || behind(site) == json!([]));
 }
 
 fn revoke_former_key(site: &Site, advice: &str) {
@@ -76,6 +80,7 @@ fn an_edge_that_can_write_nothing_says_so_and_keeps_its_lease_with_a_new_file() 
         site.await_status(EDGE, |status| {
             status["reload_errors"].to_string().contains("cannot keep the keys")
         });
+        assert!(site.refused(STEP).contains("1 in all, such as lima-1"));
         enrol_edge(site, "secrets.toml");
         site.await_status(EDGE, |status| status["reload_errors"] == json!([]));
     });
@@ -112,7 +117,16 @@ fn a_step_that_would_cut_off_a_dead_server_is_refused_and_one_that_has_traded_ma
     let site = Site::init();
     let token = site.add_publisher();
     let mut daemons = site.start_all();
-    take_step(&site, &mut daemons, &token);
+    assert_eq!(behind(&site), json!([]));
+    stop(&mut daemons[EDGE]);
+    site.ok(STEP);
+    assert!(site.refused("rekey --rolling next.toml hasty.toml").contains("first restart each intake"));
+    install(&site, &mut daemons, &token, String::new());
+    assert_eq!(behind(&site), json!(["lima-1"]));
+    assert!(site.refused(STEP).contains("such as lima-1") && !site.path().join("next.toml").exists());
+    site.ok("rekey secrets.toml after-a-theft.toml");
+
+    daemons[EDGE] = site.start(NODES[EDGE]);
     await_trade(&site);
     stop(&mut daemons[EDGE]);
     revoke_former_key(&site, &take_step(&site, &mut daemons, &token));
@@ -127,7 +141,7 @@ fn a_step_that_would_cut_off_a_dead_server_is_refused_and_one_that_has_traded_ma
 }
 
 fn force_step(site: &Site, daemons: &mut [Daemon], token: &str) -> String {
-    install(site, daemons, token, site.ok(STEP))
+    install(site, daemons, token, site.ok(&format!("{STEP} --force")))
 }
 
 /// An edge that is not confirmed asks twice a second.

@@ -11,8 +11,8 @@ mod history;
 mod intake_key;
 mod intakes;
 mod interleaved;
-mod known_issues;
 mod machines;
+mod names;
 #[path = "../../../protocol/tests/network/mod.rs"]
 mod network;
 mod operators;

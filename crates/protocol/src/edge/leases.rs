@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_base::timing::{ABOUT_INTERVAL, FEEDER_ABOUT_INTERVAL, QUIET_ABOUT_INTERVAL};
 use larkspur_base::{Event, Network};
-use larkspur_credentials::ShortKey;
+use larkspur_credentials::{HeldKeys, ShortKey};
 use larkspur_delivery::courier::{GOODBYES, OpenPoll, OwnProgress, REPEAT_COPIES};
 use larkspur_delivery::{Overlay, courier};
 use larkspur_streams::Start;
@@ -96,7 +96,8 @@ impl Edge {
 
     /// Asks unbidden if that is due, and gives the courier its tick.
     pub(super) fn ask_for_lease(&mut self, now: Time, network: &mut impl Network) {
-        let state = (self.node.lease.is_valid(now), self.remarks.health, self.wants_origin_lease(now));
+        let keys = HeldKeys::of(self.keys().intakes);
+        let state = (self.node.lease.is_valid(now), self.remarks.health, self.wants_origin_lease(now), keys);
         let has_news = std::mem::replace(&mut self.remarks.announced, state) != state;
         if let Some(courier) =
             self.schedule.take_turn(now, self.node.cx.address(), self.city.couriers(), has_news)
@@ -233,6 +234,8 @@ impl Edge {
             ended: self.past.ended,
             predecessor: self.unheard_predecessor(),
             asks_origins: self.origin_lease.asks_origins,
+            intake_keys: HeldKeys::of(self.keys().intakes),
+            former_name: self.keys().former_name.clone(),
         }
     }
 

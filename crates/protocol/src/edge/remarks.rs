@@ -1,3 +1,4 @@
+use larkspur_credentials::HeldKeys;
 use larkspur_types::Time;
 use larkspur_wire::Nonce;
 
@@ -11,6 +12,6 @@ pub(super) struct Remarks {
     pub repaired: (u64, Time),
     /// As in the last `About`.
     pub aged_table: u64,
-    /// As of the last tick: whether it was confirmed, its health, and whether it wanted an origin lease.
-    pub announced: (bool, u16, bool),
+    /// As of the last tick: whether it was confirmed, its health, whether it wanted an origin lease, and its keys.
+    pub announced: (bool, u16, bool, HeldKeys),
 }

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use larkspur_base::timing::{CITY_FORGOTTEN_AFTER, RETIRE_WAIT, SERVER_SILENT_AFTER};
 use larkspur_credentials::EdgeId;
+use larkspur_lease::Receipts;
 use larkspur_types::Time;
 use larkspur_types::position::Position;
 use larkspur_wire::{HolderId, ServerName, Symptom};
 use rustc_hash::FxHashSet;
 
 use super::{Absence, Fleet, KeptServer, KnownServer, SilentServer};
-use crate::status::MissingServer;
+use crate::status::{MissingServer, ServerStatus};
 
 /// As many as the largest fleet. Past that, those that have been silent for longest are dropped.
 const MOST_ABSENT: usize = 20_000;
@@ -110,6 +111,11 @@ impl Fleet {
         all.filter(|(edge, it)| name.matches(**edge, it.about.address))
             .map(|(&edge, it)| process(edge, it))
             .collect()
+    }
+
+    pub fn absent_servers(&self, now: Time, receipts: &Receipts) -> Option<Vec<ServerStatus>> {
+        let statuses = self.absent.values().map(|(_, server)| self.status_of(now, server, receipts));
+        (self.has_settled && self.hears_all(now)).then(|| statuses.collect())
     }
 
     pub fn missing(&self, now: Time) -> Vec<MissingServer> {

@@ -19,7 +19,7 @@ use larkspur_wire::{
 use super::Intake;
 use super::tellings::Telling;
 use crate::fleet::KeptRetirements;
-use crate::status::ServerTraces;
+use crate::status::{ServerStatus, ServerTraces};
 
 /// To each intake at a time. When more servers are silent, they take turns.
 const IDS_IN_AN_INQUIRY: usize = 4 * IDS_IN_A_MESSAGE;
@@ -30,6 +30,11 @@ impl Intake {
     /// Whether a server that is silent here is silent to the network.
     pub fn hears_all_servers(&self, now: Time) -> bool {
         self.fleet.hears_all(now)
+    }
+
+    /// Those that are off the list. `None` while this intake may not know of every server.
+    pub fn missing_servers(&self, now: Time) -> Option<Vec<ServerStatus>> {
+        self.fleet.absent_servers(now, &self.receipts)
     }
 
     /// `None` if it knows of no such server.

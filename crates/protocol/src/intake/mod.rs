@@ -103,6 +103,7 @@ impl Intake {
             config.recall_addresses(roster);
         }
         let (intakes, incarnation) = (config.intakes.len(), config.incarnation);
+        let newest_key = config.credentials.intake().expect("an intake has the intakes' keys").newest();
         let overlay = Overlay::new(now, &config, Some(own.index));
         let mut node = Node::new(config, Some(&stored), now);
         let mut receipts = Receipts::new(incarnation, intakes);
@@ -131,7 +132,7 @@ impl Intake {
             departures: Default::default(),
             places: Default::default(),
             unguarded: Unguarded::default(),
-            fleet: Fleet::default(),
+            fleet: Fleet::new(newest_key),
             unshared: Vec::new(),
             done_unheld: Positions::default(),
             began_with_table,

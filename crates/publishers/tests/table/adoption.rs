@@ -99,7 +99,7 @@ fn a_descendant_is_adopted_with_its_requests_and_drains_and_the_approval_stays_d
         assert_eq!(table.0.revoked_tokens(), copy.0.revoked_tokens());
         assert_eq!(table.0.revoked_edges(), copy.0.revoked_edges());
         assert!(copy.0.made_requests().all(|made| table.0.version_made_by(made.0).is_some()));
-        assert!(table.0.drains.cover("", "lima") && table.0.awaits_approval());
+        assert!(table.0.drains.cover(None, "lima") && table.0.awaits_approval());
     }
 }
 

@@ -60,7 +60,6 @@ pub(crate) struct Port<M: Machine> {
     pub protocol: Protocol<M>,
     pub role: Admin,
     pub registry: Registry,
-    pub name: String,
     pub city: String,
     pub address: SocketAddr,
     pub started: Time,
@@ -114,7 +113,7 @@ impl<M: Machine> Port<M> {
     ) -> Result<Json<ServerPage>, AdminError> {
         let size = page_size(query.limit).map_err(|text| (StatusCode::BAD_REQUEST, text))?;
         query
-            .run(&port.protocol, size)
+            .run(&port.protocol, size, Vec::new())
             .await
             .map(Json)
             .ok_or_else(|| unavailable("the protocol thread is busy"))
@@ -153,7 +152,11 @@ impl<M: Machine> Port<M> {
             return Err(unavailable("the protocol thread does not answer"));
         };
         let (keys, publishers) = (self.keys.borrow().clone(), self.publishers.current());
-        let draining = keys.node.enrolled_as().is_some_and(|name| publishers.drains.cover(name, &self.city));
+        let draining = keys
+            .node
+            .credentials
+            .edge()
+            .is_some_and(|edge| publishers.drains.cover(edge.names(), &self.city));
         let uptime = boot_time() - self.started;
         let awaits_lease = report.node().awaits_origin_lease && uptime < ORIGIN_LEASE_PATIENCE;
         let details = (self.role.details)();
@@ -173,7 +176,7 @@ impl<M: Machine> Port<M> {
         let intake_cities = report.node().roster.members.iter().map(|member| member.city.clone()).collect();
         Ok(Status {
             version: env!("CARGO_PKG_VERSION").into(),
-            name: self.name.clone(),
+            name: keys.node.enrolled_as().unwrap_or(&self.city).into(),
             city: self.city.clone(),
             address: self.address,
             uptime_s: uptime.as_secs(),

@@ -143,7 +143,6 @@ impl<M: Machine> Rekeyer<M> {
                 () = sleep_until(due) => due == next_review,
             };
             self.put_in_force().await;
-            self.drop_former_key().await;
             if is_review_due {
                 next_review = Instant::now() + self.review().await;
             }
@@ -228,19 +227,6 @@ impl<M: Machine> Rekeyer<M> {
         }
     }
 
-    /// An edge stops accepting a former intake key once the table has revoked it.
-    async fn drop_former_key(&self) {
-        let Credentials::Edge(mut keys) = self.credentials() else { return };
-        if keys.former_key_name().is_some_and(|name| self.revoked.contains(EdgeId::named(&name))) {
-            (keys.key, keys.intakes.1) = (keys.key.also_accepting(None), None);
-            let credentials = Credentials::Edge(keys.clone());
-            if self.protocol.call(|machine, _| machine.set_edge_keys(keys)).await.is_some() {
-                tracing::info!("the former intake key is no longer accepted");
-                self.parts.keys.send_modify(|in_force| in_force.node.credentials = credentials);
-            }
-        }
-    }
-
     async fn follow_status(&mut self, status: &NodeStatus) {
         self.is_starved = status.confirmation_age_ms.is_none_or(|age| age > STARVED_AFTER_MS);
         self.contacts.follow(status);
@@ -252,12 +238,13 @@ impl<M: Machine> Rekeyer<M> {
         }
         let peers = if self.is_starved { Vec::new() } else { self.contacts.worth_remembering() };
         let newest = SecretKey(self.schedule.newest());
-        self.parts.memory.update(status, &peers, newest, self.version).await;
+        let name = self.parts.keys.borrow().node.lasting_name().map(String::from);
+        self.parts.memory.update(status, name, &peers, newest, self.version).await;
     }
 
     /// Asks if there is cause, and returns when to look again.
     async fn review(&mut self) -> Duration {
-        if let Some(report) = self.protocol.call(|machine, now| machine.report(now)).await {
+        if let Some(report) = self.protocol.call(|machine, now| machine.brief_report(now)).await {
             self.follow_status(report.node()).await;
         }
         if !self.is_starved {

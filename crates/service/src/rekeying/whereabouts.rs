@@ -89,7 +89,8 @@ impl Whereabouts {
     ) {
         let address = loop {
             tokio::time::sleep(INTERVAL).await;
-            let age_ms = protocol.call(|machine, now| machine.report(now).node().confirmation_age_ms).await;
+            let age_ms =
+                protocol.call(|machine, now| machine.brief_report(now).node().confirmation_age_ms).await;
             if age_ms.is_some_and(|age| age.is_none_or(|ms| Duration::from_millis(ms) > INTERVAL / 2)) {
                 let (this, keys) = (self.clone(), keys());
                 if let Ok(Some(address)) = tokio::task::spawn_blocking(move || this.find_other(&keys)).await {

@@ -1,7 +1,7 @@
 //! `/v1/servers` and `/v1/drains`.
 
 use http::{Method, StatusCode};
-use larkspur_protocol::Standing;
+use larkspur_protocol::{ServerStatus, Standing};
 use larkspur_publishers::{AuditAction, Operation, OperatorRole, check_edge_name};
 use larkspur_service::servers::{ServerPage, ServerQuery, page_size};
 use larkspur_service::{EdgeSecrets, IntakeEntry, random_u64};
@@ -17,13 +17,15 @@ use crate::failure::ApiError;
 use crate::publishers::messages::{JoinedServer, NewServer};
 use crate::roster;
 
+const KNOWS_SERVERS_WITHIN: std::time::Duration = std::time::Duration::from_secs(15);
 const MAX_PREFIX_BYTES: usize = 64;
 
 pub async fn list(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     visit.require_unless_autoscaler(OperatorRole::ReadOnly)?;
     let query = ServerQuery { autoscaler: visit.autoscaler(), ..visit.query()? };
     let size = page_size(query.limit).map_err(ApiError::BadRequest)?;
-    Ok(json_reply(StatusCode::OK, &find(visit, &query, size).await?))
+    let intake_key = Some(visit.service.keys.newest().to_string());
+    Ok(json_reply(StatusCode::OK, &ServerPage { intake_key, ..find(visit, &query, size).await? }))
 }
 
 pub async fn find(
@@ -31,8 +33,19 @@ pub async fn find(
     query: &ServerQuery,
     size: usize,
 ) -> Result<ServerPage, ApiError> {
+    let unlisted = if query.key_behind == Some(true) { missing(visit).await? } else { Vec::new() };
     let _turn = visit.service.desk.listing.lock().await;
-    query.run(&visit.service.protocol, size).await.ok_or(ApiError::BUSY)
+    query.run(&visit.service.protocol, size, unlisted).await.ok_or(ApiError::BUSY)
+}
+
+/// A change of keys would cut these off too. An intake that has just started waits until it knows of every server.
+async fn missing(visit: &OperatorRequest<'_>) -> Result<Vec<ServerStatus>, ApiError> {
+    loop {
+        match intakes::ask(visit, |machine, now| Some(Ok(machine.core().missing_servers(now)))).await? {
+            Some(servers) => return Ok(servers),
+            None => intakes::pause(visit, visit.came + KNOWS_SERVERS_WITHIN).await?,
+        }
+    }
 }
 
 /// Enrols a server. Its keys follow from its name, which ends in random digits, so the caller gets no other server's
@@ -74,16 +87,18 @@ pub async fn drain(visit: &OperatorRequest<'_>, kind: DrainKind, name: &str) -> 
         visit.require(OperatorRole::Administrator)?;
     }
     let (table, wanted) = (visit.table().await?, name.to_lowercase());
-    let known = loop {
+    let (known, former) = loop {
         let hears_all =
             visit.service.protocol.call(|machine, now| machine.core().hears_all_servers(now)).await;
         let listed = find(visit, &ServerQuery::default(), usize::MAX).await?.servers;
+        let server = listed.iter().find(|it| kind == DrainKind::Server && it.name.to_lowercase() == wanted);
+        let former = server.and_then(|it| it.drained_as.clone()).filter(|_| visit.head.method != Method::PUT);
         let listed = listed.into_iter().map(|it| if kind == DrainKind::Server { it.name } else { it.city });
         let drained = table.drains.iter().filter(|it| it.kind == kind).map(|it| it.name);
         let known = drained.chain(listed).find(|name| name.to_lowercase() == wanted);
         // An intake that has just started or been cut off would take a server's name for a misspelling.
         if known.is_some() || hears_all.ok_or(ApiError::BUSY)? {
-            break known;
+            break (known, former);
         }
         visit.require_majority()?;
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -98,6 +113,11 @@ pub async fn drain(visit: &OperatorRequest<'_>, kind: DrainKind, name: &str) -> 
     {
         return Err(ApiError::NotFound("no such server or city is known: see `larkspur status --servers`"));
     }
-    let (changed, _) = visit.change_as(number, drain(known.unwrap_or_else(|| name.into()))).await?;
+    // It is only the server's word that it had that name.
+    if former.as_ref().is_some_and(|name| !visit.may_manage(&name.to_lowercase())) {
+        visit.require(OperatorRole::Administrator)?;
+    }
+    let names = [known.unwrap_or_else(|| name.into())].into_iter().chain(former);
+    let (changed, _) = visit.change_as(number, names.flat_map(drain).collect()).await?;
     Ok(changed_reply(&changed, json!({})))
 }

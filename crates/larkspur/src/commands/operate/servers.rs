@@ -31,15 +31,20 @@ pub struct ServerFilter {
     /// Only those that are serving, unconfirmed, cache_down, cache_unguarded, cache_unseen or down
     #[arg(long, value_parser = parse::<ServerState>)]
     state: Option<ServerState>,
+    /// Only those that lack the newest intake key
+    #[arg(long)]
+    key_behind: bool,
 }
 
 pub fn list(
-    ServerFilter { name, city, state }: ServerFilter,
+    ServerFilter { name, city, state, key_behind }: ServerFilter,
     operator: &Operator,
     ask: impl Fn(&ServerQuery) -> Result<ServerPage>,
 ) -> Result<()> {
     let mut servers = Vec::new();
-    let mut query = ServerQuery { limit: Some(MAX_LISTED), name, city, state, ..ServerQuery::default() };
+    let key_behind = key_behind.then_some(true);
+    let mut query =
+        ServerQuery { limit: Some(MAX_LISTED), name, city, state, key_behind, ..ServerQuery::default() };
     loop {
         let page = ask(&query)?;
         servers.extend(page.servers);
@@ -52,6 +57,7 @@ pub fn list(
     let row = |it: ServerStatus| {
         let state = if it.may_be_well { "not heard here".into() } else { word(it.state) };
         let state = state + if it.draining { ", draining" } else { "" };
+        let state = state + if it.key_behind { ", key behind" } else { "" };
         let lag = joined(it.lag_ms.map(|ms| format!("{ms} ms")));
         [it.name, it.city, it.address.to_string(), state, it.version, lag, ago(it.silent_ms)]
     };
