@@ -58,3 +58,10 @@ On these machines plain `burst` collapsed, so `long-split` would have begun in a
 **Left alone.** A path that has been idle for half a second gets fragments until it is probed again. A longer proof would save those, but a path that shrank meanwhile would then lose messages. The pulls were the cause.
 
 **The placement** took a feeder to cost as much as 16 other servers, and it cost about 4. It now gives each machine 18 to 25.
+
+## After the first changes
+
+One machine now shows fewer pulls and less CPU, but it never showed the collapse. So:
+
+3. Does `burst` hold on 4,000 servers with one check for a run, fewer pulls, signatures kept and roles by speed? What takes the intakes' threads now?
+4. If it holds, does `long-split`, and what slows its catch-up?
