@@ -78,15 +78,22 @@ impl OtherIntakes {
         self.protocol.call(|machine, now| machine.recall_servers(now, servers)).await.is_some()
     }
 
+    async fn others_up(&self) -> Result<Vec<SocketAddr>, ApiError> {
+        let intakes = (0..).zip(self.statuses().await?);
+        Ok(intakes.filter(|(index, it)| *index != self.own && it.is_up()).map(|(_, it)| it.address).collect())
+    }
+
+    /// Does that for every intake that is in touch. Returns whether all have answered.
+    pub async fn gather_servers(&self) -> Result<bool, ApiError> {
+        let answers = self.others_up().await?.into_iter().map(|from| self.recall_servers(from));
+        Ok(!join_all(answers).await.contains(&false))
+    }
+
     /// Has every intake that is in touch list each server that any of them does. Returns whether all have answered.
     pub async fn pool_servers(&self) -> Result<bool, ApiError> {
-        let intakes = (0..).zip(self.statuses().await?);
-        let others = intakes.filter(|(index, it)| *index != self.own && it.is_up());
-        let others = Vec::from_iter(others.map(|(_, it)| it.address));
         let question = PeerQuestion::RecallServers(self.own);
-        let spread = others.iter().map(|&to| self.ask(to, &question, 2 * LIST_PATIENCE));
-        Ok(!join_all(others.iter().map(|&from| self.recall_servers(from))).await.contains(&false)
-            && join_all(spread).await.iter().all(|&answer| answer == Some(true)))
+        let spread = self.others_up().await?.into_iter().map(|to| self.ask(to, &question, 2 * LIST_PATIENCE));
+        Ok(self.gather_servers().await? && join_all(spread).await.iter().all(|&answer| answer == Some(true)))
     }
 
     pub async fn ask<T: DeserializeOwned>(

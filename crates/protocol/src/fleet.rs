@@ -265,16 +265,17 @@ impl Fleet {
         self.cities.values().flat_map(|city| &city.servers)
     }
 
-    /// Those that are silent and have said no goodbye, on the list or off it.
-    fn unexplained(&self, now: Time) -> impl Iterator<Item = (&EdgeId, &KnownServer)> {
-        let silent = self.listed().filter(move |(_, it)| !it.is_live(now));
+    /// Those that have been silent for so long and have said no goodbye, on the list or off it.
+    fn unexplained(&self, now: Time, least: Duration) -> impl Iterator<Item = (&EdgeId, &KnownServer)> {
+        let silent = self.listed().filter(move |(_, it)| it.silence(now) >= least);
         silent.chain(self.absent_for(|why| why != Absence::AgentStopped))
     }
 
+    /// It includes those that still count as live, since one may have died before it could describe itself to the asker.
     pub fn silent(&self, now: Time) -> SilentServers {
         let last_word = |(&edge, server): (&EdgeId, &KnownServer)| server.last_word(now, edge);
         SilentServers {
-            servers: self.unexplained(now).map(last_word).collect(),
+            servers: self.unexplained(now, 2 * ABOUT_INTERVAL).map(last_word).collect(),
             known: self.count() as u32,
             stopped_agents: self.absent_for(|why| why == Absence::AgentStopped).map(last_word).collect(),
         }
@@ -285,7 +286,7 @@ impl Fleet {
     }
 
     pub fn silent_processes(&self, now: Time) -> impl Iterator<Item = HolderId> {
-        self.unexplained(now).map(|(&edge, it)| (edge, it.nonce.incarnation))
+        self.unexplained(now, SERVER_SILENT_AFTER).map(|(&edge, it)| (edge, it.nonce.incarnation))
     }
 
     /// The last of its processes that has lately said goodbye.

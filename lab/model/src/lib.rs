@@ -13,6 +13,7 @@ pub mod origins;
 mod process;
 pub mod publishers;
 pub mod repeats;
+pub mod retirements;
 pub mod rival_rosters;
 pub mod rosters;
 mod sampler;

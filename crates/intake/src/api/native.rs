@@ -198,7 +198,7 @@ fn progress(
             false => "not yet known to be applied everywhere",
         };
         let hold = held_by.map_or_else(String::new, |name| {
-            format!(", since the cache of {name} ignores purges: an operator must mend it or run `larkspur node revoke {name}`")
+            format!(", since the cache of {name} ignores purges: an operator must mend it, retire it or run `larkspur node revoke {name}`")
         });
         format!("the purge is saved, but {state}{hold}; ask again at /v1/purges/{id}")
     });

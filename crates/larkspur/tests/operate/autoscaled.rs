@@ -90,3 +90,22 @@ fn a_retirement_can_be_repeated_and_outlasts_a_restart_of_all_beside_an_intake_t
     std::thread::sleep(std::time::Duration::from_secs(3));
     (0..EDGE).for_each(|intake| assert_eq!(get(&machines, intake, &autoscaler, "servers")["total"], 0));
 }
+
+#[test]
+fn an_intake_retires_a_server_that_came_and_went_while_it_was_paused() {
+    let mut machines = Machines::prepare();
+    machines.restart(&[0, 1, 2]);
+    machines.site.await_status(2, |status| status["intake"]["may_miss_servers"] == false);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    machines.signal(2, Signal::STOP);
+    // Its socket overflows, so it will read nothing of the server.
+    let flood = std::net::UdpSocket::bind((machines.site.ip(4), 0)).unwrap();
+    (0..50_000).for_each(|_| _ = flood.send_to(&[0; 1200], (machines.site.ip(2), 7400)));
+    machines.restart(&[EDGE]);
+    stop_edge(&mut machines, Signal::KILL);
+    machines.signal(2, Signal::CONT);
+    machines.site.await_status(2, |status| status["ready"] == true);
+    assert_eq!(machines.site.status(2)["intake"]["cities"], json!([]));
+    machines.run(2, "node retire lima-1");
+    assert_eq!(machines.site.status(0)["intake"]["cities"], json!([]));
+}

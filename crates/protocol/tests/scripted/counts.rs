@@ -128,6 +128,21 @@ fn a_new_process_counts_a_silent_server_once_when_that_comes_back() {
 }
 
 #[test]
+fn a_new_process_lists_a_server_that_died_just_as_it_started() {
+    let mut net = Net::new(3);
+    let [dead, _] = net.add_city("north");
+    net.run(secs(5));
+    net.crash(dead);
+    net.run(ms(500));
+    net.restart(2);
+    net.run(secs(1));
+    let silent = net.with_intake(1, |intake, now, _| intake.silent_servers(now)).unwrap();
+    net.with_intake(2, |intake, now, _| intake.recall_servers(now, silent));
+    net.run(secs(10));
+    assert_eq!(servers(&net, 2), 2);
+}
+
+#[test]
 fn a_dead_server_is_forgotten_with_no_operator() {
     let mut net = Net::new(3);
     let [dead, _] = net.add_city("north");

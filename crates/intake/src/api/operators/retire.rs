@@ -70,6 +70,13 @@ async fn retire_named(
         intakes::pause(visit, deadline).await?;
     }
     let (table, mut found) = (visit.table().await?, find(visit, &parsed).await?);
+    // A server may have come and gone while this intake was out of touch.
+    if found.contains(&None) {
+        pause_until(visit, visit.came + LAST_ASK_WITHIN, deadline).await?;
+        let _turn = visit.service.desk.listing.lock().await;
+        visit.service.history.peers().gather_servers().await?;
+        found = find(visit, &parsed).await?;
+    }
     let is_named = |drained: &&String| names.binary_search(&drained.to_lowercase()).is_ok();
     let drained = Vec::from_iter(table.drains.servers.iter().filter(is_named));
     let is_drained = |name: &str| drained.iter().any(|it| it.to_lowercase() == name);

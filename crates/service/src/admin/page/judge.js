@@ -203,7 +203,7 @@ function* readerFindings(status, cities, draining) {
   }
   yield* group(cities.filter((city) => city.unguarded.length > 0), "bad", (cities) =>
     `No receipt is done because of ${names(cities.flatMap((city) => city.unguarded))}. ` +
-    "Mend or stop the cache, and leave its agent running. If the server is gone or stolen, run larkspur node revoke with that name.");
+    "Mend or stop the cache, and leave its agent running. If the server is off, run larkspur node retire with that name, or revoke it if it is stolen.");
   yield* group(asking, toneOf(asking), (cities, where) =>
     `Not serving from cache: ${servers(cities, (city) => city.live - city.confirmed)} in ${where}. ` +
     `Every read there goes to the origin. ${ifOriginFails(status)} ${OR_503}`);
