@@ -53,6 +53,11 @@ pub trait FrameStock {
 
     fn held(&self, stream: u8) -> &SpanSet;
 
+    /// The parts of `span` that are worth asking for, oldest first. It leaves out frames that only wait for a later one.
+    fn holes(&self, stream: u8, span: Span) -> Vec<Span> {
+        self.held(stream).gaps(span).collect()
+    }
+
     /// The mean size of the stream's frames in a datagram.
     fn mean_frame_bytes(&self, stream: u8) -> usize;
 }
@@ -215,8 +220,9 @@ impl Puller {
         (watch.parent, watch.last_pushed) = (Some(from), now);
         self.pushed_frames += 1;
         // A thin link has one way, so any spell of loss in a burst leaves a longer gap.
-        if overtook.len()
-            <= if self.link_bytes_per_s.is_some() { LONG_GAP_FRAMES / 2 } else { SHORT_GAP_FRAMES }
+        let most = if self.link_bytes_per_s.is_some() { LONG_GAP_FRAMES / 2 } else { SHORT_GAP_FRAMES };
+        if overtook.len() <= most
+            || stock.holes(stream, overtook).into_iter().map(Span::len).sum::<u64>() <= most
         {
             self.notice(now, stream, overtook, None, stock);
         }
@@ -324,7 +330,7 @@ impl Puller {
         let mut settled = SpanSet::through(left);
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
         let due = now + self.spacing(index).min(OTHER_WAY_AWAITED_FOR) + self.loss_delay();
-        let lacking = settled.gaps(span).flat_map(|span| held.gaps(span));
+        let lacking = stock.holes(index, span).into_iter().flat_map(|hole| settled.gaps(hole));
         let wants = lacking.map(|span| WantedSpan {
             stream: index,
             span,
@@ -394,8 +400,11 @@ impl Puller {
             {
                 let after = stock.held(stream).highest();
                 let frames = LONG_GAP_FRAMES.min((2 * self.window() / stock.mean_frame_bytes(stream)) as u64);
-                let beyond = Span { after, through: Position(after.0.saturating_add(frames)) };
-                pulls.entry(asked).or_default().push((stream, beyond));
+                let reach = |after: Position, frames| Position(after.0.saturating_add(frames));
+                let holes = stock.holes(stream, Span { after, through: reach(after, LONG_GAP_FRAMES) });
+                let cut = |hole: Span| Span { through: hole.through.min(reach(hole.after, frames)), ..hole };
+                let newest = holes.into_iter().rev().take(MAX_SPANS_IN_A_PULL / MAX_INTAKES);
+                pulls.entry(asked).or_default().extend(newest.map(|hole| (stream, cut(hole))));
             }
         }
         self.ordered_frames += pulls.len();

@@ -11,6 +11,7 @@ use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::{HashedFrame, Link, Tip};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
+use larkspur_types::span::Span;
 
 use crate::stream::Via;
 
@@ -63,6 +64,22 @@ impl Quarantine {
     pub fn at(&self, stream: u8, position: Position) -> impl Iterator<Item = &HashedFrame> {
         let (first, last) = Tip::all_at(position).into_inner();
         self.suspects.range((stream, first)..=(stream, last)).map(|(_, (_, suspect))| &suspect.frame)
+    }
+
+    /// The parts of a gap for which no frame waits, oldest first. Those that wait lack only the rest of their run.
+    ///
+    /// But a frame at the gap's end is false or has no signature, since it is still here. The whole gap is then a hole,
+    /// so a liar cannot keep true frames from being asked for.
+    pub fn holes(&self, stream: u8, gap: Span) -> Vec<Span> {
+        let (mut holes, mut after) = (Vec::new(), gap.after);
+        let (first, last) = (*Tip::all_at(gap.after.next()).start(), *Tip::all_at(gap.through).end());
+        for (_, Tip { position, .. }) in self.suspects.range((stream, first)..=(stream, last)).map(|it| *it.0)
+        {
+            holes.extend(Some(Span { after, through: position.previous() }).filter(|hole| !hole.is_empty()));
+            after = position;
+        }
+        holes.push(Span { after, ..gap });
+        if after == gap.through { vec![gap] } else { holes }
     }
 
     pub(super) fn has(&self, name: Name) -> bool {
@@ -125,15 +142,39 @@ mod tests {
 
     use super::*;
 
+    fn insert(quarantine: &mut Quarantine, position: Position) -> (Tip, bool) {
+        let frame: Frame = Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload: [7; 800].into() };
+        let suspect = Suspect { frame: frame.borrowed().into(), from: None, via: Via::Push };
+        (suspect.frame.tip(), quarantine.insert(Time::ZERO, suspect, None))
+    }
+
+    #[test]
+    fn only_the_holes_of_a_gap_are_asked_for_unless_a_frame_waits_at_its_end() {
+        let mut quarantine = Quarantine::default();
+        _ = [1, 2, 5, 6, 8].map(|position| insert(&mut quarantine, Position(position)));
+        let span = |after, through| Span { after: Position(after), through: Position(through) };
+        assert_eq!(quarantine.holes(0, span(0, 9)), [span(2, 4), span(6, 7), span(8, 9)]);
+        assert_eq!(
+            [quarantine.holes(0, span(0, 8)), quarantine.holes(1, span(0, 9))],
+            [[span(0, 8)], [span(0, 9)]]
+        );
+    }
+
+    #[test]
+    fn a_frame_that_stays_keeps_nothing_of_those_that_pass_through() {
+        let mut quarantine = Quarantine::default();
+        insert(&mut quarantine, Position(1));
+        for position in (2..50_000).map(Position) {
+            let (tip, fits) = insert(&mut quarantine, position);
+            assert!(fits && quarantine.release(0, Some(tip)).count() == 1 && quarantine.order.len() < 100);
+        }
+        assert_eq!(quarantine.at(0, Position(1)).count(), 1);
+    }
+
     #[test]
     fn a_flood_takes_bounded_memory_and_is_forgotten() {
         let mut quarantine = Quarantine::default();
-        for position in (1..=50_000).map(Position) {
-            let frame: Frame =
-                Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload: [7; 800].into() };
-            let suspect = Suspect { frame: frame.borrowed().into(), from: None, via: Via::Push };
-            quarantine.insert(Time::ZERO, suspect, None);
-        }
+        (1..=50_000).for_each(|position| _ = insert(&mut quarantine, Position(position)));
         assert!((MAX_BYTES / 2..=MAX_BYTES).contains(&quarantine.bytes()));
         assert_eq!([1, 50_000].map(|position| quarantine.at(0, Position(position)).count()), [0, 1]);
         quarantine.trim(Time::ZERO + 2 * QUARANTINED_FOR);

@@ -315,6 +315,10 @@ impl FrameStock for HeldFrames<'_> {
         &self.0.get(stream).held
     }
 
+    fn holes(&self, stream: u8, span: Span) -> Vec<Span> {
+        self.held(stream).gaps(span).flat_map(|gap| self.0.quarantine.holes(stream, gap)).collect()
+    }
+
     fn mean_frame_bytes(&self, stream: u8) -> usize {
         self.0.get(stream).history.mean_frame_bytes()
     }

@@ -2,7 +2,9 @@
 
 use larkspur_frame::signature::Signature;
 use larkspur_protocol::{Credentials, Frame, Position, Signer};
+use larkspur_push::PushPacket;
 use larkspur_push::batch::Batches;
+use larkspur_wire::Message;
 
 use crate::network::{Net, NodeId, intake_keys, kind, ms, secs};
 
@@ -41,10 +43,14 @@ impl MissedRun {
 
     /// One datagram, which the head reads without ending its turn.
     fn give(&mut self, frame: &Frame, signature: Option<Signature>) {
+        self.give_to(self.head, frame, signature);
+    }
+
+    fn give_to(&mut self, edge: NodeId, frame: &Frame, signature: Option<Signature>) {
         let mut batches = Batches::new(usize::MAX);
         batches.add_whole(frame.borrowed(), |_| signature);
         let batch = batches.finish().next().unwrap();
-        self.net.inject(self.head, &[&self.header[..], &[kind::REPAIR, 0], &batch].concat());
+        self.net.inject(edge, &[&self.header[..], &[kind::REPAIR, 0], &batch].concat());
     }
 
     fn give_truly_signed(&mut self) {
@@ -142,4 +148,32 @@ fn an_edge_passes_on_no_signature_that_it_has_not_checked_and_can_still_prove_it
     );
     assert!(run.has_exactly_the_run(member));
     assert_eq!(run.net.status(member).counters.false_frames, 0);
+}
+
+/// The member gets the head's run, which has one signature, less the datagram of the tenth frame and all sums.
+#[test]
+fn an_edge_that_loses_one_frame_of_a_run_pulls_no_other() {
+    for is_lied_to in [false, true] {
+        let mut run = MissedRun::new();
+        run.give_truly_signed();
+        let (head, member, lost) = (run.head, run.member, run.frames[9].clone());
+        run.net.heal();
+        run.net.drop_if(move |packet| {
+            let Message { tail, .. } = Message::decode(&packet.bytes, 3).unwrap().0;
+            let has_lost = tail.windows(lost.payload.len()).any(|bytes| *bytes == *lost.payload);
+            let is_local = [packet.from, packet.to].iter().all(|node| [head, member].contains(node));
+            !is_local
+                || packet.kind() == kind::PUSH
+                    && (has_lost || PushPacket::decode(tail).unwrap().sum.is_some())
+        });
+        // A false frame in the hole must not pass for the rest of the run.
+        if is_lied_to {
+            run.give_to(member, &Frame { stamp_us: 0, ..run.frames[9].clone() }, None);
+        }
+        let repaired = run.net.status(head).counters.repair_bytes_sent;
+        run.net.run(ms(10));
+        assert!(run.has_exactly_the_run(member));
+        let frames = (run.net.status(head).counters.repair_bytes_sent - repaired) / 1024;
+        assert!(frames == 1 || is_lied_to, "{frames} frames were sent again");
+    }
 }
