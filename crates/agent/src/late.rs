@@ -21,13 +21,16 @@ pub struct LateEffects {
 }
 
 impl ChunkHost for LateEffects {
-    fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
+    fn apply(&mut self, frames: &[FrameRef<'_>], dates: Dates) {
         let _timer = Work::AppliedFrame.time();
-        Work::AppliedPurge.count(frame.purges().len());
-        self.gate.apply(&[frame], self.holder.admit(&[frame], dates));
-        self.stopwatch.count(self.clock.now(), &frame);
-        if let Some(observer) = &self.observer {
-            observer.applied(frame.stream, frame.position);
+        self.gate.apply(frames, self.holder.admit(frames, dates));
+        let now = self.clock.now();
+        for frame in frames {
+            Work::AppliedPurge.count(frame.purges().len());
+            self.stopwatch.count(now, frame);
+            if let Some(observer) = &self.observer {
+                observer.applied(frame.stream, frame.position);
+            }
         }
     }
 

@@ -445,6 +445,7 @@ impl Swarm {
             live: self.peers.live(now),
             is_in_order: self.view.spare_bytes_per_s.is_some(),
             is_newest_first: !self.settings.is_intake,
+            is_wary: self.view.is_wary,
             oldest_from_peers: (self.view.is_wary)
                 .then(|| self.view.lacking_newest_first().nth(CHUNKS_IN_DOUBT - 1))
                 .flatten()

@@ -17,7 +17,7 @@ pub struct NodeView {
     /// If the node is catching up.
     pub target: Option<Positions>,
     pub around: Surroundings,
-    /// It has met a false frame, so it turns to its peers only when no log will do.
+    /// It has met a false frame or many unsigned chunks, so it turns to its peers only when no log will do.
     pub is_wary: bool,
     /// Publishers may be waiting for this intake to copy what no majority has.
     pub is_urgent: bool,

@@ -96,6 +96,8 @@ pub(crate) struct Outlook {
     /// Those may not know yet that they lack the same chunks.
     pub is_early: bool,
     pub is_newest_first: bool,
+    /// It may need each chunk to prove the one before, so it goes strictly backwards.
+    pub is_wary: bool,
     /// A thin link may take longer than a lease lasts. Each of the oldest chunks then renews that.
     pub is_in_order: bool,
     /// Chunks before this one are taken only from the logs, unless they are for others.
@@ -420,7 +422,7 @@ impl WantedChunks {
                 let [high, low] = (mix(rank(want.name, self.own_hash)) as u16).to_be_bytes();
                 let (holders, stretch) = (usable.count_ones() as u8, (index / SHUFFLED_CHUNKS) as u8);
                 let stretch = if outlook.is_newest_first { !stretch } else { stretch };
-                let [later, late] = older.to_be_bytes();
+                let [later, late] = if outlook.is_wary { !(index as u16) } else { *older }.to_be_bytes();
                 let order = u64::from_be_bytes([
                     later,
                     late,

@@ -26,7 +26,7 @@ use larkspur_wire::{
     Seats, Undecodable, proven_tail,
 };
 
-use crate::catch_up::{ArrivedChunk, CatchUp, Evidence, Note};
+use crate::catch_up::{ArrivedChunk, CatchUp, CheckedChunk, Evidence, Note};
 use crate::host::TableHost;
 use crate::status::NodeStatus;
 
@@ -214,13 +214,8 @@ impl Node {
     }
 
     pub fn handle_note(&mut self, now: Time, note: Note) {
-        if let Some(delivery) = self.catch_up.handle_note(now, note, &self.streams, &mut self.cx) {
-            self.accept_chunk(now, delivery);
-        }
-    }
-
-    fn accept_chunk(&mut self, now: Time, arrived: ArrivedChunk) {
-        let ArrivedChunk { chunk, runs, mut has_rest, .. } = arrived;
+        let arrived = self.catch_up.handle_note(now, note, &self.streams, &mut self.cx);
+        let Some(ArrivedChunk { chunk, runs, mut has_rest, .. }) = arrived else { return };
         for run in runs {
             if self.streams.accept_run(now, chunk.stream, run) {
                 self.cx.counters.frames_caught_up += run.span().len();
@@ -229,11 +224,15 @@ impl Node {
                 has_rest = true;
             }
         }
+        if has_rest || self.streams.is_wary(now) {
+            self.catch_up.unsifted.push_back(chunk);
+        }
+    }
+
+    /// Offers the frames of a chunk one by one.
+    fn sift(&mut self, now: Time, chunk: &CheckedChunk) {
         // Newest first, each true frame names the next, and so displaces any false one that is held in its place.
         let is_wary = self.streams.is_wary(now);
-        if !has_rest && !is_wary {
-            return;
-        }
         let (frames, before) = (Vec::from_iter(chunk.frames().zip(&chunk.evidence)), self.arrivals.len());
         let again = frames.iter().rev().filter(|_| is_wary);
         for &(frame, &Evidence { tip, is_true }) in frames.iter().chain(again) {
@@ -333,7 +332,8 @@ impl Node {
         elapsed >= HOUSEKEEPING_INTERVAL
     }
 
-    /// Sends what is due, most urgent first: the push, then repairs. Returns when to call again.
+    /// Does what is due, most urgent first: the push, repairs, and then one chunk, whose frames become arrivals. Returns
+    /// when to call again.
     pub fn poll(
         &mut self,
         now: Time,
@@ -350,7 +350,12 @@ impl Node {
             .spare_bytes_per_s
             .filter(|_| self.lease.age(now).is_some_and(|age| age < STALENESS_BOUND * 3 / 2));
         self.catch_up.notice_push(pushed_bytes, spare_bytes_per_s);
-        self.multicast.due()
+        if let Some(chunk) = self.catch_up.unsifted.pop_front() {
+            self.sift(now, &chunk);
+        }
+        // What is overdue waits only for the socket to be read.
+        let due = if self.catch_up.unsifted.is_empty() { self.multicast.due() } else { now };
+        due.max(now + Duration::from_micros(1))
     }
 
     pub fn status(

@@ -14,8 +14,8 @@ use crate::stopwatch::ClockReader;
 
 /// An edge's part in the chunk worker's work. An intake has none.
 pub trait ChunkHost: Send {
-    /// As [`larkspur_protocol::EdgeHost::apply`].
-    fn apply(&mut self, frame: FrameRef<'_>, dates: Dates);
+    /// As [`larkspur_protocol::EdgeHost::apply_all`].
+    fn apply(&mut self, frames: &[FrameRef<'_>], dates: Dates);
 
     fn use_spool(&mut self, job: SpoolJob);
 }
@@ -108,10 +108,10 @@ impl BulkMachine for BulkWork {
                 Input::SpoolRead { offset, bytes } => worker.handle_spool_read(offset, bytes),
             }
         }
-        worker.deliver(clock.now(), |frame, dates| {
+        worker.deliver(clock.now(), |frames, dates| {
             host.as_mut()
                 .expect("a node that has its worker apply frames has a host for it")
-                .apply(frame, dates);
+                .apply(frames, dates);
         });
         let now = clock.now();
         let flush = |outbox: &mut SocketOutbox| {

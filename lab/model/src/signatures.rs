@@ -7,9 +7,8 @@ use std::collections::BTreeSet;
 use stateright::{Model, Property};
 
 pub const NO_FORGERY_APPLIES: &str = "an edge applies only frames that an intake of its network made";
-/// These two guard against rules under which nothing applies.
+/// This guards against rules under which nothing applies.
 pub const ONE_PROOF_SERVES_A_RUN: &str = "one signature or vouch lets every frame apply";
-pub const LINKS_CROSS_AN_OUTLINE: &str = "an unsigned chunk applies while the one after it is still lacking";
 
 const CHUNK_FRAMES: u8 = 2;
 
@@ -30,14 +29,12 @@ pub enum Rule {
     LinksLeadBack,
     /// A frame that waits vouches for no other.
     OnlyTrueFramesName,
-    /// The links cross an outline only if its last frame is the true one.
-    OutlineMatches,
 }
 
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub frames: u8,
-    /// How many frames and outlines may wait at once.
+    /// How many frames may wait at once.
     pub waiting: usize,
     pub without: Option<Rule>,
 }
@@ -100,8 +97,6 @@ pub struct Edge {
     /// The hashes that it takes for true.
     known: BTreeSet<Frame>,
     quarantine: BTreeSet<Frame>,
-    /// The last frame of each chunk that was set aside.
-    outlines: BTreeSet<Frame>,
     /// How many signatures and vouches it has taken, up to two.
     proofs: u8,
 }
@@ -129,23 +124,11 @@ impl Bounds {
                 && edge.quarantine.iter().any(|it| it.named() == Some(frame))
     }
 
-    fn is_reached(&self, edge: &Edge, last: Frame) -> bool {
-        edge.known.contains(&last)
-            || self.lacks(Rule::OutlineMatches) && edge.known.iter().any(|it| it.position == last.position)
-    }
-
     fn follow_links(&self, edge: &mut Edge) {
-        loop {
-            if let Some(&frame) = edge.quarantine.iter().find(|&&it| self.has_evidence(edge, it)) {
-                edge.quarantine.remove(&frame);
-                edge.applied.insert(frame);
-                edge.known.extend(frame.named());
-            } else if let Some(&last) = edge.outlines.iter().find(|&&it| self.is_reached(edge, it)) {
-                edge.outlines.remove(&last);
-                edge.known.extend(last.chunk().last().and_then(Frame::named));
-            } else {
-                return;
-            }
+        while let Some(&frame) = edge.quarantine.iter().find(|&&it| self.has_evidence(edge, it)) {
+            edge.quarantine.remove(&frame);
+            edge.applied.insert(frame);
+            edge.known.extend(frame.named());
         }
     }
 }
@@ -186,19 +169,16 @@ impl Model for Bounds {
         next.proofs = 2.min(next.proofs + u8::from(proven.is_some()));
         match action {
             Action::Push(frame, _) => _ = next.quarantine.insert(frame),
-            Action::Chunk(last, _) if last.chunk().any(|frame| self.has_evidence(&next, frame)) => {
-                next.quarantine.extend(last.chunk())
-            }
-            Action::Chunk(last, _) => _ = next.outlines.insert(last),
+            Action::Chunk(last, _) => next.quarantine.extend(last.chunk()),
             Action::Vouch(_) => {}
-            Action::Expire => (next.quarantine, next.outlines) = Default::default(),
+            Action::Expire => next.quarantine.clear(),
         }
         self.follow_links(&mut next);
         Some(next)
     }
 
     fn within_boundary(&self, edge: &Edge) -> bool {
-        edge.quarantine.len() + edge.outlines.len() <= self.waiting
+        edge.quarantine.len() <= self.waiting
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -208,11 +188,6 @@ impl Model for Bounds {
             }),
             Property::<Self>::sometimes(ONE_PROOF_SERVES_A_RUN, |bounds, edge| {
                 edge.proofs == 1 && edge.applied.len() == usize::from(bounds.frames)
-            }),
-            Property::<Self>::sometimes(LINKS_CROSS_AN_OUTLINE, |bounds, edge| {
-                let is_from_the_last =
-                    edge.proofs == 1 && edge.known.contains(&Frame::true_at(bounds.frames - 1));
-                is_from_the_last && edge.applied == Frame::true_at(CHUNK_FRAMES - 1).chunk().collect()
             }),
         ]
     }

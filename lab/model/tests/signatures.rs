@@ -4,7 +4,7 @@ use larkspur_model::signatures::{Bounds, NO_FORGERY_APPLIES, Rule};
 use stateright::{Checker, HasDiscoveries, Model};
 
 fn search(without: Option<Rule>) -> impl Checker<Bounds> {
-    Bounds { frames: 4, waiting: 3, without }
+    Bounds { frames: 4, waiting: 6, without }
         .checker()
         .finish_when(HasDiscoveries::AnyFailures)
         .spawn_bfs()
@@ -21,16 +21,9 @@ fn no_order_of_frames_chunks_and_signatures_gets_a_forgery_applied() {
 #[test]
 fn each_rule_is_needed() {
     use Rule::*;
-    for rule in [
-        Quarantine,
-        IntakesKey,
-        SignedHash,
-        SignedNetwork,
-        NamedHash,
-        LinksLeadBack,
-        OnlyTrueFramesName,
-        OutlineMatches,
-    ] {
+    for rule in
+        [Quarantine, IntakesKey, SignedHash, SignedNetwork, NamedHash, LinksLeadBack, OnlyTrueFramesName]
+    {
         let run = search(Some(rule)).assert_any_discovery(NO_FORGERY_APPLIES);
         println!("without {rule:?}: {:?}", run.into_actions());
     }

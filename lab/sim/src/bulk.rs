@@ -65,7 +65,7 @@ impl BulkThread {
             }
         }
         host.env.hops.iter_mut().for_each(|hops| hops.carrier.via = Via::Chunk);
-        self.worker.deliver(host.now(), |frame, dates| process.apply_late(frame, dates, host));
+        self.worker.deliver(host.now(), |frames, dates| process.apply_late(frames, dates, host));
         let now = host.clock.read(host.charge_counts());
         let read_clock = |it: &mut Outlet| it.host.clock.read(it.host.charge_counts());
         let due = self.worker.poll(now, &mut Outlet { process, host }, read_clock);

@@ -100,9 +100,9 @@ impl Process {
     }
 
     /// For the bulk thread, as is [`Self::send`].
-    pub fn apply_late(&mut self, frame: FrameRef<'_>, dates: Dates, host: &mut Host) {
+    pub fn apply_late(&mut self, frames: &[FrameRef<'_>], dates: Dates, host: &mut Host) {
         let Self::Edge(edge) = self else { unreachable!("an intake's worker applies nothing") };
-        CacheHost { host, server: &mut edge.server }.apply(frame, dates);
+        CacheHost { host, server: &mut edge.server }.apply_all(frames, dates);
     }
 
     pub fn send(&mut self, to: &[SocketAddr], message: &[u8], host: &mut Host) {

@@ -16,3 +16,8 @@ pub const WORD_TRUSTED_FOR: Duration = secs(3);
 pub const ACCOUNT_INTERVAL: Duration = secs(2);
 /// An intake that hears from another again hurries for this long to copy what that could not save.
 pub const URGENT_FOR: Duration = secs(3);
+/// A node that reads a backlog pushes on only what is dated within this. Pushing more would delay the fresh frames, and
+/// its subscribers fetch the rest as they have time.
+pub const BACKLOG_PUSHED_FOR: Duration = ms(250);
+/// The frames of a chunk that were sealed within this share the last one's date.
+pub const BACKLOG_DATED_WITHIN: Duration = ms(100);

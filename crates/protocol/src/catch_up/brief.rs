@@ -71,8 +71,6 @@ pub(super) struct WorkerRound {
     pub network: NetworkId,
     pub incarnation: u64,
     pub view: NodeView,
-    /// On an edge that is catching up: the last frame of each gap, where it knows which that is.
-    pub named: Vec<(u8, Tip)>,
     /// One for each stream, which is present if the worker is to apply late frames itself.
     pub daters: Vec<Option<Dater>>,
     pub credentials: Credentials,

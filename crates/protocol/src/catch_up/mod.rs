@@ -10,7 +10,6 @@ mod brief;
 mod chunk;
 mod retention;
 mod signatures;
-mod unsigned;
 mod worker;
 
 use std::collections::VecDeque;
@@ -26,14 +25,13 @@ use larkspur_replication::Read;
 use larkspur_streams::{Stream, Streams};
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, Position, Positions};
-use larkspur_types::span::Span;
 use larkspur_wire::Context;
 
 use backlog::CatchUpBacklog;
 pub(crate) use brief::ArrivedChunk;
 pub use brief::{Brief, Note};
 use brief::{FromWorker, ToWorker, WorkerRound, WorkerTally};
-use chunk::CheckedChunk;
+pub(crate) use chunk::CheckedChunk;
 pub(crate) use signatures::Evidence;
 pub use worker::ChunkWorker;
 
@@ -47,6 +45,9 @@ pub(crate) struct CatchUp {
     pub reserved: Positions,
     /// While set, the worker orders nothing. An intake has no room for more frames than its disk takes.
     pub is_paused: bool,
+    /// Chunks whose frames the node must take one by one. It takes one in each turn, so that no fresh frame waits long.
+    /// The next round waits for them all, since its view must show them.
+    pub unsifted: VecDeque<CheckedChunk>,
     briefs: VecDeque<Brief>,
     /// When the last round began, and what the push has sent since.
     round_began: Time,
@@ -78,6 +79,7 @@ impl CatchUp {
             gone: Positions::zero(config.intakes.len()),
             reserved: Positions::default(),
             is_paused: false,
+            unsifted: VecDeque::new(),
             briefs: VecDeque::new(),
             round_began: Time::ZERO,
             pushed_bytes: 0,
@@ -275,7 +277,7 @@ impl CatchUp {
         self.replacements.clear();
         let (target, elapsed) = (self.backlog.target(), now - self.round_began);
         let interval = if target.is_some() || self.is_worker_busy { VIEW_INTERVAL } else { CHUNKS_KEPT_FOR };
-        if self.awaits_tally || elapsed < interval {
+        if self.awaits_tally || !self.unsifted.is_empty() || elapsed < interval {
             return;
         }
         let is_edge = self.discarded.is_none();
@@ -314,7 +316,6 @@ impl CatchUp {
             network: cx.outbox.network,
             incarnation: cx.incarnation(),
             view,
-            named: target.filter(|_| is_edge).map_or_else(Vec::new, |it| named_frames(streams, it)),
             daters,
             credentials: cx.config().credentials.clone(),
         };
@@ -322,14 +323,4 @@ impl CatchUp {
         self.awaits_tally = true;
         self.briefs.push_back(Brief(ToWorker::Round(Box::new(round))));
     }
-}
-
-/// The true frames that end the gaps. The newest gap may be open, and ends at the `target` or the last vouch.
-fn named_frames(streams: &Streams, target: &Positions) -> Vec<(u8, Tip)> {
-    let named = streams.iter().zip(target.iter()).flat_map(|((index, stream), &goal)| {
-        let gaps = stream.held.gaps(Span { after: Position(0), through: goal.max(stream.held.highest()) });
-        let ends = gaps.map(|gap| gap.through).chain([stream.proof.vouched()]);
-        ends.flat_map(|end| stream.proof.named_at(end)).map(move |tip| (index, tip))
-    });
-    named.collect()
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_base::timing::SOURCE_SILENT_AFTER;
+use larkspur_base::timing::{BACKLOG_DATED_WITHIN, QUARANTINED_FOR, SOURCE_SILENT_AFTER};
 use larkspur_base::{Config, Network};
 use larkspur_catch_up::{Chunk, Outlet, SpoolJob, Swarm, SwarmMessage, SwarmSettings};
 use larkspur_credentials::{Credentials, IntakeKeys};
@@ -14,17 +14,18 @@ use larkspur_frame::signature::Signer;
 use larkspur_streams::{AppliedRun, Dater, Dates, PayloadPool};
 use larkspur_transport::{BlobLabel, Received};
 use larkspur_types::Time;
-use larkspur_types::span::SpanSet;
 use larkspur_wire::{Body, Message, Outbox, Undecodable};
 
 use super::brief::{ArrivedChunk, Brief, FromWorker, Note, ToWorker, WorkerRound, WorkerTally};
 use super::chunk::{self, CheckedChunk, LIMITS};
 use super::retention;
 use super::signatures::{ChunkSignatures, Evidence, SignatureStore, walk_back};
-use super::unsigned::UnsignedChunks;
 
 /// Further messages for an idle worker are ignored, like lost ones.
 const MOST_PARKED: usize = 2048;
+/// Chunks with no true signature wait in the node's quarantine, which has room for twice this. After so many bytes of
+/// them, an edge fetches from the logs, which sign every chunk.
+const MOST_UNSIGNED_BYTES: usize = 2 << 20;
 
 /// A state machine beside a node's own, which its host can run at a lower priority.
 ///
@@ -35,10 +36,10 @@ pub struct ChunkWorker {
     /// As in the last round.
     daters: Vec<Option<Dater>>,
     incarnation: u64,
-    held: Vec<SpanSet>,
     credentials: Credentials,
     signatures: SignatureStore,
-    unsigned: UnsignedChunks,
+    /// The bytes of the unsigned chunks since the last pause in them, and when the last came.
+    unsigned: (usize, Time),
     next_round: Option<WorkerRound>,
     /// While it is idle its view is old, so these wait for the next.
     parked: Vec<(Time, Vec<u8>)>,
@@ -86,7 +87,6 @@ fn chunk_ended_by(message: &SwarmMessage) -> Option<BlobLabel> {
 fn authenticate(
     chunk: Chunk,
     signatures: &ChunkSignatures,
-    unsigned: &UnsignedChunks,
     signer: Signer<'_>,
     pool: Option<&dyn PayloadPool>,
 ) -> Option<CheckedChunk> {
@@ -110,9 +110,29 @@ fn authenticate(
         if tip.position == chunk.span.through {
             last_signature = signature;
         }
-        signature.is_some() || unsigned.is_known(chunk.stream, tip)
+        signature.is_some()
     });
     Some(CheckedChunk { signature: last_signature, chunk, evidence })
+}
+
+/// Most frames have only a few purges, and a gate takes many at once far faster. A batch has the latest date of its
+/// frames, which is always safe.
+fn apply_in_batches(
+    mut frames: &[FrameRef<'_>],
+    mut dates: &[Dates],
+    mut apply: impl FnMut(&[FrameRef<'_>], Dates),
+) {
+    while let Some(&Dates { drop_by: first, heard_by }) = dates.first() {
+        let is_near = |it: &&Dates| {
+            it.heard_by == heard_by && (first..first + BACKLOG_DATED_WITHIN).contains(&it.drop_by)
+        };
+        let (count, drop_by) = dates
+            .iter()
+            .take_while(is_near)
+            .fold((0, first), |(count, last), it| (count + 1, it.drop_by.max(last)));
+        apply(&frames[..count], Dates { drop_by, heard_by });
+        (frames, dates) = (&frames[count..], &dates[count..]);
+    }
 }
 
 impl ChunkWorker {
@@ -131,9 +151,8 @@ impl ChunkWorker {
             daters: Vec::new(),
             incarnation: config.incarnation,
             credentials: config.credentials.clone(),
-            held: Vec::new(),
             signatures: SignatureStore::default(),
-            unsigned: UnsignedChunks::default(),
+            unsigned: (0, Time::ZERO),
             next_round: None,
             parked: Vec::new(),
             is_busy: false,
@@ -230,7 +249,7 @@ impl ChunkWorker {
                     chunk.blob.bytes = pool.share_chunk(std::mem::take(&mut chunk.blob.bytes));
                 }
                 let signatures = signatures.get(chunk.blob.label);
-                authenticate(chunk, &signatures, &self.unsigned, signer, pool)
+                authenticate(chunk, &signatures, signer, pool)
             });
             *malformed_messages += u64::from(checked.is_none());
             checked.as_ref().map(|checked| checked.chunk.clone())
@@ -243,43 +262,30 @@ impl ChunkWorker {
     }
 
     /// Hands over the chunks that have come. On an edge it first calls `apply` for most of their frames, which must do
-    /// as [`crate::EdgeHost::apply`] does. This is the bulk of the work, so read the clock again afterwards.
-    pub fn deliver(&mut self, now: Time, mut apply: impl FnMut(FrameRef<'_>, Dates)) {
+    /// as [`crate::EdgeHost::apply_all`] does. This is the bulk of the work, so read the clock again afterwards.
+    pub fn deliver(&mut self, now: Time, mut apply: impl FnMut(&[FrameRef<'_>], Dates)) {
         for chunk in std::mem::take(&mut self.undelivered) {
-            let held = self.swarm.held(chunk.stream).clone();
-            self.swarm.note_delivery(&chunk);
-            if let Some(chunk) = self.unsigned.sort(now, chunk) {
-                self.hand_over(now, chunk, &held, &mut apply);
-            }
-        }
-        while let Some(chunk) = self.unsigned.take_reached() {
-            // The swarm has counted this one as held since it came.
-            let held = self.held[usize::from(chunk.stream)].clone();
-            self.swarm.note_delivery(&chunk);
-            self.hand_over(now, chunk, &held, &mut apply);
-        }
-    }
-
-    fn hand_over(
-        &mut self,
-        now: Time,
-        chunk: CheckedChunk,
-        held: &SpanSet,
-        apply: &mut impl FnMut(FrameRef<'_>, Dates),
-    ) {
-        let (dater, mut runs, mut has_rest) = (&self.daters[usize::from(chunk.stream)], Vec::new(), false);
-        let frames = chunk.frames().zip(&chunk.evidence);
-        for (frame, &Evidence { tip, is_true }) in frames.filter(|(it, _)| !held.contains(it.span())) {
-            match dater.as_ref().filter(|_| is_true).and_then(|dater| dater.date(now, frame)) {
-                Some(dates) => {
-                    AppliedRun::append(&mut runs, frame, tip);
-                    apply(frame, dates);
+            let (dater, held) = (&self.daters[usize::from(chunk.stream)], self.swarm.held(chunk.stream));
+            let (frames, mut runs, mut has_rest) = (chunk.frames().zip(&chunk.evidence), Vec::new(), false);
+            let (mut late, mut all_dates) = (Vec::new(), Vec::<Dates>::new());
+            for (frame, &Evidence { tip, is_true }) in frames.filter(|(it, _)| !held.contains(it.span())) {
+                match dater.as_ref().filter(|_| is_true).and_then(|dater| dater.date(now, frame)) {
+                    Some(dates) => {
+                        AppliedRun::append(&mut runs, frame, tip);
+                        late.push(frame);
+                        all_dates.push(dates);
+                    }
+                    None => has_rest = true,
                 }
-                None => has_rest = true,
             }
+            apply_in_batches(&late, &all_dates, &mut apply);
+            if !chunk.evidence.iter().any(|it| it.is_true) {
+                self.unsigned = (self.unsigned.0 + chunk.blob.bytes.len(), now);
+            }
+            self.swarm.note_delivery(&chunk);
+            let mends_log = self.swarm.mends_log(&chunk);
+            self.note(FromWorker::Delivery(ArrivedChunk { chunk, runs, has_rest, mends_log }));
         }
-        let mends_log = self.swarm.mends_log(&chunk);
-        self.note(FromWorker::Delivery(ArrivedChunk { chunk, runs, has_rest, mends_log }));
     }
 
     /// Asks and sends what is due. Returns when to call again. `flush` is as in [`Swarm::poll`].
@@ -299,28 +305,30 @@ impl ChunkWorker {
         while let Some(name) = self.swarm.take_read() {
             self.note(FromWorker::Read(name));
         }
-        if self.unsigned.has_reached() { now } else { due }
+        due
     }
 
     fn begin_round(
         &mut self,
         now: Time,
-        WorkerRound { network: id, incarnation, mut view, named, daters, credentials }: WorkerRound,
+        WorkerRound { network: id, incarnation, mut view, daters, credentials }: WorkerRound,
         network: &mut impl Network,
     ) {
         if (id, incarnation) != (self.outbox.network, self.incarnation) {
             self.incarnation = incarnation;
             self.swarm.start_over();
-            (self.unsigned, self.undelivered) = Default::default();
+            self.undelivered.clear();
         }
-        self.held = view.streams.iter().map(|stream| stream.held.clone()).collect();
-        self.unsigned.begin_round(now, named, &mut view);
+        if now - self.unsigned.1 > QUARANTINED_FOR {
+            self.unsigned.0 = 0;
+        }
+        view.is_wary |= self.unsigned.0 > MOST_UNSIGNED_BYTES;
         self.swarm.set_view(now, view);
         (self.outbox.network, self.daters, self.credentials, self.is_busy) = (id, daters, credentials, true);
         self.last_heard.take_if(|heard| now - *heard > 2 * SOURCE_SILENT_AFTER);
         let tally = WorkerTally {
             is_busy: self.swarm.is_busy() || self.last_heard.is_some() || !self.parked.is_empty(),
-            state_bytes: self.swarm.bytes() + self.signatures.bytes() + self.unsigned.bytes(),
+            state_bytes: self.swarm.bytes() + self.signatures.bytes(),
             gone: self.swarm.take_gone(),
             account: self.swarm.account(now),
             ..std::mem::take(&mut self.tally)
@@ -333,5 +341,27 @@ impl ChunkWorker {
             self.signatures = SignatureStore::default();
         }
         self.note(FromWorker::Tally(tally));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use larkspur_frame::{Frame, Payload};
+    use larkspur_types::position::Position;
+
+    use super::*;
+
+    #[test]
+    fn no_batch_dates_a_frame_earlier_or_much_later_than_its_own_dates() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let dates = [(0, 900), (99, 900), (50, 900), (100, 900), (90, 900), (95, 901)]
+            .map(|(drop_by, heard_by)| Dates { drop_by: at(drop_by), heard_by: at(heard_by) });
+        let frame =
+            Frame { stream: 0, position: Position(1), skipped: 0, stamp_us: 0, payload: Payload(&[]) };
+        let mut batches = Vec::new();
+        apply_in_batches(&[frame; 6], &dates, |frames, dates| batches.push((frames.len(), dates)));
+        assert_eq!(batches, [(3, dates[1]), (1, dates[3]), (1, dates[4]), (1, dates[5])]);
     }
 }

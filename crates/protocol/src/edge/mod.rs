@@ -293,8 +293,12 @@ impl Edge {
             self.next_tick = if self.city.is_feeder() { nearest_beat(now + TICK) } else { now + TICK };
             self.tick(now, host);
         }
+        let node_due = self.node.poll(now, |need, tries| self.city.repair_source(now, need, tries), host);
+        if self.node.new_frames().len() > 0 {
+            self.apply_arrivals(host);
+            self.adopt_confirmation(now, host);
+        }
         let (node, city) = (&mut self.node, &self.city);
-        let node_due = node.poll(now, |need, tries| city.repair_source(now, need, tries), host);
         let table_due = node.table.poll(now, |to, outgoing| {
             let (body, tail) = Body::of_table(outgoing);
             node.cx.counters.table_bytes_sent += tail.len() as u64;

@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 
 use larkspur_base::Network;
-use larkspur_base::timing::FRAME_FRESH_FOR;
+use larkspur_base::timing::{BACKLOG_PUSHED_FOR, FRAME_FRESH_FOR};
 use larkspur_frame::FrameRef;
 use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::{HashedFrame, Link, Tip};
@@ -207,6 +207,9 @@ impl Node {
         }
         if let Some(meter) = &mut self.meter {
             meter.count(now, &arrival, &self.streams);
+        }
+        if via != Via::Push && self.catch_up.is_reading() {
+            arrival.is_fresh &= now - arrival.dates.drop_by < BACKLOG_PUSHED_FOR;
         }
         // An intake goes by the tag, and passes on whatever signature came.
         self.multicast.pass_on(now, &arrival, tip.link, signature, from);

@@ -23,6 +23,7 @@ impl Node {
         (self.cx.outbox.network, self.roster_proof, self.remembered) =
             (network, RosterProof::default(), None);
         self.table.network = network;
+        self.catch_up.unsifted.clear();
         self.catch_up.restart_worker();
     }
 

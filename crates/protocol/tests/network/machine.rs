@@ -231,7 +231,7 @@ impl Machine {
         if self.worker_due > now {
             return;
         }
-        self.worker.deliver(now, |frame, dates| self.host.apply(frame, dates));
+        self.worker.deliver(now, |frames, dates| self.host.apply_all(frames, dates));
         self.worker_due = self.worker.poll(now, &mut self.host, |_| now);
         assert!(self.worker_due >= now, "a deadline in the past would make the driver spin");
         while let Some(job) = self.worker.take_spool_job() {

@@ -1,4 +1,5 @@
-//! A backlog of many times what an edge can keep in doubt, whose chunks have no signature that it can check.
+//! A backlog of many times what an edge can keep in doubt, whose chunks come from its peers with no signature that it
+//! can check.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -26,7 +27,7 @@ fn rewritten(packet: &Packet, rewrite: fn(&mut Signatures)) -> Vec<u8> {
     outbox.encode_appending(false, &body, &appended, tail).to_vec()
 }
 
-/// Every source's chunks are rewritten, the logs' too. They take 40 ms, so that many are on their way at once.
+/// Its peers' chunks are rewritten, and the logs' are not. They take 40 ms, so that many are on their way at once.
 fn catches_up_though(rewrite: fn(&mut Signatures)) {
     let mut net = Net::new(3);
     let [.., member] = net.add_city::<3>("north");
@@ -42,7 +43,9 @@ fn catches_up_though(rewrite: fn(&mut Signatures)) {
     let held = sent.clone();
     net.drop_if(move |packet| {
         let is_held = packet.to == member && packet.is_catch_up();
-        held.borrow_mut().extend(is_held.then(|| rewritten(packet, rewrite)));
+        held.borrow_mut().extend(
+            is_held.then(|| if packet.from < 3 { packet.bytes.to_vec() } else { rewritten(packet, rewrite) }),
+        );
         is_held || packet.to == member && packet.carries_frames()
     });
     let (end, mut on_the_way, mut bytes) = (net.now() + secs(20), VecDeque::new(), 0);
@@ -63,7 +66,7 @@ fn catches_up_though(rewrite: fn(&mut Signatures)) {
 }
 
 #[test]
-fn an_edge_catches_up_though_not_even_the_logs_sign_their_chunks() {
+fn an_edge_catches_up_though_its_peers_drop_the_signatures_of_chunks() {
     catches_up_though(Vec::clear);
 }
 

@@ -1,4 +1,4 @@
-//! A relay that drops the intakes' signatures, as one of release 0.5.0 does, costs its receivers only time.
+//! A relay that drops the intakes' signatures costs its receivers only time.
 
 use std::cell::RefCell;
 use std::ops::RangeFrom;
