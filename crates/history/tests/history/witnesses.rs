@@ -108,6 +108,21 @@ fn at_a_tenth_lost_nearly_every_record_takes_one_round_trip_and_none_a_second() 
 }
 
 #[test]
+fn records_share_batches_as_long_as_a_near_witness_still_answers_before_a_majority() {
+    let batches_in_a_second = |round_trips_ms: [u32; 6]| {
+        let mut sender = WitnessSender::new(SERIES.process);
+        sender.poll(Time::ZERO, (1..).zip(round_trips_ms.map(|ms| ms * MS)).collect(), |_, _| ());
+        let batches = (0..1000).map(|ms| {
+            sender.add(ms.into(), Spot::default(), &noise("p0", 32));
+            sender.take_batches(Time::ZERO + ms * MS, SERIES, 1).len()
+        });
+        batches.sum::<usize>()
+    };
+    let worlds = [[28, 64, 76, 90, 170, 180], [60, 64, 76, 90, 170, 180], [76, 76, 76, 90, 170, 180]];
+    assert_eq!(worlds.map(batches_in_a_second), [125, 250, 1000]);
+}
+
+#[test]
 fn one_silent_witness_delays_next_to_nothing_and_two_delay_nothing_for_a_second() {
     let waits = |silent: &[u8]| {
         Links { silent: silent.into(), ..Links::across_an_ocean() }.run(5, |_| vec![64])[&64].clone()

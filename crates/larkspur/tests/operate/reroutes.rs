@@ -112,6 +112,33 @@ fn an_edge_that_is_cut_off_holds_one_publishers_receipts_whoever_joins_or_comes_
 }
 
 #[test]
+fn requests_that_a_change_of_origin_holds_up_rest_in_their_queue_until_it_is_done() {
+    let machines = start(Machines::prepare());
+    machines.signal(EDGE, Signal::STOP);
+    machines.run(0, &format!("{REROUTE} --no-wait"));
+    machines.purge(0, &machines.tokens[1], "b.example");
+    let (ip, token) = (machines.site.ip(0), &machines.tokens[0]);
+    let wait = || {
+        let request = client().post(format!("http://{ip}:7402/v1/purges?wait=applied&timeout_s=60"));
+        request.bearer_auth(token).body(r#"{"all": true}"#).send().unwrap().json::<Value>().unwrap()
+    };
+    let are_all_queued = || {
+        let metrics = client().get(format!("http://{ip}:7401/metrics")).send().unwrap().text().unwrap();
+        metrics.lines().any(|line| line.ends_with("waiters 20"))
+    };
+    std::thread::scope(|scope| {
+        let waits = [(); 20].map(|()| scope.spawn(wait));
+        eventually("all wait", are_all_queued);
+        // Once other publishers' later purges are done, only the change of origin holds these up.
+        machines.purge(0, &machines.tokens[1], "b.example");
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        eventually("all still wait in a queue", are_all_queued);
+        machines.signal(EDGE, Signal::CONT);
+        waits.into_iter().for_each(|wait| assert_eq!(wait.join().unwrap()["done"], true));
+    });
+}
+
+#[test]
 fn a_dead_edge_holds_a_change_of_origin_only_until_its_lease_has_run_out() {
     let mut machines = with_short_leases();
     stop_edge(&mut machines, Signal::KILL);
