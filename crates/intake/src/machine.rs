@@ -408,6 +408,8 @@ impl IntakeMachine {
 impl Machine for IntakeMachine {
     type Command = IntakeCommand;
 
+    const HAS_SENDER_THREAD: bool = true;
+
     fn handle_message(&mut self, now: Time, came: Time, message: &[u8], outbox: &mut SocketOutbox) {
         let (intake, mut host) = self.with_host(outbox);
         intake.handle_message(now, came, message, &mut host);

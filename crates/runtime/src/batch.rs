@@ -127,6 +127,9 @@ pub struct SendBatch {
     headers: Vec<libc::mmsghdr>,
 }
 
+// SAFETY: its pointers are made and used within one call of `Socket::send`, and point only into its own lists.
+unsafe impl Send for SendBatch {}
+
 impl SendBatch {
     pub fn push(&mut self, to: SocketAddr, bytes: Range<usize>) {
         self.pieces.push((self.trains.add(to, bytes.len()).0, bytes));

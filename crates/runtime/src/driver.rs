@@ -16,6 +16,7 @@ use crate::outbox::{SocketOutbox, Traffic};
 use crate::report::CoreReport;
 use crate::rest::Rest;
 use crate::seal::{Keyring, REKEYING_MARK, Unsealed};
+use crate::sender::SenderThread;
 use crate::socket::SendLane;
 use larkspur_clock::{Clock, boot_time};
 
@@ -23,6 +24,10 @@ use larkspur_clock::{Clock, boot_time};
 pub trait Machine: Send + Sized + 'static {
     /// What other threads send it through a [`crate::Protocol`].
     type Command: Send + 'static;
+
+    /// Whether another thread sends its datagrams. That takes the kernel's share off the protocol thread, for one more
+    /// wake-up in each turn. So it suits only a node with cores of its own (journal/intake-turns.md).
+    const HAS_SENDER_THREAD: bool = false;
 
     /// `message` is authentic. It reached the machine at about `came`, and `now` was read after that.
     fn handle_message(&mut self, now: Time, came: Time, message: &[u8], outbox: &mut SocketOutbox);
@@ -104,9 +109,13 @@ impl<M: Machine> Driver<M> {
         self.bulk.as_ref().map_or(own, |bulk| own.with(bulk.traffic()))
     }
 
-    /// What both threads have done, if the process times its work.
+    /// What its threads have done, if the process times its work.
     pub fn work(&self) -> BTreeMap<String, u64> {
-        let threads = [("protocol", Totals::read()), ("bulk", self.bulk.as_ref().and_then(BulkThread::work))];
+        let threads = [
+            ("protocol", Totals::read()),
+            ("sender", self.outbox.wire.sender.as_ref().and_then(SenderThread::work)),
+            ("bulk", self.bulk.as_ref().and_then(BulkThread::work)),
+        ];
         threads.into_iter().filter_map(|(thread, totals)| Some(totals?.named(thread))).flatten().collect()
     }
 

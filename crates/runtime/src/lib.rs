@@ -17,6 +17,7 @@ mod report;
 mod rest;
 mod seal;
 mod seams;
+mod sender;
 mod socket;
 mod thread;
 mod trains;

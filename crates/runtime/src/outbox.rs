@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{ReceiveBatch, SendBatch};
 use crate::seal::Keyring;
 use crate::seams::Transport;
+use crate::sender::SenderThread;
 use crate::socket::{SendLane, Socket};
 use larkspur_clock::boot_time;
 
@@ -143,6 +144,8 @@ impl SocketOutbox {
 /// Seals datagrams and sends them in batches.
 pub(crate) struct Wire {
     pub(crate) socket: Socket,
+    /// Without one, this thread calls the kernel itself.
+    pub(crate) sender: Option<SenderThread>,
     pub(crate) keyring: Keyring,
     pub(crate) transport: Option<Box<dyn Transport>>,
     pub(crate) traffic: Traffic,
@@ -156,6 +159,7 @@ impl Wire {
     pub(crate) fn new(socket: Socket, keyring: Keyring, transport: Option<Box<dyn Transport>>) -> Self {
         Self {
             socket,
+            sender: None,
             keyring,
             transport,
             traffic: Traffic::default(),
@@ -170,7 +174,10 @@ impl Wire {
             transport.release_outgoing(boot_time(), &mut self.batch);
         }
         self.traffic.trains_sent += self.batch.trains.all.len() as u64;
-        self.traffic.send_failures += self.socket.send(&mut self.batch);
+        self.traffic.send_failures += match &self.sender {
+            Some(sender) => sender.send(&mut self.batch),
+            None => self.socket.send(&mut self.batch),
+        };
     }
 
     pub(crate) fn send(&mut self, real: Time, to: &[SocketAddr], message: &[u8]) {

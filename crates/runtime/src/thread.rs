@@ -18,6 +18,7 @@ use crate::outbox::{SocketOutbox, Wire};
 use crate::rest::{LONGEST_SLEEP, Rest};
 use crate::seal::{Keyring, Unsealed};
 use crate::seams::Seams;
+use crate::sender::SenderThread;
 use crate::socket::{SendLane, Socket};
 use larkspur_clock::{boot_time, watch_rtc};
 
@@ -67,10 +68,12 @@ pub fn spawn<M: Machine>(
 ) -> std::io::Result<()> {
     let Seams { clock, transport, observer, .. } = seams;
     watch_rtc();
+    let sender = M::HAS_SENDER_THREAD.then(|| SenderThread::spawn(socket.clone())).transpose()?;
     let thread = std::thread::Builder::new().name("protocol".into());
     let work = move || {
         let closer = Closer(protocol, shutdown);
-        let outbox = SocketOutbox { paths, wire: Wire::new(socket, keyring, transport) };
+        let mut outbox = SocketOutbox { paths, wire: Wire::new(socket, keyring, transport) };
+        outbox.wire.sender = sender;
         run(Driver { machine, clock, outbox, unsealed, bulk, rest: Rest::default() }, &closer.0);
         observer.inspect(|observer| observer.flush());
     };

@@ -33,18 +33,23 @@ pub struct Cpu {
     trains: Trains,
     /// Whether a system call to send them has been counted.
     is_sending: bool,
+    /// Present if another thread makes those calls: when that will have made the last.
+    sender_busy_until_ns: Option<u64>,
 }
 
 /// What a thread has done.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
     pub ns: u64,
+    /// What its sender thread has taken besides.
+    pub sender_ns: u64,
     pub units: [u64; KINDS],
 }
 
 impl Usage {
     pub fn add_growth(&mut self, before: &Self, now: &Self) {
         self.ns += now.ns - before.ns;
+        self.sender_ns += now.sender_ns - before.sender_ns;
         (0..KINDS).for_each(|kind| self.units[kind] += now.units[kind] - before.units[kind]);
     }
 }
@@ -63,6 +68,11 @@ pub fn forget_counts() {
 }
 
 impl Cpu {
+    /// As an intake's protocol thread has.
+    pub fn with_sender_thread(self, has_one: bool) -> Self {
+        Self { sender_busy_until_ns: has_one.then_some(0), ..self }
+    }
+
     pub fn new(prices: Prices, slowness: f64) -> Self {
         let (usage, trains) = Default::default();
         Self {
@@ -74,24 +84,36 @@ impl Cpu {
             usage,
             trains,
             is_sending: false,
+            sender_busy_until_ns: None,
         }
     }
 
     /// Charges for what has been counted since the last call, and returns when that is done.
     #[inline]
     pub fn charge_counts(&mut self, now_ns: u64) -> u64 {
+        let cost_ns = self.price_counts();
+        self.charge(now_ns, cost_ns)
+    }
+
+    #[inline]
+    fn price_counts(&mut self) -> u64 {
         let mut cost_ns = 0.0;
         work::drain(|work, units| {
             self.usage.units[work as usize] += units;
             cost_ns += self.prices.0[work as usize] * units as f64;
         });
-        self.charge(now_ns, cost_ns as u64)
+        cost_ns as u64
+    }
+
+    #[inline]
+    fn slowed(&self, cost_ns: u64) -> u64 {
+        (cost_ns as f64 * self.slowness * self.slowdown) as u64
     }
 
     /// Queues work behind all earlier work, and returns when it is done.
     #[inline]
     pub fn charge(&mut self, now_ns: u64, cost_ns: u64) -> u64 {
-        let cost_ns = (cost_ns as f64 * self.slowness * self.slowdown) as u64;
+        let cost_ns = self.slowed(cost_ns);
         self.usage.ns += cost_ns;
         self.busy_until_ns = self.busy_until_ns.max(now_ns) + cost_ns;
         self.busy_until_ns
@@ -114,11 +136,15 @@ impl Cpu {
         if self.trains.is_full() {
             self.begin_batch();
         }
-        Work::SendCall.count((!std::mem::replace(&mut self.is_sending, true)).into());
-        Work::SentTrain.count(self.trains.add(to, bytes).1.into());
         Work::SentDatagram.count(1);
         Work::SentByte.count(bytes);
-        self.charge_counts(now_ns)
+        let sealed_ns = self.charge_counts(now_ns);
+        Work::SendCall.count((!std::mem::replace(&mut self.is_sending, true)).into());
+        Work::SentTrain.count(self.trains.add(to, bytes).1.into());
+        let cost_ns = self.price_counts();
+        let Some(free_ns) = self.sender_busy_until_ns else { return self.charge(now_ns, cost_ns) };
+        self.usage.sender_ns += self.slowed(cost_ns);
+        *self.sender_busy_until_ns.insert(free_ns.max(sealed_ns) + self.slowed(cost_ns))
     }
 }
 

@@ -86,7 +86,8 @@ impl Machine {
                 nic: Nic::new(node),
                 bulk_cpu: Cpu::new(costs.bulk, slowness),
                 bulk_paths: Paths::new(address(node, FIRST_PORT), 0),
-                cpu: Cpu::new(prices, slowness),
+                cpu: Cpu::new(prices, slowness)
+                    .with_sender_thread(node < env.shared.plan.world.intakes().len()),
                 paths: Paths::new(address(node, FIRST_PORT), 0),
                 clock: Clock::new(0, &mut env.random),
                 process_number: 0,

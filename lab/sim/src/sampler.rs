@@ -125,7 +125,8 @@ impl<'plan> Sampler<'plan> {
             role.largest_state_bytes = role.largest_state_bytes.max(status.state_bytes);
             if now_us <= plan.load_us {
                 tracked.cost.note_sent(traffic.bytes_sent, seconds);
-                let busiest = cpu_ns.max(bulk_ns) as f64 / 1e9 / seconds;
+                let sender_ns = tracked.usage[0].sender_ns - before[0].sender_ns;
+                let busiest = cpu_ns.max(bulk_ns).max(sender_ns) as f64 / 1e9 / seconds;
                 tracked.cost.peak_thread_cpu = tracked.cost.peak_thread_cpu.max(busiest);
                 role.node_seconds += seconds;
                 (0..2).for_each(|it| role.usage[it].add_growth(&before[it], &tracked.usage[it]));

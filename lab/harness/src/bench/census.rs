@@ -176,7 +176,8 @@ impl Watcher {
         }
         if from_us >= 0 && at_us <= self.load_us && !restarted {
             self.cost.note_sent(used.total("bytes_sent"), used.node_seconds);
-            self.cost.peak_thread_cpu = self.cost.peak_thread_cpu.max(used.peak_protocol_cpu);
+            let sender_cpu = used.total("sender.cpu_ns") as f64 / 1e9 / used.node_seconds;
+            self.cost.peak_thread_cpu = self.cost.peak_thread_cpu.max(used.peak_protocol_cpu).max(sender_cpu);
             self.roles.0.entry(role_name(node.role).into()).or_default().merge(used);
         }
     }
