@@ -20,7 +20,7 @@ use crate::code::SumEncoder;
 use crate::packet::PACKET_HEADER_BYTES;
 use crate::room::{Loss, Room};
 use crate::subscription::Spacing;
-use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
+use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, LULL, k, nearest_beat};
 
 /// How many sums follow the last batch before a lull. No later packet would reveal its loss.
 const SUMS_IN_A_LULL: f32 = 3.0;
@@ -32,6 +32,7 @@ pub(crate) struct Conditions {
     pub packet_bytes: usize,
     /// The link leads to another city, where bandwidth is scarce.
     pub is_far: bool,
+    pub is_second: bool,
     pub loss: Loss,
     pub room: Room,
 }
@@ -152,9 +153,9 @@ impl SendQueue {
     }
 
     /// Lets the frames that are waiting leave as soon as any may.
-    pub fn hurry(&mut self, now: Time) {
+    pub fn hurry(&mut self, now: Time, least: Duration) {
         for run in self.runs.iter_mut().filter(|run| !run.frames.is_empty()) {
-            (run.ripe, run.due) = (run.frames.len(), run.due.min(now.max(self.last_sent + LEAST_SPACING)));
+            (run.ripe, run.due) = (run.frames.len(), run.due.min(now.max(self.last_sent + least)));
             self.frames_due = self.frames_due.min(run.due);
         }
     }
@@ -256,7 +257,7 @@ impl SendQueue {
             self.owed += sums;
         }
         // A long sum would not fit beside the next batch, so it gains nothing by waiting.
-        if self.owed >= 1.0 && self.encoder.sum_bytes() > most_bytes / 2 {
+        if self.owed >= k("TAIL", 100) as f32 / 100.0 && self.encoder.sum_bytes() > most_bytes / 2 {
             packets.push(self.packet(next_ms, true, Vec::new()));
         }
         form_train(&mut packets, link);
@@ -275,7 +276,8 @@ impl SendQueue {
             link.loss.sums_beside_another_way()
         } else {
             // Inside a city a pull takes a millisecond.
-            0.0
+            link.loss.sums_beside_another_way()
+                * if link.is_second { 0.0 } else { k("CITYSUM", 0) as f32 / 100.0 }
         };
         wanted.min(link.room.most_sums)
     }

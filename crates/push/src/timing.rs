@@ -41,3 +41,13 @@ pub fn next_beat(now: Time) -> Time {
 pub fn nearest_beat(time: Time) -> Time {
     next_beat(time - BEAT / 2)
 }
+
+pub fn k(name: &'static str, default: u32) -> u32 {
+    static ALL: std::sync::OnceLock<Vec<(String, u32)>> = std::sync::OnceLock::new();
+    let all = ALL.get_or_init(|| {
+        std::env::vars()
+            .filter_map(|(n, v)| Some((n.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
+            .collect()
+    });
+    all.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}

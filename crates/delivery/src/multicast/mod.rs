@@ -123,6 +123,11 @@ impl Multicast {
         self.puller.set_spacings(spacings);
     }
 
+    /// As [`PushSender::follow_queue`].
+    pub fn follow_queue(&mut self, queue: std::time::Duration) {
+        self.push.follow_queue(queue);
+    }
+
     /// Tells the overlay what the push has shown of its link and its routes, and takes the link's capacity from it.
     pub fn follow_link(&mut self, now: Time, mut overlay: Option<&mut Overlay>) {
         let new_frames = std::mem::take(&mut self.new_frames);

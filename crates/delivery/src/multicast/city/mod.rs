@@ -152,7 +152,7 @@ impl Membership {
     }
 
     /// How long every datagram lies in this edge's socket just now.
-    pub(crate) fn queue(&self) -> Duration {
+    pub fn queue(&self) -> Duration {
         self.lag.queue()
     }
 
