@@ -329,7 +329,9 @@ impl Puller {
         let left = self.left_to_catch_up(index, held, span.through);
         let mut settled = SpanSet::through(left);
         self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
-        let due = now + self.spacing(index).min(OTHER_WAY_AWAITED_FOR) + self.loss_delay();
+        let due = now
+            + self.spacing(index).min(OTHER_WAY_AWAITED_FOR).max(self.spacing(index) * 3 / 5)
+            + self.loss_delay();
         let lacking = stock.holes(index, span).into_iter().flat_map(|hole| settled.gaps(hole));
         let wants = lacking.map(|span| WantedSpan {
             stream: index,

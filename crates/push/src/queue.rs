@@ -20,7 +20,7 @@ use crate::code::SumEncoder;
 use crate::packet::PACKET_HEADER_BYTES;
 use crate::room::{Loss, Room};
 use crate::subscription::Spacing;
-use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, LULL, k, nearest_beat};
+use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
 
 /// How many sums follow the last batch before a lull. No later packet would reveal its loss.
 const SUMS_IN_A_LULL: f32 = 3.0;
@@ -32,6 +32,7 @@ pub(crate) struct Conditions {
     pub packet_bytes: usize,
     /// The link leads to another city, where bandwidth is scarce.
     pub is_far: bool,
+    /// All that it carries also comes by another way.
     pub is_second: bool,
     pub loss: Loss,
     pub room: Room,
@@ -153,9 +154,9 @@ impl SendQueue {
     }
 
     /// Lets the frames that are waiting leave as soon as any may.
-    pub fn hurry(&mut self, now: Time, least: Duration) {
+    pub fn hurry(&mut self, now: Time) {
         for run in self.runs.iter_mut().filter(|run| !run.frames.is_empty()) {
-            (run.ripe, run.due) = (run.frames.len(), run.due.min(now.max(self.last_sent + least)));
+            (run.ripe, run.due) = (run.frames.len(), run.due.min(now.max(self.last_sent + LEAST_SPACING)));
             self.frames_due = self.frames_due.min(run.due);
         }
     }
@@ -256,8 +257,10 @@ impl SendQueue {
             }
             self.owed += sums;
         }
-        // A long sum would not fit beside the next batch, so it gains nothing by waiting.
-        if self.owed >= k("TAIL", 100) as f32 / 100.0 && self.encoder.sum_bytes() > most_bytes / 2 {
+        // A long sum would not fit beside the next batch, so it gains nothing by waiting. A run counts only once it is
+        // whole, so it is sent before it is fully owed unless the next batch follows at once.
+        let least_owed = if self.spacing == Spacing::NONE { 1.0 } else { 0.25 };
+        if self.owed >= least_owed && self.encoder.sum_bytes() > most_bytes / 2 {
             packets.push(self.packet(next_ms, true, Vec::new()));
         }
         form_train(&mut packets, link);
@@ -272,12 +275,10 @@ impl SendQueue {
             link.loss.sums_on_the_only_way()
         } else if link.is_far && is_cheap {
             link.loss.sums_for_small_frames()
-        } else if link.is_far {
+        } else if link.is_far || !link.is_second {
             link.loss.sums_beside_another_way()
         } else {
-            // Inside a city a pull takes a millisecond.
-            link.loss.sums_beside_another_way()
-                * if link.is_second { 0.0 } else { k("CITYSUM", 0) as f32 / 100.0 }
+            0.0
         };
         wanted.min(link.room.most_sums)
     }

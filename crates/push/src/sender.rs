@@ -13,7 +13,7 @@ use crate::batch::LARGE_BYTES;
 use crate::queue::{Conditions, QueuedFrame, SendQueue};
 use crate::room::{Inflow, Loss, Outflow, Room, StreamRates, on_the_wire};
 use crate::subscription::{Feed, Spacing, Subscription};
-use crate::timing::{BEAT, LEAST_SPACING, k};
+use crate::timing::{BEAT, CROWDED_AFTER, CROWDED_FOR, LEAST_SPACING};
 
 const MAX_SUBSCRIBERS: usize = 1024;
 /// What a server's link is taken to carry, and a site's unless it is known to be less: 1 Gbit/s.
@@ -88,13 +88,7 @@ impl SubscriberGroup {
     /// Whether the packets that have just left can wait until something else wakes their receivers.
     fn is_patient(&self) -> bool {
         let can_wait = |least| self.queue.urgency().is_none_or(|spacing| spacing.duration() >= least);
-        if self.has_beat {
-            can_wait(LEAST_SPACING)
-                && !(self.is_far
-                    && self.queue.urgency().is_some_and(|it| it.duration() == LEAST_SPACING * k("F1", 255)))
-        } else {
-            self.is_second() && can_wait(2 * LEAST_SPACING)
-        }
+        if self.has_beat { can_wait(LEAST_SPACING) } else { self.is_second() && can_wait(2 * LEAST_SPACING) }
     }
 
     fn is_second(&self) -> bool {
@@ -114,9 +108,8 @@ pub struct PushSender {
     pub own_stream: Option<u8>,
     /// This node's share of its site's link to other cities, unless that is ample.
     pub site_bytes_per_s: Option<u32>,
-    /// The least spacing while this node is short of processor time.
-    crowding: Duration,
-    crowded_ticks: u8,
+    /// Until then it is short of processor time, and has no room for second ways.
+    crowded_until: Time,
     next_review: Time,
     random: fastrand::Rng,
     due: Time,
@@ -130,8 +123,7 @@ impl PushSender {
             rates: StreamRates::default(),
             own_stream: None,
             site_bytes_per_s: None,
-            crowding: Duration::ZERO,
-            crowded_ticks: 0,
+            crowded_until: Time::ZERO,
             next_review: Time::ZERO,
             random: fastrand::Rng::with_seed(seed),
             due: Time::NEVER,
@@ -238,10 +230,6 @@ impl PushSender {
                 && group.is_fed[usize::from(frame.stream)]
             {
                 let spacing = group.spacing(feed, frame, bytes_per_s, self.site_bytes_per_s.is_some());
-                let least = if group.is_far { self.crowding * k("FFAR", 50) / 100 } else { self.crowding };
-                let least = if group.is_far && least < BEAT { Duration::ZERO } else { least };
-                let least = if group.is_second() && !group.is_far { least * 3 / 2 } else { least };
-                let spacing = spacing.max(Spacing::new(least));
                 group.queue.push(now, QueuedFrame { frame: frame.clone(), link, signature }, spacing);
                 self.due = self.due.min(group.queue.due());
             }
@@ -269,6 +257,7 @@ impl PushSender {
             }));
         }
         feeds.sort_unstable();
+        let has_time = self.crowded_until <= now;
         let site_bytes_per_s = self.site_bytes_per_s.unwrap_or(USUAL_LINK_BYTES_PER_S / 2);
         let mut links = [USUAL_LINK_BYTES_PER_S, site_bytes_per_s].map(Outflow::new);
         // A stream must get out of its intake however thin the link, and elsewhere if it would fit alone.
@@ -288,12 +277,7 @@ impl PushSender {
             // Second ways fill only half of a thin link, since every first way waits in their queue.
             let reserve = f32::from(is_far && self.site_bytes_per_s.is_some());
             let is_fed = match is_second {
-                true => {
-                    !(self.crowded_ticks > 0 && (!is_far || k("CFAR", 1) == 1))
-                        && (is_far || rates.iter().sum::<f32>() < 1000.0 * k("HEAVY", 999999) as f32)
-                        && has_second_way
-                        && has_room(loss.sums_beside_another_way() + reserve)
-                }
+                true => has_time && has_second_way && has_room(loss.sums_beside_another_way() + reserve),
                 false => {
                     group.wants.limit_bytes_per_s.is_none_or(|link| {
                         !is_far || Inflow::new(link, rates).carries(stream, group.is_fed[stream])
@@ -322,21 +306,17 @@ impl PushSender {
         }
     }
 
-    /// Takes at each tick how long datagrams lie in this node's socket.
-    pub fn follow_queue(&mut self, queue: Duration) {
-        self.crowded_ticks =
-            if queue >= LEAST_SPACING * k("CROWD", 999) { 50 } else { self.crowded_ticks.saturating_sub(1) };
-        let wanted = (queue * k("FK", 0)).min(LEAST_SPACING * k("FMAX", 20));
-        self.crowding = match wanted > self.crowding {
-            true => self.crowding + (wanted - self.crowding) / 4,
-            false => self.crowding - (self.crowding - wanted) / k("FDECAY", 100),
-        };
+    /// Takes how long every datagram lies in this node's socket just now.
+    pub fn follow_queue(&mut self, now: Time, queue: Duration) {
+        if queue >= CROWDED_AFTER {
+            self.crowded_until = now + CROWDED_FOR;
+        }
     }
 
     /// Lets all frames that are waiting for a first way leave now.
     pub fn hurry(&mut self, now: Time) {
         for group in self.groups.iter_mut().filter(|group| !group.is_second()) {
-            group.queue.hurry(now, LEAST_SPACING.max(self.crowding * 3 / 4));
+            group.queue.hurry(now);
             self.due = self.due.min(group.queue.due());
         }
     }

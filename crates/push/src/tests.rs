@@ -1,6 +1,6 @@
 //! One sender and one receiver, on a link that loses packets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -183,7 +183,7 @@ fn a_crowd_of_new_subscribers_gets_only_the_room_that_is_left() {
     }
     (frame.position, frame.stamp_us) = (frame.position.next(), 501_000);
     hop.sender.enqueue(now, &frame, Link::default(), None, None);
-    let mut fed = std::collections::BTreeSet::<SocketAddr>::new();
+    let mut fed = BTreeSet::<SocketAddr>::new();
     hop.sender.send(now, PACKET_BYTES, |sent| fed.extend(sent.to));
     assert!(fed.contains(&PARENT) && (4..=10).contains(&fed.len()), "{fed:?}");
 }
@@ -260,4 +260,70 @@ fn a_subscriber_that_joins_another_group_gets_the_frames_that_waited_for_it() {
         .subscribe(Subscriber { address, until: Time::NEVER, has_beat: true, is_far: true }, &hop.wants);
     hop.run(1, 1, 0);
     assert_eq!(hop.within(12), 1.0);
+}
+
+/// A signed frame of one purge.
+fn enqueue_signed(sender: &mut PushSender, now_ms: u64, stream: u8, stamp_ms: u64) {
+    let payload = [7; Purge::BYTES + FRAME_TAG_BYTES + size_of::<Link>()].into();
+    let frame =
+        Frame { stream, position: Position(stamp_ms), skipped: 0, stamp_us: 1000 * stamp_ms, payload };
+    sender.enqueue(at_ms(now_ms), &frame, frame.borrowed().tip().link, Some(Signature([1; _])), None);
+}
+
+fn at_ms(ms: u64) -> Time {
+    Time::ZERO + Duration::from_millis(ms)
+}
+
+fn sender_of(feeds: &[(u64, bool)], is_far: bool) -> PushSender {
+    let feed = |&(ms, is_second)| Some(Feed { spacing: Spacing::new(Duration::from_millis(ms)), is_second });
+    let (mut sender, wants) = (PushSender::new(1), Subscription::new(feeds.iter().map(feed).collect(), None));
+    sender.subscribe(Subscriber { address: PARENT, until: Time::NEVER, has_beat: is_far, is_far }, &wants);
+    sender
+}
+
+/// The streams that have a run in what is sent now.
+fn streams_sent(sender: &mut PushSender, now_ms: u64) -> BTreeSet<u8> {
+    let mut streams = BTreeSet::new();
+    sender.send(at_ms(now_ms), PACKET_BYTES, |sent| {
+        streams.extend(
+            batch::runs(PushPacket::decode(sent.packet).unwrap().batch, 2).map(|run| run.unwrap().stream),
+        );
+    });
+    streams
+}
+
+#[test]
+fn a_stream_with_time_to_spare_leaves_seldom_and_only_with_an_urgent_one() {
+    let mut sender = sender_of(&[(4, false), (44, false)], false);
+    let sent = Vec::from_iter((824..2048).map(|ms| {
+        (0..2).for_each(|stream| enqueue_signed(&mut sender, ms, stream, ms));
+        streams_sent(&mut sender, ms)
+    }));
+    let [urgent, patient] = [0, 1].map(|stream| sent[200..].iter().filter(|it| it.contains(&stream)).count());
+    assert!(urgent >= 256 && patient == 32, "{urgent} and {patient} runs");
+    assert!(sent.iter().all(|streams| streams.is_empty() || streams.contains(&0)));
+}
+
+#[test]
+fn every_parent_ends_its_runs_with_the_same_frames_and_lets_those_leave_at_once() {
+    let run_ends = |spacing_ms, transit_ms| {
+        let mut sender = sender_of(&[(spacing_ms, false)], true);
+        Vec::from_iter((801..1100).filter(|&ms| {
+            enqueue_signed(&mut sender, ms + transit_ms, 0, ms);
+            !streams_sent(&mut sender, ms + transit_ms).is_empty() && ms > 1010
+        }))
+    };
+    assert_eq!([run_ends(44, 0), run_ends(44, 13)], [[1024, 1056, 1088]; 2]);
+    assert_eq!(run_ends(24, 5), [1024, 1040, 1056, 1072, 1088]);
+}
+
+#[test]
+fn a_node_that_is_short_of_processor_time_sends_only_first_ways() {
+    let mut sender = sender_of(&[(0, false), (0, true)], true);
+    let sent = [(100, 1), (200, 10), (300, 0), (1300, 0)].map(|(ms, queue_ms)| {
+        sender.follow_queue(at_ms(ms), Duration::from_millis(queue_ms));
+        (0..2).for_each(|stream| enqueue_signed(&mut sender, ms, stream, ms));
+        Vec::from_iter(streams_sent(&mut sender, ms))
+    });
+    assert_eq!(sent, [&[0, 1][..], &[0], &[0], &[0, 1]]);
 }

@@ -8,6 +8,9 @@ use larkspur_types::Time;
 pub const BEAT: Duration = Duration::from_millis(4);
 /// The least spacing of datagrams inside a city. The farthest cities use it, and so does any city in a flood.
 pub const LEAST_SPACING: Duration = Duration::from_millis(1);
+/// A node in whose socket datagrams keep waiting so long shares too few cores. It sends less until some time after that.
+pub(crate) const CROWDED_AFTER: Duration = Duration::from_millis(6);
+pub(crate) const CROWDED_FOR: Duration = Duration::from_secs(1);
 /// The least lull after which a sum is sent alone. Further ones come at doubling intervals.
 pub(crate) const LULL: Duration = Duration::from_millis(8);
 /// The longest that a member waits for a parent's announced packet while it leaves other messages unread.
@@ -24,7 +27,7 @@ pub(crate) const UNLINKED_KEPT_FOR: Duration = Duration::from_millis(500);
 pub(crate) const LINK_KEPT_FOR: Duration = Duration::from_secs(10);
 /// A gap is pulled when the other way has had its spacing to fill it, and this much more.
 pub(crate) const REPAIR_GRACE: Duration = Duration::from_millis(2);
-/// Where spacings are longer, packets are so few that pulls cost little.
+/// Of a longer spacing only a part is awaited, or a loss on both ways would cost two of them.
 pub(crate) const OTHER_WAY_AWAITED_FOR: Duration = Duration::from_millis(8);
 /// A stream that was pushed this lately is flowing, so newer frames in a digest are merely on their way.
 pub(crate) const PUSH_FLOWING_FOR: Duration = Duration::from_millis(30);
@@ -40,14 +43,4 @@ pub fn next_beat(now: Time) -> Time {
 
 pub fn nearest_beat(time: Time) -> Time {
     next_beat(time - BEAT / 2)
-}
-
-pub fn k(name: &'static str, default: u32) -> u32 {
-    static ALL: std::sync::OnceLock<Vec<(String, u32)>> = std::sync::OnceLock::new();
-    let all = ALL.get_or_init(|| {
-        std::env::vars()
-            .filter_map(|(n, v)| Some((n.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    all.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }

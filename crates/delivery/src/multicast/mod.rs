@@ -11,6 +11,7 @@ mod role;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_base::timing::{LATE_AFTER, LONGEST_QUEUE, MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
 use larkspur_base::{Config, MAX_WHOLE_BYTES, Network};
@@ -124,8 +125,8 @@ impl Multicast {
     }
 
     /// As [`PushSender::follow_queue`].
-    pub fn follow_queue(&mut self, queue: std::time::Duration) {
-        self.push.follow_queue(queue);
+    pub fn follow_queue(&mut self, now: Time, queue: Duration) {
+        self.push.follow_queue(now, queue);
     }
 
     /// Tells the overlay what the push has shown of its link and its routes, and takes the link's capacity from it.

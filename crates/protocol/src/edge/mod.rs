@@ -325,7 +325,7 @@ impl Edge {
         }
         self.city.review(now, &mut self.node.cx, host);
         self.node.multicast.expect_spacings(self.city.spacings());
-        self.node.multicast.follow_queue(self.city.queue());
+        self.node.multicast.follow_queue(now, self.city.queue());
         self.review_queueing(now, host);
         self.node.multicast.follow_link(now, self.city.overlay_mut());
         if let Some(overlay) = self.city.overlay_mut() {

@@ -9,7 +9,7 @@ use crate::network::{Fate, Net, NodeId, address, kind, ms, secs};
 
 /// An intake that is 40 ms from two neighbouring cities, each with it as its only parent.
 fn far_pair() -> (Net, [NodeId; 2]) {
-    let tuning = Tuning { parents: 1, ..Tuning::default() };
+    let tuning = Tuning { parents: 1, city_spacing_us: 4000, ..Tuning::default() };
     let mut net = Net::starting(1, tuning);
     let heads = ["north", "south"].map(|city| net.add_city::<1>(city)[0]);
     heads.iter().for_each(|&head| net.set_delay(0, head, ms(40)));

@@ -15,7 +15,6 @@ use larkspur_base::timing::{
     OFFER_STANDS_FOR, PATIENT_ROUND_TRIP, ROUTE_PROVEN_AFTER, TICK, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
 };
 use larkspur_base::{Event, RouteCause, Tuning};
-use larkspur_push::timing::k;
 use larkspur_push::{Feed, PullSource, Spacing, Subscription};
 use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
@@ -235,11 +234,7 @@ impl Overlay {
             let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);
             let is_spare = slot > 0 && way != Way::ONLY;
             let least_weight = SPARE_FROM_WEIGHTS[usize::from(old.parent.is_some())];
-            let is_needed = || {
-                weight >= least_weight
-                    && self.flows[usize::from(stream)].spacing < LEAST_SPACING * k("SPAREU", 255)
-                    || self.is_remote(now, stream, old.parent.is_some())
-            };
+            let is_needed = || weight >= least_weight || self.is_remote(now, stream, old.parent.is_some());
             let is_worthwhile = is_spare && is_needed() && self.link.bytes_per_s().is_none();
             if slot >= cx.tuning().parents.max(1).into() || is_spare && !is_worthwhile {
                 break;
@@ -345,7 +340,7 @@ impl Overlay {
     fn spacings(&self, now: Time, stream: u8) -> [Duration; WAYS] {
         let in_city = self.city_spacings[usize::from(stream)].duration();
         let is_near = |intake: PullSource| intake.round_trip < PATIENT_ROUND_TRIP;
-        let patient = FEEDER_RESTS_FOR.max(in_city * k("FAR", 70) / 100);
+        let patient = FEEDER_RESTS_FOR.max(in_city * 7 / 10);
         let own = match in_city {
             // An intake reads them on the beat on which it commits. Beside a short round trip a beat is long.
             _ if self.own_stream.is_some() => {
@@ -353,7 +348,7 @@ impl Overlay {
                 [LEAST_SPACING * u32::from(!is_near); _]
             }
             _ if in_city < URGENT_SPACING / 2 => [Duration::ZERO; _],
-            _ if in_city < URGENT_SPACING => [LEAST_SPACING * k("F1", 0), patient],
+            _ if in_city < URGENT_SPACING => [Duration::ZERO, patient],
             _ => [patient; _],
         };
         let children = self.peers.all.values().filter(|it| it.is_child(now));
