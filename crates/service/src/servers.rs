@@ -39,7 +39,8 @@ pub struct ServerPage {
     /// How many match, on all pages.
     pub total: usize,
     pub next: Option<String>,
-    /// The newest that this intake has, by which it judges `key_behind`. Only the operators' API gives it.
+    /// The newest that this intake has, by which it judges `key_behind`. Only the operators' API gives it, and not
+    /// to an autoscaler.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub intake_key: Option<String>,
 }

@@ -85,3 +85,28 @@ fn a_name_that_lacks_its_city_is_the_one_that_readers_see_and_that_explain_takes
         }
     }
 }
+
+#[test]
+fn an_autoscaler_ends_no_drain_of_a_former_name_and_clears_no_change_of_keys() {
+    let mut machines = Machines::start();
+    machines.run(0, "node drain lima-1");
+    stop_edge(&mut machines, Signal::TERM);
+    let (site, autoscaler) = (&machines.site, machines.run(0, "operator add --role autoscaler"));
+    site.ok(&format!("node join --city lima --dir new {}", site.remotely(0, &autoscaler)));
+    let secrets = site.path().join(NODES[EDGE]).join("lima-1.secrets.toml");
+    fs::rename(site.path().join("new/edge.secrets.toml"), secrets).unwrap();
+    let _edge = site.start(&format!("{0}/{0}", NODES[EDGE]));
+    let list = || serde_json::from_str::<Value>(&machines.run(0, "status --servers --json")).unwrap();
+    let row = || list()["servers"][0].clone();
+    eventually("it is listed", || row()["drained_as"] == "lima-1");
+    let (name, access) = (row()["name"].take(), site.remotely(0, &autoscaler));
+    assert!(
+        site.refused(&format!("node undrain {} {access}", name.as_str().unwrap())).contains("administrator")
+    );
+    assert_eq!(row()["draining"], true);
+
+    site.ok("rekey --rolling secrets.toml first.toml");
+    assert!(
+        site.refused(&format!("rekey --rolling first.toml second.toml {access}")).contains("only its own")
+    );
+}

@@ -82,8 +82,10 @@ impl RekeyArgs {
         let page = self.operator.intakes()?.get("/v1/servers", &query)?;
         let ServerPage { servers, total, intake_key, .. } =
             page.with_context(|| self.operator.no_intake())?;
+        let intake_key =
+            intake_key.context("an autoscaler sees only its own servers, so use another token")?;
         ensure!(
-            intake_key == Some(secrets.keys().newest().to_string()),
+            intake_key == secrets.keys().newest().to_string(),
             "the intake that answered lacks the new key: first restart each intake with {}",
             self.old.display()
         );
