@@ -332,3 +332,28 @@ fn a_false_claim_delays_no_purge_or_change_and_each_receipt_names_whom_to_revoke
 fn a_revoked_edge_holds_up_no_receipt() {
     assert!(is_done_beside_a_false_claim(true));
 }
+
+#[test]
+fn a_server_that_is_off_the_list_is_behind_once_an_intake_has_a_next_key() {
+    let mut net = Net::new(3);
+    let [agent] = net.add_city("north");
+    net[agent].uses_origins = false;
+    net.restart(agent);
+    net.run(secs(3));
+    net.leave(agent);
+    net.run(secs(5));
+    let (kept, _) = net.with_intake(2, |intake, now, _| intake.kept_servers_after(now, None));
+    let behind = |net: &mut Net, intake| {
+        let servers = net.with_intake(intake, |intake, now, _| intake.missing_servers(now))?;
+        Some(Vec::from_iter(servers.iter().map(|server| server.key_behind)))
+    };
+    net[2].config.credentials = Credentials::Intake(IntakeKeys::between(None, &[7; 32], Some(&[8; 32])));
+    net.restart(2);
+    net.with_intake(2, |intake, now, _| intake.remember_servers(now, kept, secs(5)));
+    net.run(secs(5));
+    assert_eq!(behind(&mut net, 2), None, "the others may know of more");
+    for intake in [1, 2] {
+        net.with_intake(intake, |intake, now, _| intake.settle_servers(now, false));
+    }
+    assert_eq!([1, 2].map(|intake| behind(&mut net, intake)), [Some(vec![false]), Some(vec![true])]);
+}
