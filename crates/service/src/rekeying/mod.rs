@@ -123,7 +123,7 @@ impl<M: Machine> Rekeyer<M> {
             revoked_as: None,
             nonce: random_u64(),
             unanswered: 0,
-            routine_due: Instant::now(),
+            routine_due: Instant::now() + ROUTINE_INTERVAL,
             trader: Trader::new(),
         }
     }
