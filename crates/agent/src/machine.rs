@@ -75,6 +75,8 @@ impl Effects {
 impl Machine for EdgeMachine {
     type Command = FinishedWork;
 
+    const DATAGRAMS_IN_A_TURN: usize = larkspur_runtime::DATAGRAMS_IN_A_SERVERS_TURN;
+
     fn handle_message(&mut self, now: Time, came: Time, message: &[u8], outbox: &mut SocketOutbox) {
         self.watch_for_freeze(now, outbox);
         self.core.handle_message(now, came, message, &mut AgentIo(&self.effects, outbox));

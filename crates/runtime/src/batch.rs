@@ -11,6 +11,8 @@ use socket2::{SockAddr, SockAddrStorage};
 use crate::trains::Trains;
 
 pub const RECEIVE_BATCH: usize = 32;
+/// A server that has waited for a core reads all that came meanwhile, since one check and one send then serve it all.
+pub const DATAGRAMS_IN_A_SERVERS_TURN: usize = 16 * RECEIVE_BATCH;
 /// Room for a whole train, which the kernel hands over in one piece (UDP receive offload).
 const SLOT_BYTES: usize = 1 << 16;
 

@@ -10,7 +10,7 @@ use larkspur_protocol::{
 use larkspur_types::Time;
 use larkspur_types::work::Totals;
 
-use crate::batch::ReceiveBatch;
+use crate::batch::{RECEIVE_BATCH, ReceiveBatch};
 use crate::bulk::BulkThread;
 use crate::outbox::{SocketOutbox, Traffic};
 use crate::report::CoreReport;
@@ -24,6 +24,9 @@ use larkspur_clock::{Clock, boot_time};
 pub trait Machine: Send + Sized + 'static {
     /// What other threads send it through a [`crate::Protocol`].
     type Command: Send + 'static;
+
+    /// The most that a turn takes from each lane, so that a flood cannot hold up timers and commands.
+    const DATAGRAMS_IN_A_TURN: usize = RECEIVE_BATCH;
 
     /// Whether another thread sends its datagrams. That takes the kernel's share off the protocol thread, for one more
     /// wake-up in each turn. So it suits only a node with cores of its own (journal/intake-turns.md).
@@ -138,8 +141,15 @@ impl<M: Machine> Driver<M> {
         self.outbox.wire.keyring = keyring;
     }
 
-    /// Takes one batch, so that a flood cannot hold up timers and commands.
-    pub(crate) fn receive(&mut self, lane: SendLane, inbox: &mut ReceiveBatch) {
+    /// Takes a turn's datagrams, and returns whether more may be left.
+    pub(crate) fn receive(&mut self, lane: SendLane, inbox: &mut ReceiveBatch) -> bool {
+        (0..M::DATAGRAMS_IN_A_TURN / RECEIVE_BATCH).all(|_| {
+            self.receive_batch(lane, inbox);
+            inbox.count == RECEIVE_BATCH
+        })
+    }
+
+    fn receive_batch(&mut self, lane: SendLane, inbox: &mut ReceiveBatch) {
         let mut real = None;
         self.outbox.receive(lane, inbox, &mut |outbox, came, datagram| {
             let real = *real.get_or_insert_with(boot_time);

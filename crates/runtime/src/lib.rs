@@ -22,7 +22,7 @@ mod socket;
 mod thread;
 mod trains;
 
-pub use batch::{RECEIVE_BATCH, SendBatch};
+pub use batch::{DATAGRAMS_IN_A_SERVERS_TURN, RECEIVE_BATCH, SendBatch};
 pub use bulk::{BulkMachine, BulkThread};
 pub use driver::{Driver, Machine};
 pub use larkspur_clock::{Clock, ClockSource, FreezeWatch, boot_time, process_cpu_ns, thread_cpu_ns};

@@ -9,7 +9,7 @@ use larkspur_types::work::Work;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio_util::sync::CancellationToken;
 
-use crate::batch::{RECEIVE_BATCH, ReceiveBatch};
+use crate::batch::ReceiveBatch;
 use crate::bulk::{BulkMachine, BulkThread};
 use crate::driver::{Driver, Machine};
 use crate::event_log::EventLog;
@@ -90,15 +90,8 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
             transport.poll(boot_time());
         }
         // Patient datagrams are the older ones, and a prompt one that overtook them would show false gaps.
-        let mut has_more = false;
-        if ready.patient {
-            driver.receive(SendLane::Patient, &mut inbox);
-            has_more = inbox.count == RECEIVE_BATCH;
-        }
-        if ready.prompt {
-            driver.receive(SendLane::Prompt, &mut inbox);
-            has_more |= inbox.count == RECEIVE_BATCH;
-        }
+        let mut has_more = ready.patient && driver.receive(SendLane::Patient, &mut inbox);
+        has_more |= ready.prompt && driver.receive(SendLane::Prompt, &mut inbox);
         driver.deliver_delayed();
         let real = boot_time();
         let now = driver.clock.at(real);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use larkspur_protocol::TAG_BYTES;
-use larkspur_runtime::{RECEIVE_BATCH, WANTED_BUFFER_BYTES};
+use larkspur_runtime::WANTED_BUFFER_BYTES;
 
 use crate::event::Input;
 
@@ -36,10 +36,10 @@ impl Backlog {
         self.datagrams.is_empty() && self.others.is_empty()
     }
 
-    /// What one turn of the real loop takes: a batch of datagrams, and everything else.
+    /// What one turn of the real loop takes: up to so many datagrams, and everything else.
     #[inline]
-    pub fn take_turn(&mut self, turn: &mut Vec<Input>) {
-        for (_, datagram) in self.datagrams.drain(..RECEIVE_BATCH.min(self.datagrams.len())) {
+    pub fn take_turn(&mut self, most: usize, turn: &mut Vec<Input>) {
+        for (_, datagram) in self.datagrams.drain(..most.min(self.datagrams.len())) {
             self.socket_bytes -= socket_bytes(&datagram);
             turn.push(datagram);
         }
@@ -71,7 +71,7 @@ mod tests {
         let datagram = || Input::Message([0; 1024 - TAG_BYTES].into(), Default::default(), 0);
         assert_eq!((0..5000).filter(|_| backlog.push(datagram())).count(), 4096);
         assert!(backlog.push(Input::Synced));
-        backlog.take_turn(&mut turn);
-        assert!(matches!(turn[RECEIVE_BATCH..], [Input::Synced]) && backlog.push(datagram()));
+        backlog.take_turn(32, &mut turn);
+        assert!(matches!(turn[32..], [Input::Synced]) && backlog.push(datagram()));
     }
 }

@@ -250,7 +250,11 @@ impl Machine {
         self.due_ns = self.due_ns.min(at_ns).max(self.platform.cpu.busy_until_ns);
         if self.due_ns <= env.now_ns {
             let mut inputs = std::mem::take(&mut env.spare_inputs);
-            self.backlog.take_turn(&mut inputs);
+            let most = match env.shared.plan.world.nodes()[self.platform.nic.node].role {
+                Role::Edge => larkspur_runtime::DATAGRAMS_IN_A_SERVERS_TURN,
+                Role::Intake => larkspur_runtime::RECEIVE_BATCH,
+            };
+            self.backlog.take_turn(most, &mut inputs);
             self.run_turn(&mut inputs, env);
             env.spare_inputs = inputs;
         } else if self.due_ns < self.timer_ns {
