@@ -303,9 +303,7 @@ impl Intake {
 
     /// The intake's own frames are pushed and saved like any others.
     fn publish_sealed(&mut self, now: Time) {
-        for frame in self.replication.take_sealed() {
-            self.node.publish(now, frame.borrowed());
-        }
+        self.node.publish(now, self.replication.take_sealed());
     }
 
     /// Makes `change` the next version, provided that `base` is still the newest. It is settled within five

@@ -8,9 +8,9 @@ use std::net::SocketAddr;
 
 use larkspur_base::Network;
 use larkspur_base::timing::{BACKLOG_PUSHED_FOR, FRAME_FRESH_FOR};
-use larkspur_frame::FrameRef;
 use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::{HashedFrame, Link, Tip};
+use larkspur_frame::{Frame, FrameRef};
 use larkspur_push::batch::whole_frames;
 use larkspur_push::{FrameConsumer, PushPacket, Receiver};
 use larkspur_streams::{Check, Suspect, Via};
@@ -71,14 +71,18 @@ impl Node {
         result
     }
 
-    /// Signs a frame that this intake has sealed, and takes it.
-    pub fn publish(&mut self, now: Time, frame: FrameRef<'_>) {
-        let tip = frame.tip();
-        let signature = self.cx.signer().sign(frame.stream, tip).expect("an intake has the intakes' keys");
-        self.cx.counters.signatures_made += 1;
-        self.streams.keep_own_signature(frame.stream, tip, signature);
-        let frame = HashedFrame { frame: frame.owned(), link: tip.link };
-        self.admit(now, Suspect { frame, from: None, via: Via::Push }, Some(signature));
+    /// Takes the frames that this intake has just sealed. The last one's signature covers the rest.
+    pub fn publish(&mut self, now: Time, frames: impl Iterator<Item = Frame>) {
+        let mut frames = frames.peekable();
+        while let Some(frame) = frames.next() {
+            let (stream, tip) = (frame.stream, frame.borrowed().tip());
+            let is_needed = frames.peek().is_none() || tip.ends_chunk();
+            let signature = is_needed.then(|| self.cx.signer().sign(stream, tip)).flatten();
+            self.cx.counters.signatures_made += u64::from(is_needed);
+            signature.inspect(|&signature| self.streams.keep_own_signature(stream, tip, signature));
+            let frame = HashedFrame { frame, link: tip.link };
+            self.admit(now, Suspect { frame, from: None, via: Via::Push }, signature);
+        }
     }
 
     /// Takes a frame that anyone may have made, and returns its link.
