@@ -11,6 +11,7 @@ An entry's decision still stands unless the last column says otherwise.
 |---|---|---|
 | [saving-and-epochs](saving-and-epochs.md) | Save on a majority, and give an epoch no agreed end. | |
 | [coming-back-without-a-wipe](coming-back-without-a-wipe.md) | Prove a disk by a record in memory, and cover a power cut by checking each copy once. | |
+| [purges-after-reboots](purges-after-reboots.md) | Keep waiting for missing intakes after reboots. A peer's word for a disk, and servers that sync each change, both lost in the model. | |
 | [branches](branches.md) | Name each skip of epochs, so that a position which a snapshot uses twice is found out. | |
 | [acknowledgements](acknowledgements.md) | Commit once in each beat, which gains 5 ms. | |
 | [log-format](log-format.md) | Append plainly, and keep a checkpoint that shows what a disk has lost. | |
@@ -30,6 +31,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [leases-from-end-to-end](leases-from-end-to-end.md) | Each edge has its lease from an intake, and couriers only carry it. | **Partly**, by [leases-in-rounds](leases-in-rounds.md): how asks are carried. |
 | [leases-in-rounds](leases-in-rounds.md) | One feeder polls its city, and repeats only what was lost. | **Partly**, by [short-asks](short-asks.md): who polls, and what an ask holds. |
 | [short-asks](short-asks.md) | Ask for a lease in 15 bytes, and give each 48 edges their own couriers. | |
+| [deaf-intakes](deaf-intakes.md) | Let an intake that hears no majority say that it takes no lease, so that receipts stop waiting for it. | |
 | [waiting-for-the-dead](waiting-for-the-dead.md) | End the wait for a crashed process on proof, and offer `wait=connected`. Short leases lost. | |
 | [waits-that-remain](waits-that-remain.md) | Trace the late receipts and long waits that seeds still show. | |
 | [origin-leases](origin-leases.md) | Rest `done` on an hour's lease for origins, in place of a register of every server. | |

@@ -150,15 +150,16 @@ impl Receipts {
         (askers, self.first_wait - passed.unwrap_or_default())
     }
 
-    /// Takes a peer's report. If it is to be `answered`, that peer's leases will rest on this intake, which must wait for them.
+    /// Takes a peer's report. If it is to be `answered`, that peer's leases will rest on this intake, which must wait for them,
+    /// unless the peer abstains.
     pub fn hear(&mut self, now: Time, report: &Report, answered: bool) {
-        if answered {
+        if answered && !report.abstains {
             self.askers.enrol(report.nonce.incarnation, now, report.nonce.sent);
             self.indexes.insert(report.nonce.incarnation, report.index);
-            self.reported
-                .entry(report.nonce.incarnation)
-                .or_insert_with(|| report.progress.clone())
-                .raise_to(&report.progress);
+            self.reported.entry(report.nonce.incarnation).or_insert_with(|| report.progress.clone());
+        }
+        if let Some(reported) = self.reported.get_mut(&report.nonce.incarnation).filter(|_| answered) {
+            reported.raise_to(&report.progress);
         }
         self.askers.record(&report.nonce.incarnation, &report.progress);
     }

@@ -116,6 +116,7 @@ impl Replication {
                 stranger.into_iter().for_each(|stranger| cx.outbox.send(stranger, &blank, network));
                 continue;
             }
+            let abstains = self.quorum.abstains(now);
             let theirs = self.quorum.latest(index).map(|(report, _)| report);
             let (echo, disk) = self.quorum.answer_for(index);
             let report = Body::Report(Box::new(Report {
@@ -127,6 +128,7 @@ impl Replication {
                 recovered: self.quorum.is_voting(),
                 nonce: cx.nonce(now),
                 echo,
+                abstains,
                 has_majority: self.quorum.can_recover(now, index),
                 disk,
                 leaps: self.leaps,

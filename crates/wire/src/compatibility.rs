@@ -171,6 +171,7 @@ fn report(recovered: bool, is_held: bool) -> Body {
     Body::Report(Box::new(Report {
         roster: 5,
         is_stuck: !recovered,
+        abstains: !recovered,
         greeting: is_held.then_some(NONCE),
         wall_ms: 1_800_000_000_000,
         index: 1,

@@ -126,6 +126,8 @@ pub struct Report {
     pub nonce: Nonce,
     /// The newest nonce heard from the receiver.
     pub echo: Option<Nonce>,
+    /// The sender will rest no lease on the answer to `nonce`, so no receipt need wait for one.
+    pub abstains: bool,
     /// Whether the sender is recovered, and in touch with a majority that is and has synced the receiver's claim.
     pub has_majority: bool,
     pub disk: DiskStanding,

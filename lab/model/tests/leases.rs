@@ -28,6 +28,11 @@ fn late_intake() -> Bounds {
     Bounds { warm_links: vec![(1, 2), (2, 1), (3, 0)], slow_disks: true, ticks: 0, ..line_of_intakes() }
 }
 
+/// As `line_of_intakes`, and intake 0 may abstain in any report. It has not been heard yet, so nobody waits for it.
+fn abstaining_intake() -> Bounds {
+    Bounds { abstainers: vec![0], warm_links: vec![(1, 2), (2, 1), (3, 0)], ticks: 1, ..line_of_intakes() }
+}
+
 fn restarting(victims: &[u8], bounds: Bounds) -> Bounds {
     Bounds { restarts: 1, victims: victims.to_vec(), ..bounds }
 }
@@ -83,6 +88,8 @@ fn among_intakes() -> Vec<Bounds> {
         within(4, with_clock(Clock::Leaps(1), pair_of_intakes())),
         within(4, with_clock(Clock::Stops(0), pair_of_intakes())),
         late_intake(),
+        within(6, abstaining_intake()),
+        within(3, Bounds { abstainers: vec![0, 1], ..pair_of_intakes() }),
         within(4, brief(delaying(line_of_intakes()))),
         within(5, brief(restarting(&[0, 1], line_of_intakes()))),
         within(7, Bounds { ticks: 0, ..restarting(&[0, 1], triangle()) }),
@@ -128,6 +135,7 @@ fn everything(intakes: u8, seed: u64) -> Bounds {
         victims: (0..nodes).collect(),
         clock: [Clock::Sound, Clock::Stops(node), Clock::Leaps(node)][seed as usize % 3],
         slow_disks: true,
+        abstainers: (0..intakes).filter(|_| seed % 2 == 1).collect(),
         ..Bounds::new(intakes, 3, &links)
     }
 }
@@ -201,6 +209,7 @@ fn each_rule_for_ending_a_wait_early_is_needed() {
 #[test]
 fn each_rule_among_the_intakes_is_needed() {
     assert_needed(Rule::AskersCounted, DONE_IS_TRUE, line_of_intakes());
+    assert_needed(Rule::AbstentionBinds, DONE_IS_TRUE, abstaining_intake());
     assert_needed(Rule::SameCircle, DONE_IS_TRUE, line_of_intakes());
     assert_needed(Rule::MajoritySettles, DONE_IS_TRUE, line_of_intakes());
     assert_needed(Rule::RecoveryGuard, DONE_IS_TRUE, restarting(&[1], line_of_intakes()));

@@ -1,5 +1,7 @@
 //! Receipts while servers die: `connected`, and a new process that ends the wait for the last.
 
+use std::time::Duration;
+
 use larkspur_protocol::Receipt;
 
 use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
@@ -112,4 +114,60 @@ fn a_restart_in_a_clone_ends_the_wait_for_the_original_which_still_keeps_the_bou
     let took = net.run_until(secs(3), |net| net.is_done(purge));
     assert!(net.is_serving(original) && net.lacks(original, purge));
     net.run_until(secs(10) - took, |net| !net.is_serving(original));
+}
+
+/// Five intakes and a city, of which the last intake loses this many of each hundred datagrams that it is sent.
+fn beside_a_deaf_intake(percent: u8) -> Net {
+    let mut net = Net::new(5);
+    net.add_city::<3>("north");
+    net.run_with_purges(secs(10), 0, ms(100));
+    let mut random = fastrand::Rng::with_seed(1);
+    net.drop_if(move |packet| packet.to == 4 && random.u8(..100) < percent);
+    net
+}
+
+fn assert_receipts_are_prompt(net: &mut Net, within: Duration) {
+    for intake in (0..4).cycle().take(12) {
+        let purge = net.acknowledged_purge(intake);
+        net.run_until(within, |net| receipt(net, intake, purge).done);
+        net.run_with_purges(secs(1), 0, ms(100));
+    }
+}
+
+#[test]
+fn an_intake_that_can_only_send_delays_receipts_once() {
+    let mut net = beside_a_deaf_intake(100);
+    net.run_with_purges(secs(11), 0, ms(100));
+    assert_receipts_are_prompt(&mut net, ms(500));
+    let version = net.acknowledged_change(0, b"a");
+    net.run_until(ms(500), |net| net.table_done() == version);
+    // Nor does a new process of it, which has never heard a thing.
+    net.restart(4);
+    assert_receipts_are_prompt(&mut net, ms(500));
+    net.heal();
+    net.run_until(secs(3), |net| net.takes_tokens(4));
+}
+
+/// It keeps beginning and ceasing to abstain.
+#[test]
+fn an_intake_that_hears_little_does_not_make_receipts_wait_out_leases() {
+    for percent in [85, 98] {
+        let mut net = beside_a_deaf_intake(percent);
+        assert_receipts_are_prompt(&mut net, secs(5));
+    }
+}
+
+/// Nobody waits for it any more, so the answers that were on their way must give it no lease.
+#[test]
+fn a_deaf_intake_takes_no_token_on_answers_that_come_late() {
+    let mut net = beside_a_deaf_intake(100);
+    net.run(secs(11));
+    net.heal();
+    net.hold_if(|packet| packet.to == 4);
+    net.run(ms(100));
+    net.drop_if(|packet| packet.involves(4));
+    let version = net.acknowledged_change(0, b"a");
+    net.run_until(ms(500), |net| net.table_done() == version);
+    net.release();
+    net.run_while(secs(2), |net| !net.takes_tokens(4));
 }

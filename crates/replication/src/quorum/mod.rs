@@ -135,6 +135,8 @@ pub struct Quorum {
     pub owes_sweep: bool,
     /// Rival intakes have gone on apart, so no majority of these proves that it has every purge and revocation.
     pub is_contested: bool,
+    /// When it last [abstained](Self::abstains).
+    abstained: Option<Time>,
     synced: Positions,
     synced_table: Registers,
     peers: Vec<IntakePeer>,
@@ -169,6 +171,7 @@ impl Quorum {
             is_sweeping: false,
             owes_sweep: false,
             is_contested: false,
+            abstained: None,
             synced,
             synced_table,
         }
@@ -573,6 +576,18 @@ impl Quorum {
         let latest = self.peers.iter().filter_map(|peer| peer.latest.as_ref());
         let heard = latest.filter(|(report, heard)| report.recovered && now - *heard < INTAKE_UNHEARD_AFTER);
         self.makes_majority(heard.map(|(report, _)| report.index))
+    }
+
+    /// Whether the reports that it sends now are to say that it *abstains*: it will rest no lease on an answer to them. Peers
+    /// then stop waiting for an intake that hears no majority, as they do for a dead one.
+    pub(crate) fn abstains(&mut self, now: Time) -> bool {
+        let latest = self.peers.iter().filter_map(|peer| peer.latest.as_ref());
+        let heard = latest.filter(|(_, heard)| now - *heard < INTAKE_UNHEARD_AFTER);
+        let is_deaf = !self.makes_majority(heard.map(|(report, _)| report.index));
+        if is_deaf {
+            self.abstained = Some(now);
+        }
+        is_deaf
     }
 
     /// A peer that has stopped hearing this intake is missed as soon as one that has stopped being heard.

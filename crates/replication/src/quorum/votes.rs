@@ -103,7 +103,7 @@ impl Quorum {
                 Some((echo.sent, report.table.committed.version))
             })
         };
-        let as_of = self.reached_by_majority(now, answers().map(|(asked, _)| asked))?;
+        let as_of = self.answered_as_of(now, answers().map(|(asked, _)| asked))?;
         let versions = answers().filter(|&(asked, _)| asked >= as_of).map(|(_, version)| version);
         // Every lease rests on one for the table, so this ends them all.
         (!self.is_contested).then(|| (as_of, versions.fold(self.synced_version(), u64::max)))
@@ -118,6 +118,11 @@ impl Quorum {
     /// two majorities meet, so it holds every purge that was acknowledged before then. Every lease rests on this.
     pub fn confirmed_as_of(&self, now: Time) -> Option<Time> {
         let met = self.peers.iter().filter_map(|peer| peer.met.as_ref()).filter(|answer| answer.recovered);
-        self.reached_by_majority(now, met.map(|answer| answer.asked))
+        self.answered_as_of(now, met.map(|answer| answer.asked))
+    }
+
+    /// When it asked the last question that a majority has answered, if they all took that as an ask for a lease.
+    fn answered_as_of(&self, now: Time, asked: impl Iterator<Item = Time>) -> Option<Time> {
+        self.reached_by_majority(now, asked).filter(|&as_of| Some(as_of) > self.abstained)
     }
 }

@@ -43,6 +43,8 @@ pub enum Rule {
     Witness,
     /// An intake answers for the intakes whose asks it has answered.
     AskersCounted,
+    /// An intake rests no lease on the answer to a report in which it abstained, or on an earlier one.
+    AbstentionBinds,
     /// An intake calls settled only what it has synced.
     SettledIsSynced,
     /// An intake works out what another will call settled only if they answer for the same processes.
@@ -78,6 +80,8 @@ pub enum Action {
     Send(Node, Node),
     /// As `Send`, with a short ask. That does not say how the edge's lease is dated.
     SendShort(Node, Node),
+    /// An intake reports to another, and says that it abstains. The protocol does so when it hears no majority.
+    Abstain(Node, Node),
     /// An ask reaches an intake that only takes note of it.
     Inform(Node, Node),
     /// As `Send`, but the message lingers in place of the oldest that does. An ask may reach any intake.
@@ -115,6 +119,7 @@ pub struct Bounds {
     pub victims: Vec<Node>,
     pub clock: Clock,
     pub slow_disks: bool,
+    pub abstainers: Vec<Node>,
     pub without: Option<Rule>,
 }
 
@@ -133,6 +138,7 @@ impl Bounds {
             victims: Vec::new(),
             clock: Clock::Sound,
             slow_disks: false,
+            abstainers: Vec::new(),
             without: None,
         }
     }

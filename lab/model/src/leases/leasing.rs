@@ -84,7 +84,7 @@ pub trait Leasing {
 
     fn hear_leave(&mut self, intake: Name);
 
-    fn hear_intake(&mut self, now: Tick, intake: Name, progress: bool, answered: bool);
+    fn hear_intake(&mut self, now: Tick, intake: Name, progress: bool, answered: bool, abstains: bool);
 
     fn tick_receipts(&mut self, now: Tick, has_purge: bool, votes: Votes) -> PurgeStatus;
 }

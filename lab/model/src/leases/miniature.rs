@@ -253,9 +253,11 @@ impl Leasing for Miniature {
         self.reported |= 1 << intake.incarnation;
     }
 
-    fn hear_intake(&mut self, now: Tick, intake: Name, progress: bool, answered: bool) {
-        if answered {
+    fn hear_intake(&mut self, now: Tick, intake: Name, progress: bool, answered: bool, abstains: bool) {
+        if answered && !abstains {
             self.askers.enrol(intake, now, 0);
+        }
+        if answered && self.askers.holders.iter().any(|asker| asker.name == intake) {
             self.reported |= u16::from(progress) << intake.incarnation;
         }
         self.askers.record(intake, progress);

@@ -167,8 +167,9 @@ impl Leasing for Real {
         self.receipts.handle_leave(intake.incarnation.into());
     }
 
-    fn hear_intake(&mut self, now: Tick, intake: Name, theirs: bool, answered: bool) {
-        let report = Report { nonce: nonce(intake, 0), progress: progress(theirs), ..Report::default() };
+    fn hear_intake(&mut self, now: Tick, intake: Name, theirs: bool, answered: bool, abstains: bool) {
+        let report =
+            Report { nonce: nonce(intake, 0), progress: progress(theirs), abstains, ..Report::default() };
         self.receipts.hear(time(now), &report, answered);
     }
 

@@ -104,6 +104,7 @@ pub fn sample(bounds: &Bounds, steps: usize, seed: u64) -> Outcome {
             Action::Receive(node) | Action::Sync(node) => receives[usize::from(node)],
             Action::Send(from, to) => link(from, to),
             Action::SendShort(from, to)
+            | Action::Abstain(from, to)
             | Action::Inform(from, to)
             | Action::Delay(from, to)
             | Action::DelayAnswer(from, to) => late * link(from, to),

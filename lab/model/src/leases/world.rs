@@ -20,6 +20,7 @@ struct Nonce {
 struct Report {
     nonce: Nonce,
     echo: Option<Nonce>,
+    abstains: bool,
     progress: bool,
     vote: Vote,
 }
@@ -54,6 +55,7 @@ pub struct Machine {
     ended: Option<Name>,
     /// Until then a cache that an earlier process confirmed serves without the purge.
     abandoned_until: Tick,
+    abstained: Option<Tick>,
     standing: PurgeStatus,
     peers: [Peer; MAX_INTAKES],
 }
@@ -124,6 +126,7 @@ impl Facts {
             // One edge is enough, and a second would multiply the states by four.
             actions.extend((from == bounds.intakes).then_some(Action::SendShort(from, to)));
             actions.extend(is_edge.then_some(Action::Inform(from, to)));
+            actions.extend(bounds.abstainers.contains(&from).then_some(Action::Abstain(from, to)));
             actions.extend(may_linger.then_some(Action::Delay(from, to)));
             actions.extend((may_linger && is_edge).then_some(Action::DelayAnswer(from, to)));
             actions
@@ -163,7 +166,7 @@ impl<L: Leasing> World<L> {
         use Action::*;
         let is_message = matches!(
             action,
-            Send(..) | SendShort(..) | Inform(..) | Delay(..) | DelayAnswer(..) | Deliver(..)
+            Send(..) | SendShort(..) | Abstain(..) | Inform(..) | Delay(..) | DelayAnswer(..) | Deliver(..)
         );
         self.facts.messages += u8::from(is_message && bounds.messages.is_some());
         if let Send(edge, 0) | Inform(edge, 0) = action
@@ -196,6 +199,14 @@ impl<L: Leasing> World<L> {
                 if ask.sent != NEVER {
                     self.exchange(to, Message::Ask(ask), bounds);
                 }
+            }
+            Abstain(from, to) => {
+                let Message::Report(report) = self.compose(from, to, bounds) else {
+                    unreachable!("an edge abstains")
+                };
+                self.at(from).0.abstained =
+                    Some(report.nonce.sent).filter(|_| bounds.has(Rule::AbstentionBinds));
+                self.exchange(to, Message::Report(Report { abstains: true, ..report }), bounds);
             }
             Inform(from, to) => self.inform(to, self.ask(from)),
             Delay(from, to) => {
@@ -303,6 +314,7 @@ impl<L: Leasing> World<L> {
         Message::Report(Report {
             nonce,
             echo,
+            abstains: false,
             progress,
             vote: Vote { synced: machine.synced, settled, circle },
         })
@@ -338,7 +350,7 @@ impl<L: Leasing> World<L> {
         let (machine, process) = self.at(to);
         let peer = &mut machine.peers[usize::from(sender.node)];
         let is_newest = holds_seat && peer.latest.is_none_or(|latest| latest.sent <= report.nonce.sent);
-        process.hear_intake(machine.clock, sender, report.progress, is_newest);
+        process.hear_intake(machine.clock, sender, report.progress, is_newest, report.abstains);
         if !is_newest {
             return;
         }
@@ -386,7 +398,7 @@ impl<L: Leasing> World<L> {
         let mut asked = machine.peers.map(|peer| peer.met);
         asked[usize::from(node)] = Some(now);
         asked.sort_unstable();
-        if let Some(as_of) = asked[MAX_INTAKES - majority] {
+        if let Some(as_of) = asked[MAX_INTAKES - majority].filter(|&as_of| Some(as_of) > machine.abstained) {
             process.offer(now, Offer { as_of, demand: synced });
         }
         machine.has_lease = process.keep_house(now, machine.has_purge);
@@ -409,6 +421,7 @@ impl Machine {
             has_lease: false,
             ended: None,
             abandoned_until: 0,
+            abstained: None,
             standing: PurgeStatus::default(),
             peers: Default::default(),
         }
