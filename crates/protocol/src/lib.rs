@@ -27,7 +27,7 @@
 //!    fingerprint, and calls [`Intake::submit`].
 //! 2. **Sealed.** Within about 2 ms, [`Intake::poll`] calls [`Replication::seal`]. That packs the waiting purges into a
 //!    [`Frame`], at the next [`Position`] of this intake's own *stream*.
-//! 3. **Pushed.** `Node::accept` in `node/frames.rs` gives the frame to [`Multicast::pass_on`] before it is saved, since
+//! 3. **Pushed.** `Node::publish` in `node/frames.rs` gives the frame to [`Multicast::pass_on`] before it is saved, since
 //!    an early purge does no harm. Every node that gets it does the same: from city to city, and down a tree in each.
 //! 4. **Acknowledged.** Meanwhile every intake writes the frame to its log, and reports how far it has synced. Once
 //!    [`Quorum::saved`] shows a majority, [`Replication::settle`] gives the publisher a [`PurgeId`].

@@ -71,6 +71,7 @@ pub(crate) struct FrameRun<'a> {
     pub start: RunStart<'a>,
     /// The further frames, for [`take_further`].
     pub rest: &'a [u8],
+    pub further: u64,
     pub signatures: RunSignatures<'a>,
 }
 
@@ -121,7 +122,13 @@ fn take_run<'a>(bytes: &mut &'a [u8], streams: usize) -> Option<FrameRun<'a>> {
     let further = std::iter::from_fn(|| take_further(bytes)).count();
     let last = further + usize::from(matches!(start, RunStart::Whole(_)));
     let signatures = RunSignatures { last, ..RunSignatures::default() };
-    Some(FrameRun { stream, start, rest: &rest[..rest.len() - bytes.len()], signatures })
+    Some(FrameRun {
+        stream,
+        start,
+        rest: &rest[..rest.len() - bytes.len()],
+        further: further as u64,
+        signatures,
+    })
 }
 
 fn has_run(bytes: &[u8]) -> bool {

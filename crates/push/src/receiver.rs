@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::{Link, Tip};
-use larkspur_frame::{Frame, FrameRef, Payload};
+use larkspur_frame::{FRAME_TAG_BYTES, Frame, FrameRef, Payload};
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, Position};
+use larkspur_types::span::Span;
 use rustc_hash::FxHashMap;
 
 use crate::batch::{FrameName, FrameRun, RunStart, runs, take_further};
@@ -28,6 +29,12 @@ pub trait FrameConsumer {
 
     /// The stamp and the link of each recent frame at a position. There are several only if some are false.
     fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (u64, Link)>;
+
+    /// Whether it holds all these positions, and the last one's frame has this tag. Since a tag covers the link to the frame
+    /// before, the run is then a copy, or else a lie, and need not be read.
+    fn has_run(&mut self, _stream: u8, _span: Span, _last_tag: &[u8; FRAME_TAG_BYTES]) -> bool {
+        false
+    }
 
     /// Returns the frame's link, whether or not it was new.
     fn take(&mut self, frame: FrameRef, signature: Option<Signature>) -> Link;
@@ -108,11 +115,18 @@ impl Receiver {
         let mut is_well_formed = true;
         let mut read = |batch: &[u8]| {
             for run in runs(batch, holder.streams()) {
-                let Some(FrameRun { stream, start, rest, mut signatures }) = run else {
+                let Some(FrameRun { stream, start, rest, further, mut signatures }) = run else {
                     return is_well_formed = false;
                 };
                 let last = &mut link.positions[usize::from(stream)];
+                let mut is_copy = |after: Position, start: Position| {
+                    let span = Span { after, through: Position(start.0.saturating_add(further)) };
+                    rest.last_chunk().is_some_and(|tag| holder.has_run(stream, span, tag))
+                };
                 match start {
+                    RunStart::Whole(frame) if is_copy(frame.span().after, frame.position) => {
+                        *last = frame.position
+                    }
                     RunStart::Whole(frame) => {
                         let link = holder.take(frame, signatures.next().flatten());
                         let tip = Tip { position: frame.position, link };
@@ -120,7 +134,9 @@ impl Receiver {
                         *last = frame.position;
                     }
                     RunStart::After(name) => {
-                        let Some(position) = name.position_near(*last) else { continue };
+                        let Some(position) = name.position_near(*last).filter(|&it| !is_copy(it, it)) else {
+                            continue;
+                        };
                         if !read_after(stream, position, name, rest, signatures.clone(), payload, holder) {
                             holder.miss(stream, position);
                             unlinked.drain(..unlinked.len().saturating_sub(MAX_UNLINKED - 1));

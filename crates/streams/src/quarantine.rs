@@ -20,6 +20,8 @@ const MAX_BYTES: usize = 4 << 20;
 const ENTRY_BYTES: usize = 256;
 /// More than the largest frame takes with its entries and a signature.
 const LAST_ROOM_BYTES: usize = 2048;
+/// With more, a gap is asked for whole. A liar who fills the quarantine could otherwise make each look costly.
+const MAX_FRAMES_AMONG_HOLES: usize = 512;
 
 type Name = (u8, Tip);
 
@@ -55,9 +57,10 @@ impl Quarantine {
             self.order.push_back((now, name));
             (now, suspect)
         });
-        self.unchecked.extend(signature.map(|signature| (name, signature)));
         let fits = self.bytes() <= MAX_BYTES;
         self.drop_oldest(|quarantine, _| quarantine.bytes() > MAX_BYTES);
+        // Last, so that a signature cannot push out its own frame.
+        self.unchecked.extend(signature.map(|signature| (name, signature)));
         fits
     }
 
@@ -73,13 +76,13 @@ impl Quarantine {
     pub fn holes(&self, stream: u8, gap: Span) -> Vec<Span> {
         let (mut holes, mut after) = (Vec::new(), gap.after);
         let (first, last) = (*Tip::all_at(gap.after.next()).start(), *Tip::all_at(gap.through).end());
-        for (_, Tip { position, .. }) in self.suspects.range((stream, first)..=(stream, last)).map(|it| *it.0)
-        {
+        let mut waiting = self.suspects.range((stream, first)..=(stream, last));
+        for (&(_, Tip { position, .. }), _) in waiting.by_ref().take(MAX_FRAMES_AMONG_HOLES) {
             holes.extend(Some(Span { after, through: position.previous() }).filter(|hole| !hole.is_empty()));
             after = position;
         }
         holes.push(Span { after, ..gap });
-        if after == gap.through { vec![gap] } else { holes }
+        if after == gap.through || waiting.next().is_some() { vec![gap] } else { holes }
     }
 
     pub(super) fn has(&self, name: Name) -> bool {

@@ -10,7 +10,7 @@ use larkspur_base::Network;
 use larkspur_base::timing::{BACKLOG_PUSHED_FOR, FRAME_FRESH_FOR};
 use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::{HashedFrame, Link, Tip};
-use larkspur_frame::{Frame, FrameRef};
+use larkspur_frame::{FRAME_TAG_BYTES, Frame, FrameRef, split_payload};
 use larkspur_push::batch::whole_frames;
 use larkspur_push::{FrameConsumer, PushPacket, Receiver};
 use larkspur_streams::{Check, Suspect, Via};
@@ -95,7 +95,9 @@ impl Node {
         via: Via,
     ) -> Link {
         Work::OfferedFrame.count(1);
-        let known = self.streams.find(frame.stream, frame.position).find(|(it, _)| it.borrowed() == frame);
+        // A copy is not hashed again. A liar can put any number of frames at a position, so few are compared.
+        let known =
+            self.streams.find(frame.stream, frame.position).take(4).find(|(it, _)| it.borrowed() == frame);
         let (link, stream) =
             (known.map_or_else(|| frame.tip().link, |it| it.1), self.streams.get(frame.stream));
         if stream.has(now, frame, link, via) {
@@ -235,6 +237,16 @@ impl FrameConsumer for FrameSink<'_> {
 
     fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (u64, Link)> {
         self.node.streams.find(stream, position).map(|(frame, link)| (frame.stamp_us, link))
+    }
+
+    fn has_run(&mut self, stream: u8, span: Span, last_tag: &[u8; FRAME_TAG_BYTES]) -> bool {
+        let stream = self.node.streams.get(stream);
+        let has_tag = |frame: &Frame| split_payload(&frame.payload).1.starts_with(last_tag);
+        let is_held = stream.held.contains(span) && stream.history.get(span.through).is_some_and(has_tag);
+        // It costs about as much as one frame's copy.
+        Work::OfferedFrame.count(is_held.into());
+        self.node.cx.counters.frames_duplicated += u64::from(is_held) * span.len();
+        is_held
     }
 
     fn take(&mut self, frame: FrameRef, signature: Option<Signature>) -> Link {

@@ -4,6 +4,7 @@ use larkspur_frame::signature::Signature;
 use larkspur_protocol::{Credentials, Frame, Position, Signer};
 use larkspur_push::PushPacket;
 use larkspur_push::batch::Batches;
+use larkspur_types::work::{self, Work};
 use larkspur_wire::Message;
 
 use crate::network::{Net, NodeId, intake_keys, kind, ms, secs};
@@ -176,4 +177,21 @@ fn an_edge_that_loses_one_frame_of_a_run_pulls_no_other() {
         let frames = (run.net.status(head).counters.repair_bytes_sent - repaired) / 1024;
         assert!(frames == 1 || is_lied_to, "{frames} frames were sent again");
     }
+}
+
+/// Both ways bring each run, and the second copy must cost less than its frames would.
+#[test]
+fn a_copy_of_a_run_is_dropped_unread() {
+    let mut net = Net::new(3);
+    let [edge] = net.add_city("north");
+    let sent = net.record(|net| _ = net.run_with_purges(ms(300), 0, ms(1)));
+    net.run(ms(50));
+    let duplicated = net.status(edge).counters.frames_duplicated;
+    work::drain(|_, _| {});
+    for packet in sent.iter().filter(|it| (it.to, it.kind()) == (edge, kind::PUSH)) {
+        net.inject(edge, &packet.bytes);
+    }
+    let (copies, mut read) = (net.status(edge).counters.frames_duplicated - duplicated, 0);
+    work::drain(|kind, count| read += count * u64::from(kind == Work::OfferedFrame));
+    assert!(copies > 100 && read < copies * 2 / 3, "{read} of {copies} were read");
 }
