@@ -188,6 +188,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [servers-by-name](servers-by-name.md) | A list of servers that is for people only, and draining. | |
 | [following-the-address](following-the-address.md) | A server asks the intakes where it is, and starts again at a new address. | |
 | [join-tokens](join-tokens.md) | Why the intake chooses a new server's name, and how an edge finds its address. | |
+| [retiring-servers](retiring-servers.md) | One way to say that servers are gone, and whose server it is, from its name alone. | |
 | [timing-purges-in-production](timing-purges-in-production.md) | The histogram's clock, and how it compares with the lab. | |
 
 ## The structure of the code

@@ -20,6 +20,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test.
 - [Origin leases that had ended came back](ended-leases-came-back.md)
 - [A cache that was given up served a purged page when it started again](given-up-cache-served-stale.md)
 - [New keys put a drained server back in service](new-keys-ended-a-drain.md)
+- [A stale give-up ended the wait for a server that had returned](a-stale-give-up-ended-a-wait.md)
 - [Three ways to have a request made twice](requests-that-could-be-made-twice.md)
 - [A token's expiry went by the command's clock](token-dated-by-the-commands-clock.md)
 - [A give-up of unlisted servers took listed ones too](unlisted-give-up-took-listed-servers.md)
