@@ -44,8 +44,8 @@ Intakes told each other "given up" with no date. One that had missed the server'
 
 Holds already ended in that way, so a retirement only had to name the hold's last word. `lab/model/src/retirements.rs` has 20,098 states, and breaks in five steps or fewer without any of its five rules.
 
-One gap is left, and needs a wrong word to begin with. An intake's file keeps the mark, and copying does not clear it, or a power cut would undo retirements. If the voters then shrink until intakes that all missed the return are a majority,
-they do not wait until the server is heard once more.
+A second way led to the same false `done`. An intake kept its mark when it copied that lease from another, or else a power cut would undo retirements. So once the intakes that had heard the return were removed, nobody waited.
+Under new voters a copy now clears the mark. If the copy's intake had only missed the retirement, that costs a wait until the server is retired again. The model has no change of voters, so only `nor_does_it_once_…` shows this.
 
 ## Staying off the list
 

@@ -54,6 +54,13 @@ impl Holders {
         self.raise(holder).last_ask = None;
     }
 
+    /// As [`Self::merge`], under new voters. The copy's intake may have heard the process since it was retired, and may
+    /// be the last of that majority.
+    pub fn inherit(&mut self, holder: OriginHolder) {
+        let entry = self.raise(holder);
+        (entry.last_ask, entry.is_retired) = (None, false);
+    }
+
     /// Takes an entry of the file.
     pub fn recall(&mut self, holder: OriginHolder) {
         let entry = self.raise(holder);

@@ -347,7 +347,9 @@ impl OriginLeases {
             OriginTopic::Page { pass, first, holders, next } => {
                 let mut copies = self.copying.iter_mut().chain(&mut self.review);
                 if copies.any(|copying| copying.take_page(index, pass, first, next)) {
-                    holders.into_iter().for_each(|holder| self.holders.merge(holder));
+                    let has_new_voters = self.knowledge.complete_to != Some(voters.since);
+                    let take = if has_new_voters { Holders::inherit } else { Holders::merge };
+                    holders.into_iter().for_each(|holder| take(&mut self.holders, holder));
                 }
             }
             OriginTopic::Progress { released, done, is_copying } => {

@@ -80,6 +80,27 @@ fn an_intake_that_missed_a_servers_return_does_not_retire_it_again() {
 }
 
 #[test]
+fn nor_does_it_once_the_intakes_that_heard_the_return_have_been_removed() {
+    let (mut net, [edge, _]) = network(3);
+    net.isolate(&[edge]);
+    net.run(secs(10));
+    net.excused.push(edge);
+    retire(&mut net, edge_keys(edge).id);
+    net.run(secs(6));
+    net.heal();
+    net.isolate(&[0]);
+    net.run(secs(5));
+    net.excused.clear();
+    net.isolate(&[edge]);
+    net.run(secs(5));
+    net.heal();
+    net.isolate(&[edge]);
+    net.run(secs(5));
+    [2, 1].into_iter().for_each(|intake| crate::rosters::remove(&mut net, 0, intake));
+    assert_change_waits_for(&mut net, 0, edge);
+}
+
+#[test]
 fn a_retirement_ends_the_hold_of_an_unguarded_cache_until_it_is_heard_again() {
     let (mut net, [edge, _]) = network(3);
     let id = rename(&mut net, edge, "bare");
