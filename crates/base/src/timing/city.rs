@@ -18,7 +18,7 @@ pub const ASK_AS_STANDBY: Cadence = Cadence { interval: ms(100), retry: ms(20) }
 pub const MEMBER_SILENT_AFTER: Duration = secs(1);
 /// An edge's lag is an average over about this long, which holds several stalls of a busy machine.
 pub const LAG_AVERAGED_OVER: Duration = secs(8);
-/// An edge is unfit to feed others when it lags by this much more than thrice what its city's best third does.
+/// An edge is unfit to feed others when it lags by this much more than thrice what the best third of its city's machines do.
 pub const LAG_ALLOWANCE: Duration = ms(4);
 /// An edge that lags more than the first relieves nobody, and one that lags more than the second is unfit in any city.
 pub const LAG_LIMITS: [Duration; 2] = [ms(20), ms(60)];

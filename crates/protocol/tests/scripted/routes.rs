@@ -105,6 +105,18 @@ fn a_transit_city_that_falls_behind_is_left_within_a_second_and_not_tried_again_
 }
 
 #[test]
+fn no_route_goes_round_a_streams_own_intake_when_that_falls_behind() {
+    let mut world = World::new(1);
+    let changes = |net: &Net| (1..8).map(|edge| net.status(edge).counters.route_changes).sum::<u64>();
+    let before = changes(&world.net);
+    for step in 0..300 {
+        world.net[0].reads_after = ms(step.min(80));
+        world.burst(ms(10));
+    }
+    assert_eq!(changes(&world.net), before);
+}
+
+#[test]
 fn no_route_changes_and_no_link_seems_thin_while_every_feeder_is_behind() {
     let mut world = World::new(1);
     let changes = |net: &Net| (1..8).map(|edge| net.status(edge).counters.route_changes).sum::<u64>();

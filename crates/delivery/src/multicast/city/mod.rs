@@ -51,6 +51,8 @@ pub struct Membership {
     lag: OwnLag,
     /// Until then it reports no more lag than it had when it took a duty over.
     held_lag_ms: (Time, u8),
+    /// When it last handed its place as head over.
+    stepped_down: Option<Time>,
     is_leaving: bool,
 }
 
@@ -70,6 +72,7 @@ impl Membership {
             overlay: None,
             lag: OwnLag::new(now),
             held_lag_ms: (now, 0),
+            stepped_down: None,
             is_leaving: false,
         }
     }

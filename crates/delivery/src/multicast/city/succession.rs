@@ -75,8 +75,9 @@ impl Membership {
             contact.is_alive();
         }
         let report = ask.member.filter(|_| from != self.address)?;
-        // A head that asks for a place has stepped down.
-        if self.head() == Some(from) {
+        // A head that asks for a place has stepped down. But a successor goes on asking until it hears that it is one.
+        let may_be_old = self.stepped_down.is_some_and(|at| cx.input.came - at < MEMBER_SILENT_AFTER);
+        if self.head() == Some(from) && !may_be_old {
             self.hold_lag(now);
             self.take_over(now, HeadCause::HandedOver, cx);
         }
@@ -169,6 +170,7 @@ impl Membership {
         if let Some((_, rival)) = rival.filter(|&(rank, _)| Some(rank) > self.rank(cx)) {
             self.follow(now, rival, HeadCause::Outranked, cx);
         } else if let Some(deputy) = self.tree().and_then(CityTree::better_head) {
+            self.stepped_down = Some(now);
             self.follow(now, deputy, HeadCause::Unfit, cx);
         }
     }

@@ -30,7 +30,7 @@ use arrayvec::ArrayVec;
 use larkspur_base::Tuning;
 use larkspur_base::timing::{
     ASK_IN_CITY, HEAD_ASKED_PER_MEMBER, HEAD_ASKED_WITHIN, LAG_ALLOWANCE, LAG_LIMITS, MEMBER_SILENT_AFTER,
-    TICK,
+    SUCCESSOR_KEPT_FOR, TICK,
 };
 use larkspur_wire::{Following, LINE, MemberReport, WAYS, Way};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -71,6 +71,8 @@ pub(super) struct CityTree {
     /// and fro, and none moves while all are slow.
     relief_lag_ms: u8,
     machine_lags_ms: FxHashMap<u64, u8>,
+    /// The last review that found each unfit, if that was lately. One may have recovered only because it lost its duties.
+    unfit_machines: FxHashMap<u64, u64>,
 }
 
 impl CityTree {
@@ -85,6 +87,7 @@ impl CityTree {
             most_lag_ms: SPARED - 1,
             relief_lag_ms: 0,
             machine_lags_ms: FxHashMap::default(),
+            unfit_machines: FxHashMap::default(),
         };
         tree.hear(head, MemberReport { machine, ..MemberReport::default() });
         tree
@@ -191,12 +194,16 @@ impl CityTree {
         for TreeMember { report, lag_ms, .. } in &mut self.entries {
             *lag_ms = report.lag_ms.max(self.machine_lags_ms.get(&report.machine).copied().unwrap_or(0));
         }
-        let mut lags_ms = Vec::from_iter(self.entries.iter().map(|entry| entry.lag_ms));
-        let usual_ms = *lags_ms.select_nth_unstable((self.entries.len() - 1) / 3).1;
+        let mut lags_ms = Vec::from_iter(self.machine_lags_ms.values().copied());
+        lags_ms.sort_unstable();
+        let usual_ms = lags_ms.get(lags_ms.len().saturating_sub(1) / 3).copied().unwrap_or(0);
         let [allowance_ms, relief_ms, most_ms] =
             [LAG_ALLOWANCE, LAG_LIMITS[0], LAG_LIMITS[1]].map(|it| it.as_millis() as u8);
         self.most_lag_ms = usual_ms.saturating_mul(3).saturating_add(allowance_ms).min(most_ms);
         self.relief_lag_ms = relief_ms.min(self.most_lag_ms / 2);
+        let unfit = self.machine_lags_ms.iter().filter(|&(_, &lag_ms)| lag_ms > self.most_lag_ms);
+        self.unfit_machines.extend(unfit.map(|(&machine, _)| (machine, self.reviews)));
+        self.unfit_machines.retain(|_, review| TICK * (self.reviews - *review) as u32 <= SUCCESSOR_KEPT_FOR);
     }
 
     fn mend(&mut self) {
@@ -230,16 +237,24 @@ impl CityTree {
         places.filter(move |&place| self.entries[place].report.machine == machine)
     }
 
-    /// Changes a feeder or a relay for a leaf wherever that mends a flaw. A recovery alone changes nothing.
+    /// Changes a feeder or a relay for an edge below it wherever that mends a flaw. A recovery alone changes nothing.
     fn fill_teams(&mut self) {
         let leaves = self.leaves();
         for place in HEAD + 1..leaves.start {
             let flaws = self.flaws(place, place);
-            if flaws == (false, false) {
+            if flaws == (false, false) || !self.has_heard_city() && self.entries[place].lag_ms < SPARED {
                 continue;
             }
-            let rank = |&leaf: &usize| (self.flaws(leaf, place), self.entries[leaf].lag_ms);
-            let candidates = leaves.clone().filter(|&leaf| self.may_relieve(leaf, place));
+            // A prompt machine may have no leaf to spare.
+            let below = if self.is_fit(place) {
+                leaves.clone()
+            } else {
+                self.team(place / WAYS).end..self.entries.len()
+            };
+            let rank = |&other: &usize| {
+                (self.flaws(other, place), !leaves.contains(&other), self.entries[other].lag_ms)
+            };
+            let candidates = below.filter(|&other| self.may_relieve(other, place));
             if let Some(best) = candidates.min_by_key(rank)
                 && (self.flaws(best, place) < flaws || self.entries[place].lag_ms == SPARED)
             {
@@ -255,6 +270,11 @@ impl CityTree {
         (!self.is_fit(candidate), mates.any(|mate| self.entries[mate].report.machine == machine))
     }
 
+    /// A new head that chose among the first few to ask would soon choose again.
+    fn has_heard_city(&self) -> bool {
+        TICK * self.reviews.min(u16::MAX.into()) as u32 >= 2 * ASK_IN_CITY.interval
+    }
+
     fn is_fit(&self, place: usize) -> bool {
         self.entries[place].lag_ms <= self.most_lag_ms
     }
@@ -264,6 +284,7 @@ impl CityTree {
         let TreeMember { report, lag_ms, .. } = &self.entries[candidate];
         match self.entries[place].lag_ms {
             SPARED => *lag_ms < SPARED,
+            _ if self.is_fit(place) && self.unfit_machines.contains_key(&report.machine) => false,
             theirs_ms => {
                 *lag_ms <= self.relief_lag_ms && report.queue_ms <= self.relief_lag_ms.max(theirs_ms / 2)
             }
@@ -290,7 +311,8 @@ impl CityTree {
     pub fn better_head(&self) -> Option<SocketAddr> {
         let place = self.team(0).nth(1)?;
         let deputy = &self.entries[place];
-        (!self.is_fit(HEAD) && self.may_relieve(place, HEAD) && deputy.report.is_connected)
+        let is_time = self.has_heard_city() || self.entries[HEAD].lag_ms == SPARED;
+        (is_time && !self.is_fit(HEAD) && self.may_relieve(place, HEAD) && deputy.report.is_connected)
             .then_some(deputy.address)
     }
 
@@ -393,8 +415,7 @@ mod tests {
             );
         }
         leavers.iter().for_each(|&leaver| tree.remove(address(leaver)));
-        tree.review(Duration::ZERO);
-        tree.review(Duration::ZERO);
+        (0..30).for_each(|_| tree.review(Duration::ZERO));
         tree
     }
 

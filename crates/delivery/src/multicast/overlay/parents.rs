@@ -449,7 +449,7 @@ fn pick<'a>(
         .iter()
         .copied()
         .find(stands)
-        .filter(|_| (is_fresh(&present) || present.peer.is_lagging()) && rng.f32() < MOVE_CHANCE);
+        .filter(|_| present.peer.is_lagging() || is_fresh(&present) && rng.f32() < MOVE_CHANCE);
     let doubted = offers.iter().copied().chain(offers.first().map(|_| present));
     (best.or(Some(present)), doubted.filter(|it| !stands(it)).map(|it| it.address).collect())
 }

@@ -60,7 +60,9 @@ impl OverlayPeer {
     pub fn is_silent(&self, now: Time) -> bool {
         let was_steady =
             self.pushed - self.pushing_since > LONGEST_QUEUE && self.heard - self.pushed < WIDE_RETRY;
-        self.contact.is_lost(now)
+        // A full socket drops asks. Such a parent is left only for a better one.
+        let is_only_swamped = self.is_lagging() && now - self.pushed < LONGEST_QUEUE;
+        self.contact.is_lost(now) && !is_only_swamped
             || (was_steady || !self.is_parent())
                 && self.contact.is_doubtful()
                 && self.contact.is_overdue(now, 2 * WIDE_RETRY)

@@ -5,8 +5,9 @@
 //! own accord. Each move lowers the sum of all weighted delays and tolls (Rosenthal's potential, 1973), so moves end.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use larkspur_base::timing::AIM;
+use larkspur_base::timing::{AIM, LAG_ALLOWANCE};
 use larkspur_types::Time;
 use larkspur_wire::{CityId, Profile, Route, Way};
 
@@ -33,10 +34,10 @@ const INTAKE_US: u32 = 3000;
 const MOVE_US: f32 = 2000.0;
 /// Added to a hop from a lossy site, unless the child is lossy too. Then its own link may be what ails its peers.
 const LOSSY_US: u32 = 20_000;
-/// A parent's slow frames wait about so many times its mean lag. Beyond the limit all count alike, so that nobody moves
+/// A parent's slow frames wait about so many times its excess lag. Beyond the limit all count alike, so that nobody moves
 /// while all are slow.
-const LAG_FACTOR: u32 = 4;
-const MOST_LAG_US: u32 = 100_000;
+const LAG_FACTOR: u32 = 6;
+const MOST_LAG_US: u32 = 200_000;
 /// Each microsecond beyond a seeker's latest counts so many times more. A site's weight goes by its fastest route, so
 /// tolls would otherwise keep a near site on a detour that breaks the promise.
 const LATE_FACTOR: f32 = 64.0;
@@ -129,19 +130,21 @@ impl Seeker<'_> {
         let handicap_us = OTHER_WAY_US
             * u32::from(self.way != Way::ONLY && !self.way.continues(profile.way()))
             + INTAKE_US * u32::from(profile.intake().is_some_and(|own| own != self.stream))
-            + SHARED_US * shared
-            + if peer.is_lagging() {
-                MOST_LAG_US.min(LAG_FACTOR * 1000 * u32::from(profile.lag_ms))
-            } else {
-                0
-            };
+            + SHARED_US * shared;
+        // No route avoids the stream's own intake.
+        let lag = Duration::from_millis(profile.lag_ms.into()).saturating_sub(LAG_ALLOWANCE);
+        let lag_us = MOST_LAG_US
+            .min(LAG_FACTOR * lag.as_micros() as u32 * u32::from(profile.intake() != Some(self.stream)))
+            as f32;
         let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
         let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
         let late_us = LATE_FACTOR * cost_us.saturating_sub(self.latest_us) as f32;
-        let score_us = cost_us as f32 + late_us + handicap_us as f32 + toll_us / self.weight;
+        let score_us = cost_us as f32 + late_us + handicap_us as f32 + lag_us + toll_us / self.weight;
         let gain_us = self.gain_us + MOVE_US / self.weight.max(1.0);
         let bar_us = score_us
             - gain_us
+            // Lags wander, so it takes twice as much to drive a child away as to keep one from coming.
+            - lag_us / 2.0
             - toll_us / self.weight * (1.0 - STAYERS_SHARES[usize::from(profile.link_bytes_per_s.is_some())]);
         let is_in_doubt =
             self.ran_dry.is_some_and(|since| route.is_dry || peer.answered < since + round_trip / 2);

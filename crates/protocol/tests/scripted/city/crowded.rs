@@ -45,6 +45,29 @@ fn a_feeder_leaves_a_starved_machine_promptly_and_once() {
 }
 
 #[test]
+fn both_feeders_go_to_the_one_prompt_machine_and_stay_when_the_others_recover() {
+    let (mut net, city) = crowded_city();
+    net.crash(city[6]);
+    net.crash(city[7]);
+    let crowded = [&city[..4], &city[8..]].concat();
+    starve(&mut net, &crowded, ms(45));
+    net.run_with_purges(secs(6), 0, ms(4));
+    starve(&mut net, &crowded, ms(0));
+    for _ in 0..30 {
+        assert!(city[4..6].iter().all(|&edge| net.status(edge).role == Role::Feeder));
+        net.run(secs(1));
+    }
+}
+
+#[test]
+fn a_head_that_reads_late_is_not_handed_its_place_back_by_its_successors_old_asks() {
+    let (mut net, city) = crowded_city();
+    starve(&mut net, &city[..4], ms(250));
+    net.run_until(secs(3), |net| !net.is_head(city[0]));
+    net.run_while(secs(3), |net| !net.is_head(city[0]));
+}
+
+#[test]
 fn no_role_moves_while_every_machine_is_behind_and_drops_most_datagrams() {
     let (mut net, city) = crowded_city();
     for step in 1..=100 {
