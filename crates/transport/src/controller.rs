@@ -78,6 +78,8 @@ pub(crate) struct Controller {
     least_delay: LeastDelay,
     least_wait: LeastDelay,
     last_queueing: Duration,
+    /// The part of that which was no line at the source.
+    pub path_queueing: Duration,
     lost_share: f32,
     /// The pieces of requests that brought no sample, since the last one. The next speaks for them too.
     unsampled: usize,
@@ -107,6 +109,7 @@ impl Controller {
             least_delay: LeastDelay::new(now, QUEUE_STANDS_AFTER),
             least_wait: LeastDelay::new(now, QUEUE_STANDS_AFTER / 8),
             last_queueing: Duration::ZERO,
+            path_queueing: Duration::ZERO,
             lost_share: 0.0,
             unsampled: 0,
             last_clear: now,
@@ -216,7 +219,8 @@ impl Controller {
         let Sample { load, pieces, round_trip, waited_at_source, was_in_line, sources } = sample;
         // A line that stands at a slow source is a queue too, in which lost pieces and urgent blobs would wait.
         let line = self.least_wait.add(now, waited_at_source * was_in_line.into()).saturating_sub(USUAL_WAIT);
-        let queueing = self.queueing(now, round_trip) + line;
+        self.path_queueing = self.queueing(now, round_trip);
+        let queueing = self.path_queueing + line;
         // The window also covers the time for which each end waits for a core. The pace does not.
         let on_path = self.least_round_trip + BULK_BURST + queueing;
         self.first_unseen.get_or_insert(now);

@@ -12,7 +12,8 @@ use larkspur_types::Time;
 use crate::controller::{Controller, Sample};
 use crate::messages::{Blob, Indexes, MOST_COPIES, Piece, PieceRequest, RequestNumbers, TransferLimits};
 use crate::timing::{
-    BULK_BURST, FAR_ROUND_TRIP, LONGEST_ROUND_TRIP_ALLOWANCE, MOST_MADE_UP, SOURCE_SILENT_AFTER,
+    BULK_BURST, FAR_ROUND_TRIP, LONGEST_ROUND_TRIP_ALLOWANCE, LONGEST_SOURCE_QUEUE, MOST_MADE_UP,
+    SOURCE_SILENT_AFTER,
 };
 use crate::transfer::{Transfer, TransferStatus};
 
@@ -299,7 +300,8 @@ impl<Name: Clone> Flow<Name> {
             tries.saturating_sub(1).max((transfer.is_urgent && self.controller.is_clear()).into());
         let repeats = 1_usize << doublings.min(MOST_COPIES.ilog2() as u8);
         let copies = repeats.min(self.controller.longest_answer() / indexes.len()).max(1);
-        let fetch = PieceRequest { name: transfer.name.clone(), ticket, copies: copies as u8, indexes };
+        let (name, met_queue) = (transfer.name.clone(), self.controller.path_queueing > LONGEST_SOURCE_QUEUE);
+        let fetch = PieceRequest { name, ticket, copies: copies as u8, met_queue, indexes };
         // A request is small and is answered once, so it needs no room. Between cities a lost one costs the most.
         for _ in 0..repeats + usize::from(self.is_far()) {
             send(&fetch);

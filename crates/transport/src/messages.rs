@@ -106,6 +106,8 @@ pub struct PieceRequest<Name> {
     pub ticket: RequestNumbers,
     /// How often to send each piece.
     pub copies: u8,
+    /// The last answer from this source met a queue that was longer than a few readers keep.
+    pub met_queue: bool,
     /// Those beyond the blob's end are ignored.
     pub indexes: Indexes,
 }

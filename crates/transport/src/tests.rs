@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -296,4 +296,41 @@ fn content_in_parts_has_the_pieces_of_the_whole() {
     for place in [0..0, 0..7, 3..8, 6..50, 8..100, 0..100] {
         assert_eq!(*content.piece(place.clone()), whole.bytes[place]);
     }
+}
+
+/// The source's link carries 200 Mbit/s, and its readers are 40 ms away.
+#[test]
+fn many_readers_keep_no_long_queue_on_their_sources_link() {
+    let (content, piece_time, delay) =
+        (blob(200_000, 1), Duration::from_micros(40), Duration::from_millis(40));
+    let mut readers = Vec::from_iter((0..40).map(|seed| Downloads::<u64>::new(LIMITS, 1000, seed)));
+    let (mut uploads, mut link_free) = (Uploads::new(LIMITS.piece_bytes, 500), Time::ZERO);
+    let mut fetches = VecDeque::<(Time, u16, PieceRequest<u64>)>::new();
+    let mut pieces = VecDeque::<(Time, u16, Piece, Vec<u8>)>::new();
+    let (mut queues, mut carried) = (Vec::new(), 0);
+    for step in 1..=6000 {
+        let now = Time::ZERO + Duration::from_millis(step);
+        while let Some((came, port, fetch)) = fetches.pop_front_if(|(came, ..)| *came <= now) {
+            uploads.handle_fetch(came, ([192, 0, 2, 2], port).into(), fetch);
+        }
+        while let Some((came, port, header, bytes)) = pieces.pop_front_if(|(came, ..)| *came <= now) {
+            readers[usize::from(port)].handle_piece(Received { came, from: source(), header, bytes: &bytes });
+        }
+        for (port, reader) in (0..).zip(&mut readers) {
+            if reader.is_idle(source()) {
+                reader.begin(now, step, source(), 2 * delay, 200_000);
+            }
+            reader.poll(now, |_, fetch| fetches.push_back((now + delay, port, fetch.clone())));
+        }
+        let find = |_: &u64| Availability::Ready(content.clone().into());
+        uploads.poll(now, find, |to, _, piece, bytes| {
+            link_free = link_free.max(now) + piece_time;
+            carried += u32::from(step > 2000);
+            pieces.push_back((link_free + delay, to.port(), piece, bytes.into()));
+        });
+        queues.extend((step > 2000).then(|| link_free - now));
+    }
+    queues.sort();
+    let (queue, busy) = (queues[queues.len() * 9 / 10], piece_time * carried);
+    assert!(queue < Duration::from_millis(25) && busy > Duration::from_millis(2400), "{queue:?}, {busy:?}");
 }

@@ -8,6 +8,10 @@ pub const BULK_BURST: Duration = Duration::from_millis(2);
 pub(crate) const MOST_MADE_UP: Duration = Duration::from_millis(12);
 /// What each reader adds to the queue of a link that it fills.
 pub const QUEUE_SHARE: Duration = Duration::from_millis(2);
+/// A source slows down while nearly all its readers meet a longer queue, since that lies on its own link.
+pub(crate) const LONGEST_SOURCE_QUEUE: Duration = Duration::from_millis(8);
+/// How often it reviews that. A reader across an ocean takes about this long to report a change.
+pub(crate) const RATE_REVIEWED_EVERY: Duration = Duration::from_millis(100);
 /// A request may wait this long at a source that is merely resting, busy or reading its disk.
 pub(crate) const USUAL_WAIT: Duration = Duration::from_millis(30);
 /// Readers keep no longer queue than this, unless dozens share a link. A longer delay that stands for

@@ -5,7 +5,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use larkspur_types::{Time, TokenBucket};
 
 use crate::messages::{BlobParts, MOST_COPIES, Piece, PieceRequest, RequestNumbers};
-use crate::timing::{BULK_BURST, MOST_MADE_UP, SOURCE_SILENT_AFTER};
+use crate::timing::{BULK_BURST, MOST_MADE_UP, RATE_REVIEWED_EVERY, SOURCE_SILENT_AFTER};
 
 /// Further requests are ignored, like lost ones.
 pub const MOST_WAITING: usize = 4096;
@@ -21,6 +21,16 @@ pub enum Availability {
 /// Those of one reader, each with when it came.
 type Requests<Name> = VecDeque<(Time, PieceRequest<Name>)>;
 
+/// What a source has done since it last reviewed its rate.
+#[derive(Default)]
+struct UploadTally {
+    since: Time,
+    bytes: usize,
+    requests: usize,
+    /// Those whose readers had met a queue.
+    queued: usize,
+}
+
 /// The requests that a node has yet to answer.
 pub struct Uploads<Name> {
     piece_bytes: usize,
@@ -30,6 +40,10 @@ pub struct Uploads<Name> {
     /// The latest requests, each of which may come again.
     latest: VecDeque<(SocketAddr, RequestNumbers)>,
     most_bytes_per_s: u64,
+    /// What the push leaves of that, and what the queue on the way out allows.
+    left_bytes_per_s: u64,
+    allowed_bytes_per_s: u64,
+    tally: UploadTally,
     pace: TokenBucket,
     /// When the pace last left requests waiting.
     last_held_up: Time,
@@ -45,6 +59,9 @@ impl<Name> Uploads<Name> {
             waiting: 0,
             latest: VecDeque::new(),
             most_bytes_per_s,
+            left_bytes_per_s: most_bytes_per_s,
+            allowed_bytes_per_s: most_bytes_per_s,
+            tally: UploadTally::default(),
             pace,
             last_held_up: Time::ZERO,
         }
@@ -54,6 +71,9 @@ impl<Name> Uploads<Name> {
         if self.waiting == MOST_WAITING || self.latest.contains(&(from, fetch.ticket)) {
             return;
         }
+        self.review_rate(came);
+        self.tally.requests += 1;
+        self.tally.queued += usize::from(fetch.met_queue);
         self.latest.push_front((from, fetch.ticket));
         self.latest.truncate(4 * usize::from(MOST_COPIES));
         self.waiting += 1;
@@ -71,8 +91,33 @@ impl<Name> Uploads<Name> {
 
     /// The push shares the link, and comes first. It can slow the uploads, but not stop them.
     pub fn make_way(&mut self, pushed_bytes_per_s: u64) {
-        let left = self.most_bytes_per_s.saturating_sub(pushed_bytes_per_s);
-        self.pace.set_rate(left.max(self.most_bytes_per_s / 8), BULK_BURST);
+        self.left_bytes_per_s = self.most_bytes_per_s.saturating_sub(pushed_bytes_per_s);
+        self.set_pace();
+    }
+
+    /// Each reader adds its share to the queue of a link that it fills. A whole region's readers would so delay the
+    /// source's push to the rest of the world by tens of milliseconds, unless they wait in line here.
+    fn review_rate(&mut self, now: Time) {
+        let elapsed = now - self.tally.since;
+        if elapsed < RATE_REVIEWED_EVERY {
+            return;
+        }
+        let UploadTally { bytes, requests, queued, .. } =
+            std::mem::replace(&mut self.tally, UploadTally { since: now, ..UploadTally::default() });
+        let (sent, most) = ((bytes as f64 / elapsed.as_secs_f64()) as u64, self.most_bytes_per_s);
+        self.allowed_bytes_per_s = match 4 * queued > 3 * requests {
+            _ if elapsed > SOURCE_SILENT_AFTER => most,
+            // A lone reader behind a thin link takes less than the least rate, and is no reason to slow the next.
+            true if sent < most / 10 => self.allowed_bytes_per_s,
+            true => (sent.min(self.allowed_bytes_per_s) * 3 / 4).max(most / 8),
+            false => (self.allowed_bytes_per_s * 33 / 32).min(most),
+        };
+        self.set_pace();
+    }
+
+    fn set_pace(&mut self) {
+        let rate = self.left_bytes_per_s.min(self.allowed_bytes_per_s);
+        self.pace.set_rate(rate.max(self.most_bytes_per_s / 8), BULK_BURST);
     }
 
     /// Answers one request of each reader in turn, while the rate allows. Returns when to call again.
@@ -141,6 +186,7 @@ impl<Name> Uploads<Name> {
                 let label = content.label;
                 for &index in (0..copies).flat_map(|_| &fetch.indexes) {
                     if let Some(place) = label.place(index, self.piece_bytes) {
+                        self.tally.bytes += place.len();
                         self.pace.spend(came.max(now - MOST_MADE_UP), place.len());
                         send(Piece { label: Some(label), index, ..piece }, &content.piece(place));
                     }

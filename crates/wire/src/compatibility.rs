@@ -400,7 +400,8 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     };
     let gone = Some(Positions::zero(INTAKES));
     let offer = Offer { asked: Time::ZERO, ready: spans(), coming: spans(), declined: spans(), gone };
-    let fetch = PieceRequest { name, ticket, copies: 2, indexes: [2, 200].into_iter().collect() };
+    let fetch =
+        PieceRequest { name, ticket, copies: 2, met_queue: true, indexes: [2, 200].into_iter().collect() };
     let parcel = |base| Parcel { base, through: NEXT_REVISION, has_secrets: true, bytes: 3000 };
     let table_request =
         TableRequest { held: REVISION, wants_secrets: false, wants_snapshot: true, wants_sealed: true };
@@ -409,6 +410,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         name: parcel(Base::Nothing { edition: 6 }),
         ticket,
         copies: 1,
+        met_queue: false,
         indexes: fetch.indexes.clone(),
     };
     let ipv6 = (std::net::Ipv6Addr::LOCALHOST, 7400).into();

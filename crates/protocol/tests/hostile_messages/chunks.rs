@@ -104,6 +104,7 @@ fn remark(random: &mut Rng) -> Vec<u8> {
             },
             ticket: RequestNumbers { transfer: 0, request: random.u32(..) },
             copies: random.u8(..),
+            met_queue: random.bool(),
             indexes: [0, 1, u32::MAX].into_iter().collect(),
         })),
         _ => SwarmMessage::Ask(Box::new(OfferRequest {
