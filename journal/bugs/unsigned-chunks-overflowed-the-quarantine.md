@@ -17,3 +17,5 @@ Setting every unsigned chunk aside, from the first on, failed `a_whole_city_on_a
 **Tests.** `an_edge_catches_up_though_not_even_the_logs_sign_their_chunks`, `an_edge_that_reaches_no_log_reads_a_long_backlog_…`, and the model in `lab/model/src/signatures.rs`.
 
 Two earlier forms of the second test cut off one server of a city, and not the city. It then stalled with the first fix too. As a feeder it did not get its fellow to fetch for it, and as one of three it read nothing. Neither was traced further.
+
+**Later.** The outlines [were taken out](../repair-under-load.md#unsigned-chunks) with support for 0.5.0's nodes, and so was the first test.

@@ -3,7 +3,7 @@
 use larkspur_scenario::{Args, Plan};
 
 use crate::known_issues::UNTIL_ONE_MISSES;
-use crate::trial::Run;
+use crate::trial::{Run, Trial};
 
 /// A few cities are enough to fill some machines. The seed chooses which are slow, and which stall.
 #[test]
@@ -17,4 +17,25 @@ fn known_issue_crowded_machines_are_late_in_a_burst_of_half_a_million() {
         let on_sound_machines = report.servers_missing_promise - report.missing_on_starved_machines as u64;
         assert_eq!(on_sound_machines, 0, "servers on sound machines miss:\n{report}");
     }
+}
+
+/// The cores suffice for the push, but not for a push, pulls and a catch-up of the same frames.
+#[test]
+fn crowded_machines_catch_up_and_keep_fresh_purges_on_time() {
+    let world = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/catch-up/world");
+    let run = Trial::lasting(13)
+        .args(|args| (args.world, args.servers, args.settle) = (Some(world.into()), Some(45), Some(0.0)))
+        .and_load("purges_per_s = 3000, distinct = true")
+        .and_load("purges_per_s = 38000, batch = 10, from = 'washington', distinct = true")
+        .cut_off(0.0..8.0, &["eu"])
+        .lossy(7.0..13.0)
+        .fault(
+            "stalls",
+            7.0..13.0,
+            "where = 'all', role = 'edge', group = 20, cores = 2.4, mbit_s = 1000, percent = 0",
+        )
+        .run();
+    let report = &run.report;
+    assert!(report.is_safe() && report.catch_up_s.0 < 5.0, "{report}");
+    assert_eq!(report.servers_missing_promise, 0, "{report}");
 }
