@@ -17,3 +17,12 @@ When to abstain is free: the model lets an intake do so in any report. Without t
 **Cost.** One byte in a report. After a split of over 1 s, an intake of the smaller side gets its first lease up to one round trip later.
 
 An intake that loses only most of what it is sent still hears a majority, and delays each receipt by as long as it takes to get the frame. In the scripted network that was at most 0.33 s at 85% loss, 0.72 s at 95% and 1.6 s at 98%, before this change.
+
+| Real processes, `wait=applied` at the other intakes | Before, p50 | After, p50 and p99 |
+|---|---|---|
+| One of five receives nothing | 8.9 s | 0.14 and 0.20 s |
+| It loses 85% of what it is sent | | 0.16 and 1.2 s |
+| It loses 85% both ways | 8.8 s | 0.73 and 8.9 s in one run, 8.9 and 8.9 s in another |
+
+**What stays.** The last row is not fixed. That intake hears a majority, so it does not abstain. Probably its pulls fail and it falls far behind, but I did not trace that.
+An intake with no lease could then report its peers' positions as its progress, and grant nothing until it has them.
