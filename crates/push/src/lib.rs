@@ -33,5 +33,5 @@ pub use overflow::Overflow;
 pub use packet::{PushPacket, Sum};
 pub use pull::{FrameStock, LONG_GAP_FRAMES, PullReason, PullSource, Puller, Pulls, SHORT_GAP_FRAMES};
 pub use receiver::{FrameConsumer, Receiver};
-pub use sender::{Outgoing, PushSender, Subscriber};
+pub use sender::{Outgoing, PushSender, Subscriber, SubscriberKind};
 pub use subscription::{Feed, Spacing, Subscription};

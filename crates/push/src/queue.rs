@@ -20,7 +20,7 @@ use crate::code::SumEncoder;
 use crate::packet::PACKET_HEADER_BYTES;
 use crate::room::{Loss, Room};
 use crate::subscription::Spacing;
-use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
+use crate::timing::{FEEDER_RESTS_FOR, LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
 
 /// How many sums follow the last batch before a lull. No later packet would reveal its loss.
 const SUMS_IN_A_LULL: f32 = 3.0;
@@ -259,7 +259,7 @@ impl SendQueue {
         }
         // A long sum would not fit beside the next batch, so it gains nothing by waiting. A run counts only once it is
         // whole, so it is sent before it is fully owed unless the next batch follows at once.
-        let least_owed = if self.spacing == Spacing::NONE { 1.0 } else { 0.25 };
+        let least_owed = if self.spacing.duration() < FEEDER_RESTS_FOR { 1.0 } else { 0.25 };
         if self.owed >= least_owed && self.encoder.sum_bytes() > most_bytes / 2 {
             packets.push(self.packet(next_ms, true, Vec::new()));
         }
@@ -269,7 +269,7 @@ impl SendQueue {
 
     fn sums_for(&self, batch: &[u8], is_first: bool, link: &Conditions) -> f32 {
         let is_cheap = batch.len() < if link.is_far { LARGE_BYTES } else { link.packet_bytes / 2 };
-        let wanted = if is_first && is_cheap && (!link.is_far || self.spacing == Spacing::NONE) {
+        let wanted = if is_first && is_cheap && (!link.is_far || self.spacing.duration() < FEEDER_RESTS_FOR) {
             link.loss.sums_in_a_hurry()
         } else if !link.room.has_second_ways {
             link.loss.sums_on_the_only_way()

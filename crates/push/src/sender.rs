@@ -13,7 +13,7 @@ use crate::batch::LARGE_BYTES;
 use crate::queue::{Conditions, QueuedFrame, SendQueue};
 use crate::room::{Inflow, Loss, Outflow, Room, StreamRates, on_the_wire};
 use crate::subscription::{Feed, Spacing, Subscription};
-use crate::timing::{BEAT, CROWDED_AFTER, CROWDED_FOR, LEAST_SPACING};
+use crate::timing::{BEAT, CROWDED_AFTER, CROWDED_FOR, FEEDER_RESTS_FOR, LEAST_SPACING};
 
 const MAX_SUBSCRIBERS: usize = 1024;
 /// What a server's link is taken to carry, and a site's unless it is known to be less: 1 Gbit/s.
@@ -26,12 +26,19 @@ const BYTES_BETWEEN_DATAGRAMS: f32 = 6000.0;
 const TRAIN_BYTES: f32 = 24_000.0;
 const THIN_TRAIN_BYTES: f32 = 4800.0;
 
+/// It decides which packets wake a subscriber.
+#[derive(Clone, Copy, PartialEq)]
+pub enum SubscriberKind {
+    Member,
+    Feeder,
+    Intake,
+}
+
 pub struct Subscriber {
     pub address: SocketAddr,
     /// When the subscription ends, unless it is renewed.
     pub until: Time,
-    /// Whether it is a feeder or an intake. Those hear so much that they read unhurried packets only once a beat.
-    pub has_beat: bool,
+    pub kind: SubscriberKind,
     /// It is in another city.
     pub is_far: bool,
 }
@@ -48,7 +55,7 @@ pub struct Outgoing<'a> {
 struct SubscriberGroup {
     /// What the members subscribe to. Its `loss_percent` is zero, since each member has its own.
     wants: Subscription,
-    has_beat: bool,
+    kind: SubscriberKind,
     is_far: bool,
     addresses: Vec<SocketAddr>,
     /// For each address, when its subscription ends and its loss in percent.
@@ -88,7 +95,11 @@ impl SubscriberGroup {
     /// Whether the packets that have just left can wait until something else wakes their receivers.
     fn is_patient(&self) -> bool {
         let can_wait = |least| self.queue.urgency().is_none_or(|spacing| spacing.duration() >= least);
-        if self.has_beat { can_wait(LEAST_SPACING) } else { self.is_second() && can_wait(2 * LEAST_SPACING) }
+        match self.kind {
+            SubscriberKind::Member => self.is_second() && can_wait(2 * LEAST_SPACING),
+            SubscriberKind::Feeder => can_wait(FEEDER_RESTS_FOR),
+            SubscriberKind::Intake => can_wait(LEAST_SPACING),
+        }
     }
 
     fn is_second(&self) -> bool {
@@ -142,14 +153,13 @@ impl PushSender {
     /// Begins, renews or ends a subscription.
     pub fn subscribe(
         &mut self,
-        Subscriber { address, until, has_beat, is_far }: Subscriber,
+        Subscriber { address, until, kind, is_far }: Subscriber,
         wants: &Subscription,
     ) {
         let member = (until, wants.loss_percent);
         let wants = Subscription { loss_percent: 0, ..wants.clone() };
-        let suits = |group: &SubscriberGroup| {
-            group.wants == wants && (group.has_beat, group.is_far) == (has_beat, is_far)
-        };
+        let suits =
+            |group: &SubscriberGroup| group.wants == wants && (group.kind, group.is_far) == (kind, is_far);
         let mut unsent = Vec::new();
         let place = self.groups.iter().position(|group| group.addresses.contains(&address));
         if let Some((group, index)) = Self::find(&mut self.groups, address) {
@@ -170,14 +180,14 @@ impl PushSender {
         };
         let index = self.groups.iter().position(is_open).unwrap_or_else(|| {
             // On a thin link, streams wait for each other to share headers.
-            let is_in_step =
-                wants.link_bytes_per_s.is_none() && (is_far || has_beat && self.own_stream.is_some());
+            let is_in_step = wants.link_bytes_per_s.is_none()
+                && (is_far || kind != SubscriberKind::Member && self.own_stream.is_some());
             let queue = SendQueue::new(self.random.u32(..), is_in_step);
             let ((addresses, members, is_fed), room) = (Default::default(), Room::AMPLE);
             let place = place.unwrap_or(usize::MAX).min(self.groups.len());
             self.groups.insert(
                 place,
-                SubscriberGroup { wants, has_beat, is_far, addresses, members, is_fed, room, queue },
+                SubscriberGroup { wants, kind, is_far, addresses, members, is_fed, room, queue },
             );
             place
         });

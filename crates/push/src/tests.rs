@@ -10,6 +10,7 @@ use larkspur_frame::{FRAME_TAG_BYTES, Frame, FrameRef, MAX_FRAME_PURGES};
 use larkspur_types::position::Position;
 use larkspur_types::{Purge, Time};
 
+use crate::SubscriberKind::{Feeder, Intake, Member};
 use crate::*;
 
 const PACKET_BYTES: usize = 1180;
@@ -66,7 +67,7 @@ impl Hop {
             let now = Time::ZERO + Duration::from_millis(self.child.now_ms);
             self.wants.loss_percent = self.receiver.loss_percent(PARENT);
             self.sender.subscribe(
-                Subscriber { address: PARENT, until: Time::NEVER, has_beat: true, is_far: true },
+                Subscriber { address: PARENT, until: Time::NEVER, kind: Feeder, is_far: true },
                 &self.wants,
             );
             if purges > 0 {
@@ -179,7 +180,7 @@ fn a_crowd_of_new_subscribers_gets_only_the_room_that_is_left() {
     for port in 2..50 {
         let address = SocketAddr::new(PARENT.ip(), port);
         hop.sender
-            .subscribe(Subscriber { address, until: Time::NEVER, has_beat: true, is_far: true }, &hop.wants);
+            .subscribe(Subscriber { address, until: Time::NEVER, kind: Feeder, is_far: true }, &hop.wants);
     }
     (frame.position, frame.stamp_us) = (frame.position.next(), 501_000);
     hop.sender.enqueue(now, &frame, Link::default(), None, None);
@@ -217,27 +218,25 @@ fn no_damage_to_packets_upsets_a_receiver() {
 
 #[test]
 fn a_second_way_wakes_a_member_only_for_the_most_urgent_frames() {
-    let wakes = |feed: Feed, spacing_ms, has_beat| {
+    let wakes = |feed: Feed, spacing_ms, kind| {
         let feed = Feed { spacing: Spacing::new(Duration::from_millis(spacing_ms)), ..feed };
         let Hop { mut sender, wants, .. } = Hop::new(feed, None);
-        sender.subscribe(Subscriber { address: PARENT, until: Time::NEVER, has_beat, is_far: false }, &wants);
+        sender.subscribe(Subscriber { address: PARENT, until: Time::NEVER, kind, is_far: false }, &wants);
         let frame = Frame { stream: 0, position: Position(1), skipped: 0, stamp_us: 0, payload: [].into() };
         sender.enqueue(Time::ZERO, &frame, Link::default(), None, None);
         let mut is_prompt = None;
         sender.send(sender.due(), PACKET_BYTES, |sent| is_prompt = Some(!sent.is_patient));
         is_prompt.unwrap()
     };
-    assert!(wakes(FIRST, 24, false) && wakes(SECOND, 1, false) && !wakes(SECOND, 6, false));
-    assert!(wakes(SECOND, 0, true) && !wakes(FIRST, 4, true));
+    assert!(wakes(FIRST, 24, Member) && wakes(SECOND, 1, Member) && !wakes(SECOND, 6, Member));
+    assert!(wakes(SECOND, 0, Intake) && !wakes(FIRST, 4, Intake));
+    assert!(wakes(SECOND, 5, Feeder) && !wakes(FIRST, 6, Feeder));
 }
 
 #[test]
 fn in_a_city_a_train_has_packets_of_one_size_and_a_shorter_last() {
     let Hop { mut sender, wants, .. } = Hop::new(FIRST, None);
-    sender.subscribe(
-        Subscriber { address: PARENT, until: Time::NEVER, has_beat: false, is_far: false },
-        &wants,
-    );
+    sender.subscribe(Subscriber { address: PARENT, until: Time::NEVER, kind: Member, is_far: false }, &wants);
     for (position, purges) in (1..).map(Position).zip([90, 80, 40, 100, 5, 20, 85]) {
         let payload = vec![7; purges * Purge::BYTES].into();
         let frame = Frame { stream: 0, position, skipped: 0, stamp_us: 0, payload };
@@ -256,8 +255,7 @@ fn a_subscriber_that_joins_another_group_gets_the_frames_that_waited_for_it() {
     assert!(hop.within(10) < 0.5, "frames are waiting");
     hop.wants.feeds[0] = Some(Feed { spacing: Spacing::NONE, ..FIRST });
     let address = ([192, 0, 2, 9], 1).into();
-    hop.sender
-        .subscribe(Subscriber { address, until: Time::NEVER, has_beat: true, is_far: true }, &hop.wants);
+    hop.sender.subscribe(Subscriber { address, until: Time::NEVER, kind: Feeder, is_far: true }, &hop.wants);
     hop.run(1, 1, 0);
     assert_eq!(hop.within(12), 1.0);
 }
@@ -277,7 +275,15 @@ fn at_ms(ms: u64) -> Time {
 fn sender_of(feeds: &[(u64, bool)], is_far: bool) -> PushSender {
     let feed = |&(ms, is_second)| Some(Feed { spacing: Spacing::new(Duration::from_millis(ms)), is_second });
     let (mut sender, wants) = (PushSender::new(1), Subscription::new(feeds.iter().map(feed).collect(), None));
-    sender.subscribe(Subscriber { address: PARENT, until: Time::NEVER, has_beat: is_far, is_far }, &wants);
+    sender.subscribe(
+        Subscriber {
+            address: PARENT,
+            until: Time::NEVER,
+            kind: if is_far { Feeder } else { Member },
+            is_far,
+        },
+        &wants,
+    );
     sender
 }
 

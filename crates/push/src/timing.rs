@@ -8,6 +8,8 @@ use larkspur_types::Time;
 pub const BEAT: Duration = Duration::from_millis(4);
 /// The least spacing of datagrams inside a city. The farthest cities use it, and so does any city in a flood.
 pub const LEAST_SPACING: Duration = Duration::from_millis(1);
+/// The longest that a feeder leaves patient datagrams unread. Frames with less spacing wake it.
+pub const FEEDER_RESTS_FOR: Duration = Duration::from_millis(6);
 /// A node in whose socket datagrams keep waiting so long shares too few cores. It sends less until some time after that.
 pub(crate) const CROWDED_AFTER: Duration = Duration::from_millis(6);
 pub(crate) const CROWDED_FOR: Duration = Duration::from_secs(1);

@@ -46,7 +46,7 @@ pub(super) struct Framer {
     /// Purges wait here even when they would fill a frame, so that a flood crosses each link in trains.
     open: Vec<u8>,
     sealed: Vec<Frame>,
-    spacing: Duration,
+    pub spacing: Duration,
     next_seal: Time,
     last_sealed: Time,
     /// No frame beyond this has been acknowledged.

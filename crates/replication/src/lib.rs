@@ -52,7 +52,7 @@ mod writer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_base::timing::{FROZEN_AFTER, PENDING_TIMEOUT, SAVE_TIMEOUT};
+use larkspur_base::timing::{FROZEN_AFTER, LONGEST_FRAME_SPACING, PENDING_TIMEOUT, SAVE_TIMEOUT};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, NetworkId, Roster, Standing};
 use larkspur_frame::Frame;
 use larkspur_streams::Streams;
@@ -639,6 +639,17 @@ impl Replication {
 
     pub fn is_majority_far(&self) -> bool {
         self.writer.is_spaced()
+    }
+
+    /// Takes how long the farthest site can wait. Every server pays for each frame, so fewer are sealed where that is long
+    /// and acknowledgements take long anyway.
+    pub fn space_frames(&mut self, farthest_spacing: Option<Duration>, cx: &Context) {
+        let affordable = farthest_spacing.filter(|_| self.is_majority_far()).unwrap_or_default();
+        if let Some(framer) = &mut self.framer {
+            framer.spacing = affordable
+                .min(LONGEST_FRAME_SPACING)
+                .max(Duration::from_micros(cx.tuning().frame_spacing_us));
+        }
     }
 
     /// When a report or a commit is next due.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub use larkspur_push::timing::{BEAT, next_beat};
+pub use larkspur_push::timing::{BEAT, FEEDER_RESTS_FOR, next_beat};
 pub use larkspur_push::timing::{LEAST_SPACING, nearest_beat};
 
 use super::units::ms;

@@ -28,10 +28,6 @@ fits!(LOAD_INTERVAL, LOAD_INTERVAL => BACKPRESSURE_LAG);
 pub const AIM: Duration = ms(120);
 /// By then a frame should have reached every server. The rest of the 150 ms is for real machines' delays.
 pub const DEADLINE: Duration = ms(142);
-/// A frame that cannot spare this spacing in its city waits nowhere on its first way there.
-pub const URGENT_SPACING: Duration = ms(7);
-/// The longest that a feeder leaves patient datagrams unread. Whatever wakes it sooner has them read too.
-pub const FEEDER_RESTS_FOR: Duration = ms(6);
 /// The spacing of a spare, and the most that a second way inside a city is slowed to.
 pub const BACKUP_SPACING: Duration = ms(12);
 /// Another city that falls silent may only be cut off. Its subscription lasts this long, so that the first

@@ -8,6 +8,8 @@ use super::units::{fits, ms, secs};
 // ---- Reports ----
 
 pub const REPORT_INTERVAL: Duration = ms(25);
+/// However much time the farthest site has, no purge waits longer to be sealed. Its acknowledgement waits as well.
+pub const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(5);
 /// The least time before a report that holds a new vote. Far below a frame's spacing, or votes would fall behind.
 pub const VOTE_SPACING: Duration = Duration::from_micros(250);
 /// Beside a round trip this long, a wait for the receiver's beat is small.

@@ -19,7 +19,7 @@ use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
 use larkspur_push::{
     Direct, FrameStock, Outgoing, Overflow, PullReason, PullSource, Puller, PushSender, Receiver, Spacing,
-    Subscriber, Subscription,
+    Subscriber, SubscriberKind, Subscription,
 };
 use larkspur_streams::{Arrival, Streams, Via};
 use larkspur_types::Time;
@@ -97,10 +97,12 @@ impl Multicast {
         }
         let until = now + if profile.is_some() { TREE_OUTLASTS_SPLIT_FOR } else { MEMBER_SILENT_AFTER };
         let is_far = profile.is_some_and(|profile| profile.city != self.city);
-        self.push.subscribe(
-            Subscriber { address: from, until, has_beat: profile.is_some(), is_far },
-            subscription,
-        );
+        let kind = match profile.map(|profile| profile.intake()) {
+            None => SubscriberKind::Member,
+            Some(None) => SubscriberKind::Feeder,
+            Some(Some(_)) => SubscriberKind::Intake,
+        };
+        self.push.subscribe(Subscriber { address: from, until, kind, is_far }, subscription);
         if self.push.subscribers().any(|address| address == from) {
             self.speakers.retain(|_, &mut (speaker, _)| speaker != from);
             self.speakers.extend(speaks_for.zip(Some((from, until))));

@@ -504,6 +504,10 @@ impl Intake {
         self.replication.tick(now, &mut self.node.streams, self.table.rumoured(), &mut self.node.cx.rng);
         self.replication.announce(now, &mut self.node.cx.events);
         self.replication.pace_commits(now, &OverlayRoutes(&self.overlay));
+        self.replication.space_frames(
+            self.overlay.own_stream.and_then(|it| self.overlay.childrens_spacing(now, it)),
+            &self.node.cx,
+        );
         self.replication
             .tick_bequests(now, &mut self.node.cx, host)
             .into_iter()

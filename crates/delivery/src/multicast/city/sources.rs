@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use larkspur_base::Tuning;
 use larkspur_base::timing::{
-    ASK_AS_FEEDER, ASK_AS_STANDBY, ASK_IN_CITY, BACKUP_SPACING, BEAT, LATE_AFTER, MEMBER_ROUND_TRIP,
-    PARENT_LINGERS_FOR,
+    ASK_AS_FEEDER, ASK_AS_STANDBY, ASK_IN_CITY, BACKUP_SPACING, BEAT, FEEDER_RESTS_FOR, LATE_AFTER,
+    MEMBER_ROUND_TRIP, PARENT_LINGERS_FOR,
 };
 use larkspur_push::{Direct, Feed, PullReason, PullSource, Spacing, Subscription};
 use larkspur_types::Time;
@@ -61,7 +61,9 @@ impl Membership {
     /// For each stream, how long the other way may take to bring a frame that one has lost.
     pub fn spacings(&self) -> PerIntake<Spacing> {
         match self.overlay() {
-            Some(overlay) => overlay.feed_spacings().map(|it| Spacing::new(it.max(BEAT))).collect(),
+            Some(overlay) => {
+                overlay.feed_spacings().map(|it| Spacing::new(it.max(FEEDER_RESTS_FOR))).collect()
+            }
             None => self.view.iter().flat_map(|view| view.spacings.clone()).collect(),
         }
     }

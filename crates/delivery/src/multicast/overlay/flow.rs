@@ -24,7 +24,7 @@ pub(super) struct FlowWatch {
     /// They are counted and not timed, so a stall of this node is no drought.
     idle_ticks: u32,
     ran_dry: Option<Time>,
-    /// How long frames may wait at the parent. None is missed during that wait, or the next if a datagram is lost.
+    /// How long frames may wait at the parent. None is missed during that wait.
     pub spacing: Duration,
 }
 
@@ -60,7 +60,7 @@ impl FlowWatch {
     }
 
     fn frames_missed(&self) -> f32 {
-        (self.idle_ticks as f32 - self.spacing.div_duration_f32(TICK) * 2.0) * self.frames_per_tick
+        (self.idle_ticks as f32 - self.spacing.div_duration_f32(TICK)) * self.frames_per_tick
     }
 
     /// When it ran dry, if that was lately. What peers said of their routes before then does not count.

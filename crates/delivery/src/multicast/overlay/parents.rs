@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use larkspur_base::timing::{
-    AIM, BACKUP_SPACING, BEAT, DEADLINE, FEEDER_RESTS_FOR, HOUSEKEEPING_INTERVAL, LEAST_SPACING,
-    OFFER_STANDS_FOR, PATIENT_ROUND_TRIP, ROUTE_PROVEN_AFTER, TICK, URGENT_SPACING, WEIGHT_FOLLOWS_OVER,
+    BACKUP_SPACING, BEAT, DEADLINE, FEEDER_RESTS_FOR, HOUSEKEEPING_INTERVAL, LEAST_SPACING,
+    LONGEST_FRAME_SPACING, OFFER_STANDS_FOR, PATIENT_ROUND_TRIP, ROUTE_PROVEN_AFTER, TICK,
+    WEIGHT_FOLLOWS_OVER,
 };
 use larkspur_base::{Event, RouteCause, Tuning};
 use larkspur_push::{Feed, PullSource, Spacing, Subscription};
@@ -38,6 +39,8 @@ const MOVE_CHANCE: f32 = 0.4;
 /// One of two feeders takes a spare parent from the first of these weights until it is under the second. Lighter ones
 /// mostly have time to pull what a stall keeps from them.
 const SPARE_FROM_WEIGHTS: [f32; 2] = [4.0, 3.0];
+/// Where every site behind a feeder can wait longer than this, there is time for a pull however many they are.
+const SPARE_UP_TO_SPACING: Duration = Duration::from_millis(16);
 /// A spare is so seldom needed that a delay on it costs this share.
 const SPARE_SHARE: f32 = 1.0 / 16.0;
 /// Children are told of a change in cost from this size on.
@@ -96,6 +99,17 @@ impl Overlay {
     /// For each stream, how long it may wait on its way to this node.
     pub(crate) fn feed_spacings(&self) -> impl Iterator<Item = Duration> {
         self.flows.iter().map(|flow| flow.spacing)
+    }
+
+    /// The least spacing of any site that this node feeds with the stream, or that those feed.
+    pub fn childrens_spacing(&self, now: Time, stream: u8) -> Option<Duration> {
+        let wanted = self.peers.all.values().filter(|it| it.is_child(now)).filter_map(|child| {
+            let profile = child.profile.as_ref().filter(|it| !self.is_fellow_feeder(it))?;
+            let spacing = child.wants.feed(stream)?.spacing.duration();
+            // An intake's frames must wake each feeder on their way, and can otherwise wait.
+            Some(if profile.intake().is_some() { LONGEST_FRAME_SPACING } else { spacing })
+        });
+        wanted.min()
     }
 
     /// Weighs its parents if it is time, and works out what to ask of each.
@@ -229,12 +243,16 @@ impl Overlay {
         // One that is heavy enough for a spare leaves it to that to go through other cities.
         let mut beside =
             self.fellows_route(stream).filter(|_| way.index > 0 && weight < SPARE_FROM_WEIGHTS[0]).cloned();
+        let is_short_of_time = self.flows[usize::from(stream)].spacing <= SPARE_UP_TO_SPACING;
         let (latest_us, mut taken) = (self.latest_us(now, &seeker), None);
         for (slot, gain_us) in GAINS_US.into_iter().enumerate() {
             let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);
             let is_spare = slot > 0 && way != Way::ONLY;
             let least_weight = SPARE_FROM_WEIGHTS[usize::from(old.parent.is_some())];
-            let is_needed = || weight >= least_weight || self.is_remote(now, stream, old.parent.is_some());
+            let is_needed = || {
+                weight >= least_weight && is_short_of_time
+                    || self.is_remote(now, stream, old.parent.is_some())
+            };
             let is_worthwhile = is_spare && is_needed() && self.link.bytes_per_s().is_none();
             if slot >= cx.tuning().parents.max(1).into() || is_spare && !is_worthwhile {
                 break;
@@ -340,22 +358,16 @@ impl Overlay {
     fn spacings(&self, now: Time, stream: u8) -> [Duration; WAYS] {
         let in_city = self.city_spacings[usize::from(stream)].duration();
         let is_near = |intake: PullSource| intake.round_trip < PATIENT_ROUND_TRIP;
-        let patient = FEEDER_RESTS_FOR.max(in_city * 7 / 10);
         let own = match in_city {
             // An intake reads them on the beat on which it commits. Beside a short round trip a beat is long.
             _ if self.own_stream.is_some() => {
                 let is_near = self.source(now, self.intake_address(stream)).is_some_and(is_near);
                 [LEAST_SPACING * u32::from(!is_near); _]
             }
-            _ if in_city < URGENT_SPACING / 2 => [Duration::ZERO; _],
-            _ if in_city < URGENT_SPACING => [Duration::ZERO, patient],
-            _ => [patient; _],
+            _ if in_city < FEEDER_RESTS_FOR / 2 => [in_city; _],
+            _ => [in_city, in_city.max(FEEDER_RESTS_FOR)],
         };
-        let children = self.peers.all.values().filter(|it| it.is_child(now));
-        let children = children.filter(|it| it.profile.as_ref().is_some_and(|it| !self.is_fellow_feeder(it)));
-        let wanted = children.filter_map(|it| Some(it.wants.feed(stream)?.spacing.duration()));
-        // Any spacing at all would leave them unread during a rest, and an intake has time for only one such wait.
-        let wanted = wanted.map(|it| if it == LEAST_SPACING { Duration::ZERO } else { it }).min();
+        let wanted = self.childrens_spacing(now, stream);
         own.map(|own| wanted.map_or(own, |wanted| wanted.min(own)))
     }
 
@@ -405,15 +417,14 @@ fn way_bytes_per_s(purges_per_s: f32) -> f32 {
     14.0 * purges_per_s + 40.0 * purges_per_s.clamp(100.0, 500.0)
 }
 
-/// A stream's spacing inside the city, from which its spacings between cities follow.
+/// How long frames may wait for a site, by its route. All other waits follow from it.
 ///
-/// It is half of the time that is left before the aim, since a lost datagram doubles the wait. Far sites miss the aim
-/// anyway. They take a sixth of what is left before the deadline, since the last of thousands of servers has lost a few
-/// datagrams in a row.
+/// It is a third of the time that is left, since frames wait both between cities and inside one, and a lost datagram
+/// doubles a wait. Between cities they wait for only part of a long spacing, so a near site takes nearly half.
 fn city_spacing(choice: &ParentChoice, tuning: &Tuning) -> Spacing {
     let Some(route) = choice.route() else { return Spacing::new(BEAT) };
-    let left = |until: Duration| until.saturating_sub(Duration::from_micros(route.cost_us.into()));
-    let spacing = (left(AIM) / 2 + LEAST_SPACING).max(left(DEADLINE + BEAT) / 6);
+    let left = DEADLINE.saturating_sub(Duration::from_micros(route.cost_us.into()));
+    let spacing = (left / 3).max((left / 2).saturating_sub(BEAT));
     Spacing::new(spacing.min(Duration::from_micros(tuning.city_spacing_us)).max(LEAST_SPACING))
 }
 
