@@ -55,6 +55,9 @@ pub use start::{Bookmark, HeldPrefixes, Landmark, Resumption, Start};
 pub use stream::{Arrival, Check, StoredStream, Stream, Via};
 
 const MAX_HISTORY_BYTES: usize = 32 << 20;
+/// A liar can put thousands of frames at one position, and then have every packet look through them. A true frame that
+/// they hide is found once its signature has been checked.
+const MAX_SUSPECTS_FOUND: usize = 4;
 
 pub struct Streams {
     streams: Vec<Stream>,
@@ -125,10 +128,10 @@ impl Streams {
         self.streams[usize::from(frame.stream)].accept(now, frame, via, check, self.pool.as_deref())
     }
 
-    /// The frames at a position that are in the history or in quarantine, with their links.
+    /// The frames at a position that are in the history, and a few of those in quarantine, with their links.
     pub fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (&Frame, Link)> {
-        let waiting = self.quarantine.at(stream, position).map(|it| (&it.frame, it.link));
-        self.get(stream).history.rivals(position).chain(waiting)
+        let waiting = self.quarantine.at(stream, position).take(MAX_SUSPECTS_FOUND);
+        self.get(stream).history.rivals(position).chain(waiting.map(|it| (&it.frame, it.link)))
     }
 
     /// Whether an intake has signed this frame. If so, the signature is kept for this edge's peers.

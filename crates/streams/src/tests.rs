@@ -415,3 +415,16 @@ fn a_demand_for_frames_of_an_unknown_stream_is_not_met() {
     let demand = |position| Positions::from_iter([Position(0), Position(position)]);
     assert_eq!([0, 1].map(|position| new_node().covers(&demand(position))), [true, false]);
 }
+
+/// Each packet looks again for the frames that waiting runs name, so a long list would stall the node.
+#[test]
+fn a_pile_of_false_frames_is_not_searched_and_hides_no_accepted_frame() {
+    let (mut streams, real) = (new_node(), run(None, 1, Duration::ZERO, 1).remove(0));
+    for stamp_us in 0..5000 {
+        let frame = Frame { stamp_us, ..real.clone() }.borrowed().into();
+        streams.suspect(NOW, Suspect { frame, from: None, via: Via::Push }, None);
+    }
+    assert!(streams.accept(NOW, real.borrowed(), Via::Push, Check::Links).is_some());
+    let found = Vec::from_iter(streams.find(0, real.position).map(|(frame, _)| frame));
+    assert!(found.len() < 10 && *found[0] == real, "{} frames", found.len());
+}

@@ -95,9 +95,8 @@ impl Node {
         via: Via,
     ) -> Link {
         Work::OfferedFrame.count(1);
-        // A copy is not hashed again. A liar can put any number of frames at a position, so few are compared.
-        let known =
-            self.streams.find(frame.stream, frame.position).take(4).find(|(it, _)| it.borrowed() == frame);
+        // A copy is not hashed again.
+        let known = self.streams.find(frame.stream, frame.position).find(|(it, _)| it.borrowed() == frame);
         let (link, stream) =
             (known.map_or_else(|| frame.tip().link, |it| it.1), self.streams.get(frame.stream));
         if stream.has(now, frame, link, via) {

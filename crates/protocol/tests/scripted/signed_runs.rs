@@ -195,3 +195,67 @@ fn a_copy_of_a_run_is_dropped_unread() {
     work::drain(|kind, count| read += count * u64::from(kind == Work::OfferedFrame));
     assert!(copies > 100 && read < copies * 2 / 3, "{read} of {copies} were read");
 }
+
+/// The only signed frame of a seal is lost everywhere, and its intake dies. The frames before it may be saved.
+#[test]
+fn a_run_whose_signed_frame_dies_with_its_intake_still_arrives() {
+    let mut net = Net::new(3);
+    let ([head, member], [far]) = (net.add_city("north"), net.add_city("south"));
+    net.run(secs(1));
+    net.hold_if(|packet| packet.from == 0);
+    let first = net.submit(0, 128);
+    let last = net.submit(0, 3 * 128);
+    let sent = net.record(|net| net.run(ms(4)));
+    net.crash(0);
+    net.heal();
+    let mut served = std::collections::BTreeSet::new();
+    for packet in sent.iter().filter(|it| (it.from, it.kind()) == (0, kind::PUSH) && it.bytes.len() > 1024) {
+        served.insert(packet.to).then(|| net.inject(packet.to, &packet.bytes));
+    }
+    net.run(ms(3));
+    assert!(served.contains(&head) && !net.has_applied(head, first), "the script has missed its aim");
+    let edges = [head, member, far];
+    net.run_until(ms(150), |net| edges.iter().all(|&it| net.has_applied(it, first)));
+    net.run(secs(12));
+    assert!(!net.has_applied(head, last), "the signed frame has outlived its intake");
+    assert!(edges.iter().all(|&it| net.is_serving(it) && net[it].host.last_resorts().is_empty()));
+}
+
+/// A liar mixes true and false frames and signatures, while grants come and honest peers bring no frame.
+#[test]
+fn no_mixture_of_lies_within_turns_applies_a_false_frame_or_loses_a_true_one() {
+    for seed in 0..20 {
+        let (mut run, mut random) = (MissedRun::new(), fastrand::Rng::with_seed(seed));
+        let (edges, sequel) = ([run.head, run.member], run.sequel(3));
+        run.net.heal();
+        run.net.drop_if(move |packet| {
+            edges.contains(&packet.to)
+                && !edges.contains(&packet.from)
+                && (packet.carries_frames() || packet.is_catch_up())
+        });
+        let odds = random.u8(2..30);
+        for _ in 0..300 {
+            let of = |random: &mut fastrand::Rng| run.frames[random.usize(..12)].clone();
+            let (real, other) = (of(&mut random), of(&mut random));
+            let signature = match random.u8(..odds) {
+                0 => Some(run.signature(&real)),
+                1 => Some(run.signature(&other)),
+                _ => random.choice([None, Some(FALSE[0]), Some(FALSE[1])]).unwrap(),
+            };
+            let frame = match random.u8(..6) {
+                0 => Frame { stamp_us: real.stamp_us + random.u64(1..9), ..real },
+                1 => Frame { skipped: random.u64(1..4), ..real },
+                2 => Frame { position: other.position, ..real },
+                3 => sequel[random.usize(..3)].clone(),
+                _ => real,
+            };
+            run.give_to(edges[random.usize(..2)], &frame, signature);
+            if random.u8(..8) == 0 {
+                run.net.run(ms(random.u64(1..40)));
+            }
+        }
+        run.net.heal();
+        run.net.run(secs(2));
+        assert!(edges.iter().all(|&it| run.has_exactly_the_run(it) && run.net.is_serving(it)), "seed {seed}");
+    }
+}
