@@ -65,3 +65,9 @@ One machine now shows fewer pulls and less CPU, but it never showed the collapse
 
 3. Does `burst` hold on 4,000 servers with one check for a run, fewer pulls, signatures kept and roles by speed? What takes the intakes' threads now?
 4. If it holds, does `long-split`, and what slows its catch-up?
+
+## The proof
+
+The second set showed no collapse, but many misses, on machines of which over a third lost much time to a hypervisor. Servers now take far fewer turns and checks, and catch-up yields more. So:
+
+5. Do `lossy`, `burst`, `peak-failure` and `long-split` keep every promise on every sound machine? Only the full size has shown these misses.
