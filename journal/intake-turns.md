@@ -47,6 +47,17 @@ The process takes about two points more in all. So servers, which share their co
 
 The second row's mean is above the first's, although it has fewer turns and datagrams. That is not explained. It has other changes too, each hash took half as long again, and the profile is flat.
 
+### Three intakes and six servers
+
+`bench lossy --intakes washington,frankfurt,tokyo --servers 6 --seconds 6`, in turn, on eight shared cores. The later build has the release's other changes too.
+
+| | Protocol thread | The whole process | Turns a second | Acknowledgement, p50 |
+|---|---|---|---|---|
+| Before | 40, 38, 40 | 82, 80, 81 | 2,600 to 2,800 | 110, 111, 109 |
+| After | 29, 28, 33 | 75, 72, 86 | 800 to 1,000 | 112, 111, 117 |
+
+Here the nearest witness is also the majority, so records gather no longer than before, and spooling them takes 11 to 14%.
+
 ## Leases: a second thread, or bounded work
 
 | Option | Verdict |
@@ -63,7 +74,8 @@ Votes and records no longer wait for the receiver's beat. That had been the susp
 It now matters, since turns are fewer. It was not measured at 500,000 a second.
 
 A commit every 2 ms in place of 4 took 0.9 ms off the simulated median and 1.5 off p95, for 3% more of the thread and twice the syncs. It was not kept, since the thread misses its goal.
-So 95 / 150 ms is missed: 200 simulated servers gave 97 / 165, and 97 / 168 before. With fewer cities the far intakes have fewer detours.
+So 95 / 150 ms is missed: 200 simulated servers gave 97 / 165, and 97 / 168 before. On 1,000 servers it is 98 / 155, and receipts take 410 ms at p95 against a goal of 400.
+With fewer cities the far intakes have fewer detours.
 
 ## Left
 
