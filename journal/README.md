@@ -124,6 +124,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [history](history.md) | Keep the text of purges at two intakes, outside the frames. | **Partly**, by [witnesses](witnesses.md): the reply waits for a copy. |
 | [witnesses](witnesses.md) | Send each record to the two nearest intakes while its purge is being saved. | |
 | [intake-threads](intake-threads.md) | Give each HTTP thread its own listener and runtime. | **Partly**, by [intake-roofline](intake-roofline.md): the section on memory. |
+| [intake-turns](intake-turns.md) | Space an intake's turns, answer leases in slices, and send from another thread. | |
 | [purging-again](purging-again.md) | A second purge as memos in the stream, timed by every intake. | |
 | [scopes-and-lines](scopes-and-lines.md) | Where a scope is checked, why lines are bounded, and what the history's size holds. | |
 | [operators-api](operators-api.md) | The first credential, where rights are checked, families of tokens, and the audit record. | |
