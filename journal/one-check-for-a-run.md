@@ -55,7 +55,7 @@ Such runs differ by a fifth, so the small changes show only as shares of a profi
 | One call into the gate for a turn, in a leaf's profile at 3,000 and 40,000 a second | 3.7% | 2.5%, at the lower rate |
 | No write into a batch that has no room, in a feeder's profile | 5.0% | 3.7% |
 | Only a run's holes are pulled: bytes between cities in simulated `large` | 51.4 | 49.9. A script at 40% loss had 12% more pulls and 5% fewer bytes. Thin links gained nothing |
-| A copy of a run is dropped unread | | Not timed. Such copies were about 3% of a leaf's profile |
+| A copy of a run is dropped unread | | Not timed. By estimate such copies were 3% of a leaf's thread |
 
 With all that had landed by b9882cb7, against 23fc18e8 in turn. These are whole processes, in a far city of six or seven servers. **The goals of a half and a third are missed here.**
 
@@ -101,5 +101,5 @@ In another run ed25519-dalek with AVX-512 was level with the tables when warm, a
 | Pass on the unchecked signatures too, so that each datagram stands alone | No. A thief could then have a whole tree of honest servers keep, spread and check its false ones |
 | Hold a stream's check for its spacing, at the receiver | Not built. The sender holds each stream for its spacing instead, which saves the signature's bytes as well |
 | A link that covers a hash of the purges, so that a short proof can go with each datagram | Not built. Logs store the links |
-| One buffer and one history record for a run | Not built. Allocating a frame and keeping it were under 5% of a leaf's profile, and repairs, chunks and rivals all go by frames |
-| Leave a sum unsolved if the other way has brought its frames | Not built. A receiver cannot tell what a lost batch held, and most far links carry some first ways. Solving was 5% of a feeder's profile |
+| One buffer and one history record for a run | Not built. Allocating a frame and keeping it were about 5% of a leaf's profile, and repairs, chunks and rivals all go by frames |
+| Leave a sum unsolved if the other way has brought its frames | Not built. A receiver cannot tell what a lost batch held, and a far link can carry first and second ways together. Solving was 5% of a feeder's profile |
