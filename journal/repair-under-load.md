@@ -106,3 +106,5 @@ A profile of 14 real edges, each with a million keys, that read 1.6 million purg
 
 The worker now writes the frames of each 100 ms to the gate in one call. In runs in turn, applying took 77 and 63 ms before and 54 after, and the whole thread 263 and 213 ms before and 241 after.
 The profile is as flat as it [was](catch-up-on-full-cores.md#five-small-savings), and **the roofline is no nearer.** On the 4,000 real servers a seventh of the bulk thread was in page faults and zeroing, for the 16 MiB of chunks that each edge keeps.
+
+`on_a_link_too_thin_the_caches_are_kept_until_it_is_mended` failed in one build: its server was unconfirmed 5 s after the link was mended. Four other builds and eight seeds of a shorter form took 1.4 to 2 s, and the test passes again. I did not find the cause.

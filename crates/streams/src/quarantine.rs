@@ -134,7 +134,7 @@ impl Quarantine {
         Self::bytes_for(self.suspects.len(), self.payload_bytes) + size_of_val(&self.unchecked[..])
     }
 
-    pub fn bytes_for(frames: usize, payload_bytes: usize) -> usize {
+    fn bytes_for(frames: usize, payload_bytes: usize) -> usize {
         payload_bytes + frames * ENTRY_BYTES
     }
 }
