@@ -39,3 +39,17 @@ fn crowded_machines_catch_up_and_keep_fresh_purges_on_time() {
     assert!(report.is_safe() && report.catch_up_s.0 < 5.0, "{report}");
     assert_eq!(report.servers_missing_promise, 0, "{report}");
 }
+
+/// A burst of 40,000 purges a second fits only if servers pay for runs and not for frames.
+#[test]
+fn twenty_servers_on_a_core_and_a_half_keep_a_burst_on_time() {
+    let world = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/catch-up/world");
+    for seed in 0..2 {
+        let (world, servers, seconds, settle) = (Some(world.into()), Some(45), Some(3.0), Some(0.0));
+        let (group, cores) = (Some(20), Some(1.5));
+        let args = Args { seed, world, servers, seconds, settle, group, cores, ..Args::scenario("burst") };
+        let report = Run::of(Plan::new(&args).unwrap(), 2).report;
+        assert!(report.is_safe(), "{report}");
+        assert_eq!(report.servers_missing_promise, 0, "{report}");
+    }
+}
