@@ -103,3 +103,23 @@ In another run ed25519-dalek with AVX-512 was level with the tables when warm, a
 | A link that covers a hash of the purges, so that a short proof can go with each datagram | Not built. Logs store the links |
 | One buffer and one history record for a run | Not built. Allocating a frame and keeping it were about 5% of a leaf's profile, and repairs, chunks and rivals all go by frames |
 | Leave a sum unsolved if the other way has brought its frames | Not built. A receiver cannot tell what a lost batch held, and a far link can carry first and second ways together. Solving was 5% of a feeder's profile |
+
+## Review
+
+A model that wrote none of this work reviewed it, from 21505762 to ee7e60d2. It read the quarantine, the runs in doubt, the batched gate writes, the kept signatures and the dating of chunks.
+It also read an intake's lease queue, waits, abstentions and sender thread, and the deletion of code for old peers. It only skimmed the changes to spacing, roles and back-pressure.
+
+**It found no wrong answer, and one stall.** A liar put 14,000 false frames at one position, and sent 128 runs that named other frames there. Every later push, honest ones too, searched the pile for each run.
+That took 18 ms a push, against 0.05 ms with no pile. The same search is in 21505762. It now stops after four frames, and such a push takes 0.07 ms.
+
+| Run | Result |
+|---|---|
+| A liar mixes true and false frames and signatures while grants come, 200 seeds. The test keeps 20 | Exactly the true frames were applied |
+| A seal's only signed frame dies with its intake | The frame before it reached every edge in 28 ms, over links of 1 ms |
+| An upgrade from 23fc18e8 by the documented steps: 3 real intakes, and 2 built-in edges with disks | The 30 purged copies of 600 were fetched again. The origin was asked for no other |
+| The upgrade `intakes_at_once` of `tests/promises`, from 23fc18e8, with no nginx | No violation. `cut-off-intake-refuses` examined nothing |
+| `sim chaos --seeds 771000..771150`, at b9882cb7 | No safety check failed. 22 seeds missed `fast`, 771051 `accepts`, and 771076 `receipt-time` |
+
+A build from before this work missed `fast` in 16 of those 22 seeds, and missed the other two checks as well. The 127 seeds that passed were not run on it.
+
+These were only read: the waits, the sender thread's stop, and kept signatures across a rekey or a restore. No cache's module was upgraded, and no data older than 23fc18e8 was opened.
