@@ -154,6 +154,9 @@ def samples(folder: Path) -> dict[str, list[Counter[str]]]:
     totals: dict[tuple[str, str, str], Counter[str]] = defaultdict(Counter)
     for second in map(json.loads, (folder / "run/nodes/seconds.jsonl").read_text().splitlines()):
         for name, count in second["work"].items() if 1 <= second["second"] < load_s else ():
+            # The node's other counters name no thread.
+            if "." not in name:
+                continue
             thread, work = name.split(".")
             kind = "bulk" if thread == "bulk" else "intake" if second["role"] == "intake" else "server"
             totals[kind, second["node"], second["role"]][work] += count
