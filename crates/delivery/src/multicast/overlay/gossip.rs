@@ -197,7 +197,7 @@ impl Overlay {
     /// The asks that are due. It is called on every tick.
     pub fn turns(&mut self, now: Time, tuning: &Tuning) -> Vec<DueAsk> {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
-        let round = Duration::from_millis(tuning.gossip_ms);
+        let round = Duration::from_millis(tuning.gossip_ms) / if self.link.may_be_lossy() { 2 } else { 1 };
         let is_new = now - self.began < EXPLORES_FOR;
         if self.next_round <= now {
             (self.next_round, self.rounds) =

@@ -167,7 +167,8 @@ impl SiteLink {
 
     /// Returns how many cars to ask for.
     pub fn expect_train(&mut self, now: Time, sender: SocketAddr) -> u8 {
-        let cars = ((self.bytes_per_s * TRAIN_TIME.as_secs_f32() / CAR_BYTES) as u8)
+        // A short train cannot bear out a newer and higher rate.
+        let cars = ((self.bytes_per_s.max(self.rates[0]) * TRAIN_TIME.as_secs_f32() / CAR_BYTES) as u8)
             .clamp(LEAST_CARS, if self.was_cut_short { LEAST_CARS } else { MOST_CARS });
         let takes = Duration::from_secs_f32(f32::from(cars) * CAR_BYTES / self.rates[0].max(CAR_BYTES));
         // It may be lost.
@@ -183,6 +184,11 @@ impl SiteLink {
     /// `None` if the link is *ample*: too wide to measure, which is from about 200 Mbit/s.
     pub fn bytes_per_s(&self) -> Option<u32> {
         self.bytes_per_s.is_finite().then_some(self.bytes_per_s as u32)
+    }
+
+    /// Whether so many answers are lost that more asks should settle if the link is lossy.
+    pub fn may_be_lossy(&self) -> bool {
+        !self.is_lossy && self.lost_share > LOSSY_SHARES[1]
     }
 
     /// Each way, if both lose alike.
