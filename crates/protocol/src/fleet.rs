@@ -40,8 +40,8 @@ struct KnownServer {
     heard: Time,
     /// How much earlier than `heard` that really was, if it was before this machine booted.
     heard_earlier: Duration,
-    /// This process heard it, and did not just take its last word from a file or another intake.
-    is_first_hand: bool,
+    /// `heard` is no guess: this process heard it then, or took its last word from one that did, and not from a file.
+    is_dated: bool,
     lag: Option<Lag>,
     progress: Progress,
     about: About,
@@ -59,7 +59,7 @@ impl KnownServer {
             described: nonce.sent,
             heard: now - silence,
             heard_earlier: silence.saturating_sub(now - Time::ZERO),
-            is_first_hand: false,
+            is_dated: false,
             lag: None,
             progress,
             name: about.true_name(edge).map(String::from),
@@ -120,7 +120,8 @@ impl KnownServer {
 /// The last words of an intake's silent servers, for one that has started since.
 #[derive(Serialize, Deserialize)]
 pub struct SilentServers {
-    servers: Vec<SilentServer>,
+    /// Each with whether its silence is more than a guess.
+    servers: Vec<(SilentServer, bool)>,
     /// How many it knows, silent or not.
     known: u32,
     /// Agents that said goodbye while their caches ran.
@@ -236,7 +237,7 @@ impl Fleet {
                 described: nonce.sent,
                 heard,
                 heard_earlier: Duration::ZERO,
-                is_first_hand: true,
+                is_dated: true,
                 lag,
                 progress,
                 about,
@@ -254,7 +255,7 @@ impl Fleet {
         if nonce.sent > server.nonce.sent {
             let by_own_clock = server.heard + (nonce.sent - server.nonce.sent);
             (server.heard, server.lag) = lag::date(self.hearing.date(now), by_own_clock, server.lag);
-            (server.nonce, server.heard_earlier, server.is_first_hand) = (nonce, Duration::ZERO, true);
+            (server.nonce, server.heard_earlier, server.is_dated) = (nonce, Duration::ZERO, true);
             server.progress.raise_to(progress);
             city.heard = city.heard.max(server.heard);
         }
@@ -274,8 +275,9 @@ impl Fleet {
     /// It includes those that still count as live, since one may have died before it could describe itself to the asker.
     pub fn silent(&self, now: Time) -> SilentServers {
         let last_word = |(&edge, server): (&EdgeId, &KnownServer)| server.last_word(now, edge);
+        let quiet = self.unexplained(now, 2 * ABOUT_INTERVAL);
         SilentServers {
-            servers: self.unexplained(now, 2 * ABOUT_INTERVAL).map(last_word).collect(),
+            servers: quiet.map(|it| (last_word(it), it.1.is_dated)).collect(),
             known: self.count() as u32,
             stopped_agents: self.absent_for(|why| why == Absence::AgentStopped).map(last_word).collect(),
         }
@@ -283,6 +285,12 @@ impl Fleet {
 
     pub fn hears(&self, now: Time, (edge, incarnation): HolderId) -> bool {
         self.server(edge).is_some_and(|it| it.nonce.incarnation == incarnation && it.is_live(now))
+    }
+
+    /// How long ago that process was last heard, if that is known.
+    pub fn silence_of(&self, now: Time, (edge, incarnation): HolderId) -> Option<Duration> {
+        let process = self.last_process(edge).filter(|it| it.nonce.incarnation == incarnation);
+        process.filter(|it| it.is_dated || it.is_live(now)).map(|it| it.silence(now))
     }
 
     pub fn silent_processes(&self, now: Time) -> impl Iterator<Item = HolderId> {
@@ -313,18 +321,25 @@ impl Fleet {
     }
 
     /// The silence keeps its length, so that every intake forgets the server at the same time.
-    pub fn recall(&mut self, now: Time, mut silent: SilentServers, is_revoked: impl Fn(&EdgeId) -> bool) {
+    pub fn recall(&mut self, now: Time, silent: SilentServers, is_revoked: impl Fn(&EdgeId) -> bool) {
         self.others_known = silent.known;
-        for words in [&mut silent.servers, &mut silent.stopped_agents] {
-            words.retain(|word| !is_revoked(&word.edge) && !self.retirements.contains(word.edge));
+        for (word, is_dated) in silent.servers.into_iter().filter(|it| !is_revoked(&it.0.edge)) {
+            // This intake may have missed the return of a retired server.
+            if self.retirements.age(now, word.edge).is_none_or(|ago| is_dated && word.silence < ago) {
+                self.recall_one(now, word, is_dated);
+            }
         }
-        silent.servers.into_iter().for_each(|server| self.recall_one(now, server));
-        silent.stopped_agents.into_iter().for_each(|agent| self.recall_stopped_agent(now, agent));
+        for agent in silent.stopped_agents {
+            if !is_revoked(&agent.edge) && !self.retirements.contains(agent.edge) {
+                self.recall_stopped_agent(now, agent);
+            }
+        }
     }
 
-    fn recall_one(&mut self, now: Time, word: SilentServer) {
+    fn recall_one(&mut self, now: Time, word: SilentServer, is_dated: bool) {
         if !self.homes.contains_key(&word.edge) {
-            self.insert_silent(now, word.edge, KnownServer::recalled(now, word));
+            self.retirements.undo(word.edge);
+            self.insert_silent(now, word.edge, KnownServer { is_dated, ..KnownServer::recalled(now, word) });
         }
     }
 
@@ -336,7 +351,8 @@ impl Fleet {
         if self.server(edge).is_none_or(is_other) {
             self.remove(edge);
             let (progress, about) = (word.progress.clone(), word.about.clone());
-            self.recall_one(now, SilentServer { edge, nonce, silence: SERVER_SILENT_AFTER, progress, about });
+            let word = SilentServer { edge, nonce, silence: SERVER_SILENT_AFTER, progress, about };
+            self.recall_one(now, word, false);
         }
         if let Some(server) = self.process_mut(edge, nonce.incarnation) {
             server.holds_receipts = true;

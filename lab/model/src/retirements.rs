@@ -15,6 +15,8 @@ const ASKS: u8 = 3;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
     AskEndsRetirement,
+    /// An operator's word is repeated, and an intake that has heard the server since it was given does not heed it.
+    AskVoidsOperatorsWord,
     /// Another intake's word counts only if it covers the last ask that this one knows of.
     WordCoversLastAsk,
     /// A restarted intake does not know that date, so it takes no such word.
@@ -35,6 +37,8 @@ pub struct Bounds {
 pub enum Action {
     /// All but this intake hear it.
     Ask(usize),
+    Vouch,
+    /// It heeds the operator's word.
     Retire(usize),
     Tell(usize),
     /// With the date of the word.
@@ -57,6 +61,7 @@ pub struct World {
     entries: [Entry; INTAKES],
     /// A bit for the date of each word that has been sent.
     words: u8,
+    may_heed: [bool; INTAKES],
     operator_missed: [bool; INTAKES],
 }
 
@@ -72,12 +77,15 @@ impl Model for Bounds {
 
     fn init_states(&self) -> Vec<World> {
         let entries = [Entry { last_ask: Some(1), is_retired: false }; INTAKES];
-        vec![World { asked: 1, vouched: 0, entries, words: 0, operator_missed: [true; INTAKES] }]
+        let (may_heed, operator_missed) = ([false; INTAKES], [true; INTAKES]);
+        vec![World { asked: 1, vouched: 0, entries, words: 0, may_heed, operator_missed }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        actions.push(Action::Vouch);
         for (intake, entry) in world.entries.iter().enumerate() {
-            actions.extend([Action::Retire(intake), Action::Restart(intake)]);
+            actions.extend(world.may_heed[intake].then_some(Action::Retire(intake)));
+            actions.push(Action::Restart(intake));
             actions.extend((world.asked < ASKS).then_some(Action::Ask(intake)));
             actions.extend(entry.is_retired.then_some(Action::Tell(intake)));
             actions.extend((!self.has(Rule::SilenceEndsNothing)).then_some(Action::Expire(intake)));
@@ -91,14 +99,15 @@ impl Model for Bounds {
         match action {
             Action::Ask(unaware) => {
                 next.asked += 1;
-                for (_, entry) in next.entries.iter_mut().enumerate().filter(|it| it.0 != unaware) {
+                for (intake, entry) in next.entries.iter_mut().enumerate().filter(|it| it.0 != unaware) {
                     entry.last_ask = Some(next.asked);
                     entry.is_retired &= !self.has(Rule::AskEndsRetirement);
+                    next.may_heed[intake] &= !self.has(Rule::AskVoidsOperatorsWord);
                 }
             }
+            Action::Vouch => (next.vouched, next.may_heed) = (world.asked, [true; INTAKES]),
             Action::Retire(intake) => {
                 (next.entries[intake].is_retired, next.operator_missed[intake]) = (true, false);
-                next.vouched = world.asked;
             }
             Action::Tell(intake) => {
                 let undated = if self.has(Rule::UndatedGivesNoWord) { 0 } else { ASKS };
@@ -111,7 +120,7 @@ impl Model for Bounds {
                     None => !self.has(Rule::UndatedTakesNoWord),
                 };
             }
-            Action::Restart(intake) => next.entries[intake].last_ask = None,
+            Action::Restart(intake) => (next.entries[intake].last_ask, next.may_heed[intake]) = (None, false),
             Action::Expire(intake) => next.entries[intake].is_retired = true,
         }
         Some(next)

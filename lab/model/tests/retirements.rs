@@ -13,9 +13,14 @@ fn a_server_that_is_heard_again_is_waited_for_again() {
 #[test]
 fn each_rule_is_needed() {
     use Rule::*;
-    for rule in
-        [AskEndsRetirement, WordCoversLastAsk, UndatedTakesNoWord, UndatedGivesNoWord, SilenceEndsNothing]
-    {
+    for rule in [
+        AskEndsRetirement,
+        AskVoidsOperatorsWord,
+        WordCoversLastAsk,
+        UndatedTakesNoWord,
+        UndatedGivesNoWord,
+        SilenceEndsNothing,
+    ] {
         let checker = Bounds { without: Some(rule) }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
         println!("without {rule:?}: {:?}", checker.assert_any_discovery(HEARD_IS_AWAITED).into_actions());

@@ -66,9 +66,8 @@ impl Fleet {
 
     /// Takes the server off every list, unless it has been heard since it was retired or its cache holds receipts.
     pub fn retire(&mut self, now: Time, edge: EdgeId, ago: Duration) {
-        let stays = |it: &KnownServer| {
-            it.holds_receipts || it.is_live(now) || it.is_first_hand && it.silence(now) < ago
-        };
+        let stays =
+            |it: &KnownServer| it.holds_receipts || it.is_live(now) || it.is_dated && it.silence(now) < ago;
         if !self.last_process(edge).is_some_and(stays) {
             self.remove(edge);
             self.changes += u64::from(self.retirements.add(now, edge, ago));
@@ -99,11 +98,10 @@ impl Fleet {
         }
     }
 
-    /// The last processes of that name, on the list or off it. Each comes with its silence, if this intake heard it.
+    /// The last processes of that name, on the list or off it. Each comes with its silence, if that is known.
     pub fn processes_of(&self, now: Time, name: ServerName) -> Vec<(HolderId, Option<Duration>)> {
-        let process = |edge, it: &KnownServer| {
-            ((edge, it.nonce.incarnation), it.is_first_hand.then(|| it.silence(now)))
-        };
+        let process =
+            |edge, it: &KnownServer| ((edge, it.nonce.incarnation), it.is_dated.then(|| it.silence(now)));
         if let ServerName::Enrolled(edge) = name {
             return Vec::from_iter(self.last_process(edge).map(|it| process(edge, it)));
         }

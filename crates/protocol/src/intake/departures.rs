@@ -25,6 +25,9 @@ use crate::status::{ServerStatus, ServerTraces};
 const IDS_IN_AN_INQUIRY: usize = 4 * IDS_IN_A_MESSAGE;
 /// Each is longer than an ID.
 const DEPARTURES_IN_A_MESSAGE: usize = IDS_IN_A_MESSAGE / 2;
+/// A process that has been heard more lately may have come back since the word was given. The margin is for clocks and
+/// for the word's way here.
+const OFF_FOR_AT_LEAST: Duration = WORD_REPEATED_FOR.saturating_add(Duration::from_secs(2));
 
 impl Intake {
     /// Whether a server that is silent here is silent to the network.
@@ -135,7 +138,8 @@ impl Intake {
     fn heed(&mut self, now: Time, word: OperatorsWord) -> bool {
         match word {
             OperatorsWord::AreOff(ids) => {
-                let silent = Vec::from_iter(ids.iter().filter(|&&id| !self.fleet.hears(now, id)));
+                let is_off = |id| self.fleet.silence_of(now, id).is_none_or(|it| it >= OFF_FOR_AT_LEAST);
+                let silent = Vec::from_iter(ids.iter().filter(|&&id| is_off(id)));
                 silent.iter().for_each(|&&id| self.retire(now, id));
                 silent.len() == ids.len()
             }

@@ -101,6 +101,51 @@ fn nor_does_it_once_the_intakes_that_heard_the_return_have_been_removed() {
 }
 
 #[test]
+fn a_word_that_is_still_being_repeated_does_not_retire_a_server_that_has_returned() {
+    let (mut net, [edge, _]) = network(3);
+    net.isolate(&[edge]);
+    net.run(secs(10));
+    net.excused.push(edge);
+    net.isolate(&[2]);
+    retire(&mut net, edge_keys(edge).id);
+    net.heal();
+    net.isolate(&[2]);
+    net.run_until(secs(1), |net| shown(net, 0) == 2);
+    net.heal();
+    net.run(secs(1));
+    net.excused.clear();
+    net.isolate(&[edge]);
+    net.run(secs(10));
+    assert_eq!([0, 1, 2].map(|intake| shown(&net, intake)), [2; 3]);
+    assert_change_waits_for(&mut net, 0, edge);
+}
+
+/// `retire --unlisted` begins with such a copy, and then ends the wait for whatever that intake does not list.
+#[test]
+fn an_intake_that_missed_a_servers_return_lists_it_once_it_has_copied_anothers_list() {
+    let (mut net, [edge, _]) = network(3);
+    net.crash(edge);
+    net.run(secs(10));
+    retire(&mut net, edge_keys(edge).id);
+    net.run(secs(6));
+    let retired = net.with_intake(2, |intake, now, _| intake.retirements(now));
+    net.crash(2);
+    net.restart(edge);
+    net.run(secs(6));
+    net.isolate(&[edge]);
+    net.run(secs(1));
+    net.restart(2);
+    net.with_intake(2, |intake, now, _| intake.recall_retirements(now, retired, secs(7)));
+    net.run(secs(12));
+    assert_eq!([0, 1, 2].map(|intake| shown(&net, intake)), [2, 2, 1], "the script has missed its aim");
+    let silent = net.with_intake(0, |intake, now, _| intake.silent_servers(now)).unwrap();
+    net.with_intake(2, |intake, now, _| intake.recall_servers(now, silent));
+    net.run(secs(5));
+    assert_eq!(net[2].intake().unwrap().unlisted_holders(), []);
+    assert_eq!(shown(&net, 2), 2);
+}
+
+#[test]
 fn a_retirement_ends_the_hold_of_an_unguarded_cache_until_it_is_heard_again() {
     let (mut net, [edge, _]) = network(3);
     let id = rename(&mut net, edge, "bare");
