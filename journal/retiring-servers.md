@@ -43,6 +43,7 @@ Intakes told each other "given up" with no date. One that had missed the server'
 | **Name the last ask that it covers, on the server's own clock** | Exact. Notes now carry their lease's date. A restarted intake knows no date, so it neither gives nor takes such word, and reads the others' leases as before |
 
 Holds already ended in that way, so a retirement only had to name the hold's last word. `lab/model/src/retirements.rs` has 20,098 states, and breaks in five steps or fewer without any of its five rules.
+[A tester](testing-a-fleet-with-no-operator.md) later added a sixth.
 
 A second way led to the same false `done`. An intake kept its mark when it copied that lease from another, or else a power cut would undo retirements. So once the intakes that had heard the return were removed, nobody waited.
 Under new voters a copy now clears the mark. If the copy's intake had only missed the retirement, that costs a wait until the server is retired again. The model has no change of voters, so only `nor_does_it_once_…` shows this.

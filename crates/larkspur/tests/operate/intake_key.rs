@@ -209,7 +209,9 @@ fn after_a_theft_no_key_trades_and_a_new_file_comes_before_those_traded_for() {
     std::thread::sleep(Duration::from_secs(5));
     assert!(traded() == before && site.status(EDGE)["ready"] == false);
 
+    // It takes the file while it runs, although it was once confirmed under another key.
     enrol_edge(&site, "secrets.toml");
+    site.await_status(EDGE, |status| status["ready"] == true);
     stop(&mut daemons[EDGE]);
     daemons[EDGE] = site.start(NODES[EDGE]);
     site.await_status(EDGE, |status| status["ready"] == true);
