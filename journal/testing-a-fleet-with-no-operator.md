@@ -45,3 +45,11 @@ A stolen packet key and forged datagrams were judged only from the code.
 | The rotation tests | Stricter, but for the next row |
 | `…every_step_has_missed…` | **Weaker.** Its edge was now never confirmed, so nothing had a once-confirmed edge take a file of a foreign key. `after_a_theft_…` now does |
 | `a_drained_server_takes_a_new_name_only…`, `names.rs` | As strict or more. The drain is asserted at each poll, and names must be equal |
+
+`troubles.py`, `operate::approval`, `lost_segments` and `test_stale_restarts` passed unchanged.
+
+## The test of 500 is not steady on a busy machine
+
+With the fixes, `LarkspurCityBarred` was pending in two of three runs that reached the end, which fails the test. Without them that was so in none of three. The load average was 27 to 170.
+The cause was not found. The fixes do not touch that figure, and a guess is that servers which are starting count as barred in a city of five.
+With five runs at once, four failed on both binaries because `node join` found no majority. With six at once, none ended in 170 s.
