@@ -283,8 +283,7 @@ fn known_issue_the_push_is_late_as_catch_up_begins_to_fill_a_link() {
 }
 
 #[test]
-#[should_panic(expected = "some still catch up")]
-fn known_issue_the_copies_of_the_push_prolong_catch_up_on_a_full_link() {
+fn the_copies_of_the_push_do_not_prolong_catch_up_on_a_full_link() {
     catch_up_beside_the_push(2..14);
 }
 

@@ -191,8 +191,9 @@ fn an_edge_that_finds_a_fork_while_it_catches_up_takes_no_chunk_that_was_meant_f
     net.run(secs(5));
     net.heal();
     net.throttle(first, 10.0);
-    let (kept, applied) = (net[first].host.last_resorts(), net[first].host.applied().count());
-    net.run_until(secs(10), |net| net[first].host.applied().count() > applied + 100);
+    let kept = net[first].host.last_resorts();
+    // The worker keeps its first view. Signs of the fork soon make the edge wary, and its worker then applies nothing.
+    net.run_until(secs(10), |net| net.status(first).catching_up);
     net[first].are_briefs_held = true;
     assert_eq!(net[first].host.last_resorts(), kept, "the script has missed its aim");
     net.run_until(secs(10), |net| net[first].host.last_resorts() != kept);
