@@ -151,7 +151,8 @@ fn an_edge_passes_on_no_signature_that_it_has_not_checked_and_can_still_prove_it
     assert_eq!(run.net.status(member).counters.false_frames, 0);
 }
 
-/// The member gets the head's run, which has one signature, less the datagram of the tenth frame and all sums.
+/// The member gets the head's run, which has one signature, less the datagram of the tenth frame, all sums and
+/// all digests.
 #[test]
 fn an_edge_that_loses_one_frame_of_a_run_pulls_no_other() {
     for is_lied_to in [false, true] {
@@ -164,6 +165,7 @@ fn an_edge_that_loses_one_frame_of_a_run_pulls_no_other() {
             let has_lost = tail.windows(lost.payload.len()).any(|bytes| *bytes == *lost.payload);
             let is_local = [packet.from, packet.to].iter().all(|node| [head, member].contains(node));
             !is_local
+                || matches!(packet.kind(), kind::ASK | kind::ANSWER)
                 || packet.kind() == kind::PUSH
                     && (has_lost || PushPacket::decode(tail).unwrap().sum.is_some())
         });
@@ -172,7 +174,11 @@ fn an_edge_that_loses_one_frame_of_a_run_pulls_no_other() {
             run.give_to(member, &Frame { stamp_us: 0, ..run.frames[9].clone() }, None);
         }
         let repaired = run.net.status(head).counters.repair_bytes_sent;
-        run.net.run(ms(10));
+        // The stream's spacing decides how long the member waits for another way. Its first pull must then be enough.
+        let pulls = |net: &Net| net.status(member).counters.repair_requests_sent;
+        let before = pulls(&run.net);
+        run.net.run_until(ms(20), |net| pulls(net) > before);
+        run.net.run(ms(3));
         assert!(run.has_exactly_the_run(member));
         let frames = (run.net.status(head).counters.repair_bytes_sent - repaired) / 1024;
         assert!(frames == 1 || is_lied_to, "{frames} frames were sent again");
