@@ -47,6 +47,8 @@ pub(super) struct Framer {
     open: Vec<u8>,
     sealed: Vec<Frame>,
     pub spacing: Duration,
+    /// The most that may leave, if links are thin.
+    pub purges_per_s: Option<u32>,
     next_seal: Time,
     last_sealed: Time,
     /// No frame beyond this has been acknowledged.
@@ -79,6 +81,7 @@ impl Framer {
             open: Vec::new(),
             sealed: Vec::new(),
             spacing: Duration::from_micros(cx.tuning().frame_spacing_us),
+            purges_per_s: None,
             next_seal: now,
             last_sealed: now,
             saved: opening,
@@ -199,7 +202,9 @@ impl Framer {
     pub fn poll(&mut self, now: Time, discarded: Position) -> Time {
         if !self.open.is_empty() && self.next_seal <= now {
             self.next_seal = now + self.spacing;
+            let later = self.purges_per_s.map(|purges_per_s| self.hold_back(now, purges_per_s));
             self.seal_open(now);
+            self.open.extend(later.unwrap_or_default());
         }
         // Some edges have applied the frames of refused requests, so the rest must get them too, or a child could refill
         // from a shield that lacks one. Only if the log has dropped any does an empty frame cover their positions from
@@ -213,6 +218,14 @@ impl Framer {
             self.seal(now, self.next.0 - self.saved.next().0, self.links.front().copied(), &[]);
         }
         if self.open.is_empty() { Time::NEVER } else { self.next_seal }
+    }
+
+    /// Takes out the open purges that must wait for a later seal. Only whole frames go before them, so their IDs hold.
+    fn hold_back(&mut self, now: Time, purges_per_s: u32) -> Vec<u8> {
+        let frames = 1 + (purges_per_s as f32 * self.spacing.as_secs_f32()) as usize / MAX_FRAME_PURGES;
+        let purges = (frames * MAX_FRAME_PURGES).min(self.open.len() / Purge::BYTES);
+        self.next_seal = self.next_seal.max(now + Duration::from_secs(purges as u64) / purges_per_s);
+        self.open.split_off(purges * Purge::BYTES)
     }
 
     /// Acknowledges what is saved, and refuses what has waited too long.

@@ -456,6 +456,11 @@ impl Replication {
         recovery.map(|recovery| (self.quorum.epoch(), recovery))
     }
 
+    /// Lets purges leave no faster than this. Thin links could not carry a large request at once.
+    pub fn pace_frames(&mut self, purges_per_s: Option<u32>) {
+        self.framer.iter_mut().for_each(|framer| framer.purges_per_s = purges_per_s);
+    }
+
     /// Seals the open frame if it is time, and returns when it next will be.
     pub fn seal(&mut self, now: Time) -> Time {
         let discarded = self.writer.discarded()[usize::from(self.index)];

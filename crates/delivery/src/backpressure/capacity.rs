@@ -24,6 +24,10 @@ const HEADROOM: f64 = 1.125;
 /// Processors are to blame for a queue if one in so many of the heads that report it is behind. All cities that a
 /// busy one feeds see its queue too.
 const BEHIND_ONE_IN: usize = 8;
+/// What a purge takes of a thin link that carries it to and from several cities, with sums and repairs.
+const LINK_BYTES_FOR_A_PURGE: u32 = 84;
+/// The usual load is never slowed, however thin the links.
+const LEAST_ROOM: u32 = 5_000;
 
 /// In purges a second.
 #[derive(Clone, Copy, Default)]
@@ -50,6 +54,8 @@ pub struct PushCapacity {
     purges_per_s: u32,
     /// What each stream has brought lately. It falls slowly, or all intakes would fill the same lull at once.
     rates: PerIntake<u32>,
+    /// The same over seconds, which is how far apart large requests leave on thin links.
+    peaks: PerIntake<u32>,
     /// What they have brought together, averaged over a few intervals.
     mean_rate: u32,
     /// What each head has reported in this interval.
@@ -60,6 +66,8 @@ pub struct PushCapacity {
     last_cut: Time,
     /// Whether the last interval had a queue.
     had_queue: bool,
+    /// This intake's share of what the intakes' links have room for, if those are thin.
+    room: Option<u32>,
 }
 
 impl PushCapacity {
@@ -68,12 +76,14 @@ impl PushCapacity {
             own_stream: own_stream.into(),
             purges_per_s: u32::MAX,
             rates: (0..intakes).map(|_| 0).collect(),
+            peaks: (0..intakes).map(|_| 0).collect(),
             mean_rate: 0,
             reports: FxHashMap::default(),
             healthy: CarriedRate::default(),
             calm: (Time::ZERO, CarriedRate::default()),
             last_cut: Time::ZERO,
             had_queue: false,
+            room: None,
         }
     }
 
@@ -83,13 +93,31 @@ impl PushCapacity {
         }
     }
 
+    /// Takes the capacity of the median intake's link, if that is thin, and returns how many purges a second may then
+    /// leave. Reports never hold the network below the least capacity, so links with less room need this limit.
+    pub fn hear_link(&mut self, bytes_per_s: Option<u32>) -> Option<u32> {
+        let room =
+            bytes_per_s.map(|link| link / LINK_BYTES_FOR_A_PURGE).filter(|&room| room < LEAST_CAPACITY);
+        self.room = room.map(|room| self.share(room, &self.peaks).max(LEAST_ROOM));
+        // At a small share, other publishers would wait for seconds behind one large request.
+        self.room.max(room.map(|room| room / 2))
+    }
+
+    fn share(&self, capacity: u32, rates: &PerIntake<u32>) -> u32 {
+        let mut demands = rates.clone();
+        demands[self.own_stream] = u32::MAX;
+        water_level(capacity, &mut demands)
+    }
+
     /// Ends an interval. It goes by the median city, so a thin city or a bad region falls behind alone.
     /// Those of the `cities` that have not reported have no queue, or a lone laggard would speak for all.
     /// The intake itself may be behind with its reading.
     pub fn review(&mut self, now: Time, load: &Load, cities: usize, is_behind: bool) {
-        widen(&mut self.rates, load.purges_per_s.len(), || 0);
-        for (rate, &newest) in self.rates.iter_mut().zip(&load.purges_per_s) {
-            *rate = newest.max(*rate - rate.div_ceil(8));
+        for (rates, intervals) in [(&mut self.rates, 8), (&mut self.peaks, 64)] {
+            widen(rates, load.purges_per_s.len(), || 0);
+            for (rate, &newest) in rates.iter_mut().zip(&load.purges_per_s) {
+                *rate = newest.max(*rate - rate.div_ceil(intervals));
+            }
         }
         let total = load.purges_per_s.iter().fold(0, |total: u32, &rate| total.saturating_add(rate));
         self.mean_rate = self.mean_rate - self.mean_rate / 4 + total / 4;
@@ -151,10 +179,8 @@ impl PushCapacity {
     /// This intake's max-min fair share of the estimate, or of `limit` if that is lower. What other intakes take never
     /// costs it a healthy load within the promised rate.
     pub fn allowance(&self, limit: u32) -> u32 {
-        let mut demands = self.rates.clone();
-        demands[self.own_stream] = u32::MAX;
         let kept = (self.healthy.own as u32).min(LEAST_CAPACITY).min(limit);
-        water_level(self.purges_per_s.min(limit), &mut demands).max(kept)
+        self.share(self.purges_per_s.min(limit), &self.rates).max(kept).min(self.room.unwrap_or(u32::MAX))
     }
 }
 

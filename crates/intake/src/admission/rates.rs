@@ -120,7 +120,9 @@ impl RateLimiter {
         }
         // Only heavy publishers are refused while the intake's allowance is overdrawn. A publisher that sends less than
         // its rate in one bunch each second has a full bucket before the next, and so is never heavy.
-        let is_heavy = account.purges_unpaused >= purges_per_s.into();
+        // Where the allowance is small, one that has taken a large part of it is heavy before any share has followed.
+        let large_part = self.capacity_per_s.max(MAX_BURST_PURGES) / 4;
+        let is_heavy = account.purges_unpaused >= purges_per_s.min(large_part).into();
         let is_modest = self.modest.is_ready(now);
         let must_give_way = !is_modest && !self.total.is_ready(now) && is_heavy;
         account.slowed_in_window |= must_give_way || !delay.is_zero();

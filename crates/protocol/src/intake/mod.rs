@@ -546,6 +546,7 @@ impl Intake {
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
             self.overlay.hear_load(now, &load.purges_per_s);
+            self.replication.pace_frames(self.capacity.hear_link(self.overlay.majoritys_link_bytes_per_s()));
             self.capacity.review(now, &load, self.fleet.cities_in_touch(now), self.overlay.is_behind(now));
         }
         if self.node.keep_house(now, LONG_HISTORY) {

@@ -28,6 +28,31 @@ fn a_fleet_with_thin_links_slows_only_its_heavy_publishers() {
 }
 
 #[test]
+fn large_requests_on_very_thin_links_leave_other_publishers_their_purges_and_hits() {
+    let trial = Trial::lasting(14).args(|args| (args.servers, args.settle) = (Some(16), Some(0.0)));
+    let flood = |trial: Trial, city| {
+        trial.and_load(&format!(
+            "purges_per_s = 70000, batch = 5000, from = '{city}', publishers = 1, from_s = 4"
+        ))
+    };
+    let trial = ["washington", "frankfurt", "tokyo"].into_iter().fold(trial, flood);
+    let run = trial.fault("bandwidth", 0.0..14.0, "where = 'all', mbit_s = 20").run();
+    let light = run.outcome.record.attempts.iter().filter(|attempt| attempt.publisher < PUBLISHERS);
+    let refused = light.clone().filter(|attempt| attempt.saved().is_none()).count();
+    assert!(100 * refused < light.count(), "{refused} requests of other publishers were refused");
+    assert!(run.passes(&["not-hiding"]).report.purges_acknowledged > 200_000, "{}", run.report);
+}
+
+#[test]
+fn servers_that_all_run_short_of_processor_time_get_nobodys_usual_load_refused() {
+    let trial = Trial::lasting(7).args(|args| (args.servers, args.settle) = (Some(24), Some(0.0)));
+    let trial = trial.and_load("purges_per_s = 100000, batch = 50, from = 'washington', publishers = 40");
+    let run =
+        trial.fault("stalls", 3.0..7.0, "where = 'all', role = 'edge', percent = 0, cores = 0.03").run();
+    assert_eq!(refusals(&run).len(), 0);
+}
+
+#[test]
 fn one_bad_region_slows_nobody() {
     let trial = flood(4).fault("bandwidth", 0.0..4.0, "where = 'sa', mbit_s = 5");
     let run = trial.fault("delay", 2.0..4.0, "where = 'as', ms = 20, jitter_ms = 30").lossy(0.0..4.0).run();

@@ -33,6 +33,16 @@ impl Overlay {
         if Direct::fits(self.link.bytes_per_s()) { self.heads.with_room(now) } else { Vec::new() }
     }
 
+    /// For an intake: the narrowest link of the best majority of intakes, unless that is too wide to measure.
+    pub fn majoritys_link_bytes_per_s(&self) -> Option<u32> {
+        let link =
+            |intake| self.peers.all.get(&self.intake_address(intake))?.profile.as_ref()?.link_bytes_per_s;
+        let links = self.other_intakes().map(link).chain([self.link.bytes_per_s()]);
+        let mut links = PerIntake::from_iter(links.map(|link| link.unwrap_or(u32::MAX)));
+        links.sort_unstable();
+        Some(links[(links.len() - 1) / 2]).filter(|&link| link < u32::MAX)
+    }
+
     /// A few of the peers that answer.
     pub fn list(&self, now: Time, rng: &mut fastrand::Rng) -> Vec<SocketAddr> {
         rng.choose_multiple(self.peers.live(now).map(|(contact, _)| contact.address), NEIGHBOURS)
