@@ -1,0 +1,89 @@
+# A busy node is not a broken one
+
+## The problem
+
+When processor time ran short, roles and routes moved, and each move was more work. The logs of a real `burst` on 4,000 servers that collapsed show how.
+
+| Event | In about 30 s | Cause |
+|---|---|---|
+| A server gives its head up, and asks the intakes for another | 1,021 | Its own machine's tunnel or socket dropped the answers |
+| A head is outranked | 466 | The intakes made such a server head. Its machine followed it, and its later term deposed the sound head |
+| A head hands over | 313 | Its lag was compared with that of servers on the same cores |
+| A member is sent to another head | 11,338 | Each new head builds a new tree |
+| A link changes its capacity | 262 and more | A full socket delays and drops frames, as a full link does |
+| A feeder takes a faster route | 10 to 18 a second, each | Round trips included the waits in both ends' sockets |
+
+Every detector counted unanswered asks, which excuses a stall of the asker. It does not excuse a queue: the asker's timers run, and its answers lie unread.
+
+## The design
+
+The kernel stamps each datagram, so a node knows how long it waited. That one measurement feeds every rule.
+
+| Rule | Instead of |
+|---|---|
+| An ask counts as a try only when the answer to the last could have been read | Ten tries at fixed intervals |
+| An answer says how long its ask waited, and round trips leave out both waits, as QUIC's do | The least of a few whole round trips |
+| A node that is behind keeps its parents, measures no link, and looks for no dry stream | |
+| A feeder tells its children its mean lag, and they count it against its offer | Waiting for three slow answers |
+| A machine lags as much as its slowest server. Only a prompt machine relieves another | Each server by itself, and any that was less slow |
+| A head that other machines follow outranks one that only its own does. A server that is still fed does not offer itself as head | Any one member was enough |
+
+The lag is kept out of a route's cost. There it would add up along the route, make every site seem urgent, shorten all spacings and send everyone to the intake.
+
+## What it gained
+
+The rules were built together, and **their gains alone were not measured.** The scripts in `city/crowded.rs` and `routes.rs` each show one.
+Both rows have one run each of `starved-fifth`, on 400 simulated servers with seed 1. The later build also signs each frame once at an intake, and pulls less when it is behind.
+
+| | Miss `fast` | Of them on sound machines | `accepts` | Intake's thread | Bytes between cities while starved |
+|---|---|---|---|---|---|
+| Before | 111 | Dozens, by their cities | Fails for 26% | 106% | 149 |
+| After | 36 | None, by their cities and numbers | Holds | 62% | 79 |
+
+## Wrong guesses
+
+The next real runs did not collapse in a burst, but `long-split` still had 2,787 changes of role.
+
+- **That a head which asks for a place has stepped down.** Its successor's older asks were still on their way, and handed the place back, up to ten times a second. A head now ignores them for a second.
+- **That a new head can choose at once.** It chose a feeder among the first few to ask, and another 80 ms later. It now waits half a second.
+- **That a lag either counts or does not.** Half of the machines wandered round the limit of 4 ms, and each crossing moved routes by a step of 20 ms. The handicap now starts from zero, and half of it is forgiven a present parent.
+- **That an intake is a parent like any other.** Children left a lagging intake for each other, though every route of its stream begins there.
+- **That the best third of a city's servers shows what is usual.** With 20 servers on one machine and three on another, it is the crowded one. It now goes by machines.
+
+With those five and the other savings of CPU, `burst` on 600 simulated servers with 1.5 cores for 20 had no miss and 68 changes of role. It had had 600 and 397 with the same seed.
+They had not yet run on real machines. In the real `lossy`, whole sound machines missed. That was mostly the Tokyo stream in far cities, and a hypervisor took 38% of that intake's time.
+
+## Left
+
+- Roles follow a server's wait, and not its speed. So they move only once a queue stands. In `burst` on 600 simulated servers with 1.5 cores for 20, an earlier build left London's head on its crowded machine for 2.3 s.
+- A head that is swamped reads old reports, and nobody deposes it while it pushes. If its deputy is swamped too, sound servers depend on pulls.
+- A new head still builds a new tree.
+
+# Back-pressure
+
+Heads reported any queue alike, and the intakes halved their rate down to 50,000 a second, which is half of the large world's usual load. A node's work follows frames far more than purges, so that cut helped little.
+
+An intake now remembers the *healthy* rate, the most that was lately carried for a second with no queue. Heads say whether they are behind. If one in eight of those that report is, no cut goes below that rate.
+A full link may cut deeper, but the estimate is back within a second of the queue's end. A queue that then returns at once lowers the healthy rate. Other intakes' load never costs one its own healthy rate, up to 50,000 a second.
+
+The lab's publishers went to every other intake after a 429, which the manual does not advise and the command does not do. They now give such a request up. `overload` and `flood` pass with either kind.
+A flood then stays at one intake, and on 150 Mbit/s its first second fills that intake's link. The thin fleet's median rose from 24 ms over the floor to 35, though it is about 5 from the third second on.
+
+## Large requests on very thin links
+
+One publisher floods three intakes with requests of 5,000 purges, and every city has 20 Mbit/s. These are single simulated runs on 16 servers, with the old publishers.
+
+| Change | Purges saved, thousands | Servers that lose their lease |
+|---|---|---|
+| None, with more offered | 146 | 16 |
+| None, with requests of 200 | 186 | 16 |
+| A ceiling of 27,000 a second from the measured links, and a publisher is heavy after 5,000 | 206 | 16 |
+| And frames leave at 50,000 a second | 358 | 8 |
+| And at 27,000 | 499 | 0 |
+| That pace, with no ceiling below 50,000 | 250 | 14 |
+
+So such a fleet cannot carry the least capacity, and a lump must be paced as well as paid for. The pace applies only below that capacity. At 150 Mbit/s it kept a standing queue in the intake, and raised the median by over 20 ms.
+
+**On real processes it did not help.** With five intakes, requests of 10,000 tags and a link emulator in user space, 74% of another publisher's purges got 503, against 72% before.
+The intakes did not hold a steady measure of their links there, and saw too little of each other's streams to share the ceiling. Records also leave for their witnesses at up to 350 Mbit/s, which the simulator does not model.
+The next thing to try needs no measure: hold heavy publishers back while the stream's own frames stay unsaved.
