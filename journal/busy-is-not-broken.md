@@ -66,8 +66,9 @@ Heads reported any queue alike, and the intakes halved their rate down to 50,000
 An intake now remembers the *healthy* rate, the most that was lately carried for a second with no queue. Heads say whether they are behind. If one in eight of those that report is, no cut goes below that rate.
 A full link may cut deeper, but the estimate is back within a second of the queue's end. A queue that then returns at once lowers the healthy rate. Other intakes' load never costs one its own healthy rate, up to 50,000 a second.
 
-The lab's publishers went to every other intake after a 429, which the manual does not advise and the command does not do. They now give such a request up. `overload` and `flood` pass with either kind.
-A flood then stays at one intake, and on 150 Mbit/s its first second fills that intake's link. The thin fleet's median rose from 24 ms over the floor to 35, though it is about 5 from the third second on.
+The lab's publishers go to every other intake after a 429, which the manual does not advise and the command does not do. "Let the lab's publishers try no other intake after a 429" had them give such a request up.
+The next commit to the lab took that out again, since it changes the workload that judges the system. `overload` and `flood` passed with either kind.
+A flood that stays at one intake fills that intake's link in its first second. On 150 Mbit/s the median was 35 ms over the floor, against 24, and p95 658 ms against 276. From the third second on it was about 5 over.
 
 ## Large requests on very thin links
 

@@ -90,8 +90,6 @@ pub enum Outcome {
         synced_copies: Option<Copies>,
     },
     Refused,
-    /// The publisher is over its rate, which is no reason to try another intake.
-    TooFast,
     /// No connection was made, so the intake never saw it.
     Unreachable,
     TimedOut,

@@ -3,7 +3,7 @@
 use larkspur_intake::{IntakeLimits, REFUSAL_PAUSE, RateLimiter};
 use larkspur_protocol::{Intake, PurgeId};
 use larkspur_types::Time;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::environment::{Host, Notice};
 use crate::event::{Input, Submission};
@@ -17,7 +17,6 @@ pub struct Admission {
     rates: RateLimiter,
     /// Until when the replies to slowed requests are held back, by ticket.
     held: FxHashMap<u64, Time>,
-    too_fast: FxHashSet<u64>,
     /// Requests that have yet to be answered.
     open: usize,
 }
@@ -25,8 +24,7 @@ pub struct Admission {
 impl Admission {
     pub fn new() -> Self {
         let limits = IntakeLimits::default();
-        let (held, too_fast) = Default::default();
-        Self { rates: RateLimiter::within(&limits), limits, held, too_fast, open: 0 }
+        Self { rates: RateLimiter::within(&limits), limits, held: FxHashMap::default(), open: 0 }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -40,7 +38,6 @@ impl Admission {
         self.rates.set_capacity(intake.allowance(self.limits.total_purges_per_s));
         let verdict = self.rates.charge(now, &publisher, self.limits.publisher_purges_per_s, purges);
         if !verdict.admitted {
-            self.too_fast.insert(ticket);
             return host.complete(REFUSAL_PAUSE.as_nanos() as u64, Input::Reply { ticket, id: None });
         }
         if !verdict.delay.is_zero() {
@@ -54,12 +51,7 @@ impl Admission {
             Some(until) => host.complete((until - now).as_nanos() as u64, Input::Reply { ticket, id }),
             None => {
                 self.open -= 1;
-                let is_too_fast = self.too_fast.remove(&ticket);
-                host.notify(if is_too_fast {
-                    Notice::TooFast { ticket }
-                } else {
-                    Notice::Settled { ticket, id }
-                })
+                host.notify(Notice::Settled { ticket, id })
             }
         }
     }

@@ -52,10 +52,6 @@ pub struct TimedNotice {
 
 /// What an intake's clients, or the checks made on their behalf, learn from it.
 pub enum Notice {
-    /// The publisher is over its rate.
-    TooFast {
-        ticket: u64,
-    },
     Settled {
         ticket: u64,
         /// `None` for a refusal.

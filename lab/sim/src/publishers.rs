@@ -180,7 +180,6 @@ impl<'run> Publishers<'run> {
                 self.operators.hear(timebase, round_end_ns, intake, edit, version)
             }
             Notice::Unreachable { ticket } => self.reply(ticket, at_us, |_| Outcome::Unreachable),
-            Notice::TooFast { ticket } => self.reply(ticket, at_us, |_| Outcome::TooFast),
             Notice::Settled { ticket, id: None } => self.reply(ticket, at_us, |_| Outcome::Refused),
             Notice::Settled { ticket, id: Some(id) } => {
                 let Some(&mut Some(OpenAttempt { arrived_us, .. })) = self.slot(ticket) else { return };
@@ -242,9 +241,7 @@ impl<'run> Publishers<'run> {
             if plan.readers.is_watched(attempt.request) {
                 self.receipts.watch(&attempt, id, owner);
             }
-        } else if outcome != Outcome::TooFast
-            && pending.attempts_made < plan.world.intakes().len().min(MAX_ATTEMPTS)
-        {
+        } else if pending.attempts_made < plan.world.intakes().len().min(MAX_ATTEMPTS) {
             self.waiting.insert((ended_us, attempt.request), pending);
         }
     }

@@ -112,9 +112,6 @@ impl Publishers {
             let (ended_us, outcome, id) = self.attempt(&request, intake, body.clone(), sent_us).await;
             self.notes.lock().attempts.push(Attempt::new(&request, intake, sent_us, ended_us, outcome));
             let token = self.token(&request, std::mem::replace(&mut sent_us, ended_us));
-            if outcome == Outcome::TooFast {
-                return;
-            }
             let Some(id) = id else { continue };
             self.purges_acknowledged.fetch_add(request.purges() as u64, Ordering::Relaxed);
             if self.stage.plan.readers.is_watched(request.id) {
@@ -166,7 +163,6 @@ impl Publishers {
                     Some((id, text)) => {
                         (ended_us, Outcome::Saved { id, arrived_us, synced_copies: None }, Some(text))
                     }
-                    None if reply.status() == 429 => failed(Outcome::TooFast),
                     None => failed(Outcome::Refused),
                 }
             }

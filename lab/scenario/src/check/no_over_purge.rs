@@ -58,7 +58,7 @@ struct LatestIssues {
 /// `None` if the intake never saw it.
 fn latest_issue_us(attempt: &Attempt) -> Option<Micros> {
     match attempt.outcome {
-        Outcome::Saved { .. } | Outcome::Refused | Outcome::TooFast => Some(attempt.ended_us),
+        Outcome::Saved { .. } | Outcome::Refused => Some(attempt.ended_us),
         Outcome::TimedOut => Some(attempt.ended_us + ABANDONED_US),
         Outcome::Unreachable => None,
     }
