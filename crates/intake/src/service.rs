@@ -167,7 +167,9 @@ impl Service {
         let (purges, verdict) = self.admit(publisher, body, translate).await?;
         let (count, admitted) = (purges.fingerprints.len(), self.clock.now());
         let room = self.admission.reserve_repeat(publisher, &purges)?;
+        let window = self.admission.await_window(publisher, count).await?;
         let saved = self.commit(publisher, api, purges, room, &verdict).await?;
+        drop(window);
         tally.saved = count;
         // Slowing the reply paces a client just as well, and the purge itself is not late.
         self.hold_back(admitted, &verdict).await;

@@ -2,6 +2,7 @@
 
 mod rates;
 mod turnstile;
+mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -16,6 +17,7 @@ use tokio::time::sleep;
 
 pub use self::rates::{RateDecision, RateLimiter};
 use self::turnstile::Turnstile;
+use self::window::{WindowPlace, Windows};
 use crate::IntakeLimits;
 use crate::caller::Caller;
 use crate::failure::ApiError;
@@ -68,6 +70,7 @@ pub struct Admission {
     clock: Clock,
     default_purges_per_s: u32,
     rates: Mutex<RateLimiter>,
+    windows: Windows,
     /// Places for connections that are idle because they are slowed, or wait for the servers in touch.
     parked: FairPool<String>,
     /// Places for connections that wait for `done`. One dead server holds them all for 9 s, so they have their own
@@ -85,6 +88,7 @@ impl Admission {
             clock,
             default_purges_per_s: limits.publisher_purges_per_s,
             rates: Mutex::new(RateLimiter::within(limits)),
+            windows: Windows::default(),
             parked: FairPool::new(limits.connections / 4),
             long_waits: FairPool::new(limits.connections / 2),
             body_bytes: FairPool::new(limits.body_memory_mib << 20),
@@ -107,6 +111,16 @@ impl Admission {
     pub fn charge(&self, publisher: &Caller, purges: usize) -> Result<RateDecision, ApiError> {
         let verdict = self.verdict(publisher, purges);
         if verdict.admitted { Ok(verdict) } else { Err(verdict.into()) }
+    }
+
+    /// Waits until the publisher's earlier large requests leave room for one with so many purges.
+    pub async fn await_window(
+        &self,
+        publisher: &Caller,
+        purges: usize,
+    ) -> Result<Option<WindowPlace>, ApiError> {
+        let limit_per_s = publisher.purges_per_s.unwrap_or(self.default_purges_per_s);
+        self.windows.enter(&publisher.account(), limit_per_s, purges).await
     }
 
     pub fn park(&self, publisher: &Caller) -> Option<CallerShare> {

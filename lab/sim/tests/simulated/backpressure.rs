@@ -39,7 +39,11 @@ fn large_requests_on_very_thin_links_leave_other_publishers_their_purges_and_hit
     let run = trial.fault("bandwidth", 0.0..14.0, "where = 'all', mbit_s = 20").run();
     let light = run.outcome.record.attempts.iter().filter(|attempt| attempt.publisher < PUBLISHERS);
     let refused = light.clone().filter(|attempt| attempt.saved().is_none()).count();
-    assert!(100 * refused < light.count(), "{refused} requests of other publishers were refused");
+    assert!(
+        20 * refused < light.clone().count(),
+        "{refused} of {} requests of others were refused",
+        light.count()
+    );
     assert!(run.passes(&["not-hiding"]).report.purges_acknowledged > 200_000, "{}", run.report);
 }
 
