@@ -93,14 +93,13 @@ impl PushCapacity {
         }
     }
 
-    /// Takes the capacity of the median intake's link, if that is thin, and returns how many purges a second may then
-    /// leave. Reports never hold the network below the least capacity, so links with less room need this limit.
+    /// Takes the capacity of the median intake's link, if that is thin. Such links lengthen routes before any queue
+    /// stands, and may have less room than the least capacity. Only then does it return a pace for the frames.
     pub fn hear_link(&mut self, bytes_per_s: Option<u32>) -> Option<u32> {
-        let room =
-            bytes_per_s.map(|link| link / LINK_BYTES_FOR_A_PURGE).filter(|&room| room < LEAST_CAPACITY);
+        let room = bytes_per_s.map(|link| link / LINK_BYTES_FOR_A_PURGE);
         self.room = room.map(|room| self.share(room, &self.peaks).max(LEAST_ROOM));
         // At a small share, other publishers would wait for seconds behind one large request.
-        self.room.max(room.map(|room| room / 2))
+        room.filter(|&room| room < LEAST_CAPACITY).and_then(|room| self.room.max(Some(room / 2)))
     }
 
     fn share(&self, capacity: u32, rates: &PerIntake<u32>) -> u32 {
