@@ -85,6 +85,19 @@ One publisher floods three intakes with requests of 5,000 purges, and every city
 
 So such a fleet cannot carry the least capacity, and a lump must be paced as well as paid for. The pace applies only below that capacity. At 150 Mbit/s it kept a standing queue in the intake, and raised the median by over 20 ms.
 
-**On real processes it did not help.** With five intakes, requests of 10,000 tags and a link emulator in user space, 74% of another publisher's purges got 503, against 72% before.
-The intakes did not hold a steady measure of their links there, and saw too little of each other's streams to share the ceiling. Records also leave for their witnesses at up to 350 Mbit/s, which the simulator does not model.
-The next thing to try needs no measure: hold heavy publishers back while the stream's own frames stay unsaved.
+On 150 Mbit/s the ceiling alone took the median over the floor from 19.8 and 27.3 ms to 19.2 and 17.0, on two seeds, and to 15.4 and 18.0 on two more. It admits about 18% fewer purges.
+
+**On real processes none of that helped.** Their link emulator works in steps of a millisecond, so the intakes seldom found their links thin. Records also leave for their witnesses at up to 350 Mbit/s, which the simulator does not model.
+I had spent three builds on rates before I tried the flood on one connection, which needed no build. It harmed almost nobody. So a publisher's large requests now take turns, as TCP's segments do, and rest after a slow save.
+
+Five real intakes each got requests of 10,000 tags on 16 connections, on a busy machine. The first three rows lasted 15 s, and the others 30 s.
+
+| | Another publisher's purges that fail | Reads that are not hits | The flood's keys a second |
+|---|---|---|---|
+| No change | 599 of 832 | 252 of 488 | 10,000 |
+| The ceiling and the pace | 621 of 836 | 273 of 483 | 8,000 |
+| Those, and one connection to each intake | 0 of 931 | 29 of 462 | 67,000 |
+| **Those, and turns with a rest,** two runs | 0 of 1,679 and 1,683 | 0 | 52,000 and 56,000 |
+
+Turns were not run without the ceiling. They cost a publisher who sends several large requests at once a round trip for each, on any link. Many publishers who flood together each have their own turns, and that was not tried.
+The simulator has no turns.
