@@ -55,6 +55,7 @@ They had not yet run on real machines. In the real `lossy`, whole sound machines
 
 ## Left
 
+- With one core for 20 servers, that `burst` still has 64 misses, on four cities' full machines. `peak-failure` with 1.5 has 18, all in Singapore, which has one machine.
 - Roles follow a server's wait, and not its speed. So they move only once a queue stands. In `burst` on 600 simulated servers with 1.5 cores for 20, an earlier build left London's head on its crowded machine for 2.3 s.
 - A head that is swamped reads old reports, and nobody deposes it while it pushes. If its deputy is swamped too, sound servers depend on pulls.
 - A new head still builds a new tree.
