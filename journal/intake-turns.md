@@ -31,7 +31,8 @@ With no load it was still 29%. So there is no one cause. About 20 µs go on each
 | **Open waits rest in a queue of their publisher's own** | 8,000 waits during a change of origin, one run each: the thread took 92%, and now 28. Another publisher's acknowledgements took 0.34 s, and now 0.07 |
 
 All but the sender thread and the last frame of a seal then ran on 4,000 servers, with changes to the push and to repair. Washington took 53% in `lossy`, 61% in the burst,
-and 26% with no load. **So the goal is missed.** About 10 of the burst's points were `sendmmsg`, which has since moved.
+and 26% with no load. About 10 of the burst's points were `sendmmsg`, which has since moved.
+The later proof at 78ad2b56, with link-time optimisation and more changes to the push, gave 36%.
 
 ### The sender thread
 
@@ -73,7 +74,7 @@ A storm still costs its decoding, and can still fill the thread with work that w
 Votes and records no longer wait for the receiver's beat. That had been the suspect in [witnesses](witnesses.md), but a busy thread reads patient datagrams in every turn anyway.
 It now matters, since turns are fewer. It was not measured at 500,000 a second.
 
-A commit every 2 ms in place of 4 took 0.9 ms off the simulated median and 1.5 off p95, for 3% more of the thread and twice the syncs. It was not kept, since the thread misses its goal.
+A commit every 2 ms in place of 4 took 0.9 ms off the simulated median and 1.5 off p95, for 3% more of the thread and twice the syncs. It was not kept, since the thread has little to spare.
 So 95 / 150 ms is missed: 200 simulated servers gave 97 / 165, and 97 / 168 before. On 1,000 servers it is 98 / 155, and receipts take 410 ms at p95 against a goal of 400.
 With fewer cities the far intakes have fewer detours.
 
