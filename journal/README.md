@@ -214,6 +214,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [counted-work](counted-work.md) | Charge for operations that the product counts, at prices that one command measures. | |
 | [busy-is-not-broken](busy-is-not-broken.md) | Judge roles, routes and back-pressure by each node's own wait, and move nothing while all are slow. | |
 | [crowded-machines](crowded-machines.md) | Put simulated servers on the real runs' machines. Bursts fail alike, and the collapse after a heal does not. | |
+| [figures-before-0.6.0](figures-before-0.6.0.md) | Keep the figures that the speed work replaced. | |
 | [where-the-time-goes](where-the-time-goes.md) | Measure the main job on 4,000 real servers before and after each large change. | |
 | [the-probe](the-probe.md) | Split each late purge among hops and queues, with no hook in the sender. | |
 | [latency-accounting](latency-accounting.md) | Account for latency by frame, not by purge. | |

@@ -71,3 +71,57 @@ One machine now shows fewer pulls and less CPU, but it never showed the collapse
 The second set showed no collapse, but many misses, on machines of which over a third lost much time to a hypervisor. Servers now take far fewer turns and checks, and catch-up yields more. So:
 
 5. Do `lossy`, `burst`, `peak-failure` and `long-split` keep every promise on every sound machine? Only the full size has shown these misses.
+
+### The second set
+
+0f6cda0a without link-time optimisation, on 192 four-core machines for the servers. 72 to 91 of the 200 lost over a tenth of their time to a hypervisor, and the intakes' up to 43%.
+
+| Run | Half | 90% | 99% | Servers that miss (on sound machines) | Leaf, relay, feeder, intake, % of a core |
+|---|---|---|---|---|---|
+| `lossy`, 12 s, seed 621 | 85 (54) | 133 (110) | 336 (130) | 990 (325) | 6.3, 11.5, 21.8, 55 |
+| `burst`, seed 622 | 79 (45) | 131 (107) | 322 (122) | 556 (131) | 7.4, 14.3, 23.7, 59 |
+| `long-split` cut to 130 s, seed 623 | 79 (42) | | | 2,041 (1,067), and not caught up 18 s after the heal | 4.8, 7.8, 19.3, 55 |
+
+The collapse was gone, but CPU had fallen by only a tenth. A leaf's profile was flat: about 45 µs a check, 65 a turn and 12 a frame, with caches that are cold at each wake-up. So only fewer of each could halve it, and that meant [waiting longer](waiting-by-slack.md).
+In far cities most of `lossy`'s late purges came from the one intake whose machine lost 38%.
+
+Huge pages for the servers' heaps were tried on one machine. A leaf took 6.1, 6.6 and 7.3% with them, and 7.0, 6.7 and 7.1 without, so the lab still leaves them off.
+
+### The third set
+
+78ad2b56 with full link-time optimisation. The servers had 200 four-core machines, 19 to 23 on each. After `lossy`, the intakes moved to the seven of twelve eight-core machines that seemed to lose least to the hypervisor.
+They still lost up to 27%. Every run is listed, and no check failed but `fast`. `never-lost` was not judged, since the runs settled for only 2 s.
+
+| Ms, with the limit in brackets | Half | 90% | 99% | The last server, for the typical purge | The same, on machines that were not starved | Acknowledgement | Receipt | Servers that miss | Of those, on sound machines | Unsound machines |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `lossy`, seed 631 | 81 (54) | 125 (110) | 143 (130) | 173 (133) | 146 | 106 (86) | 414 | 54 | 0 | 64 |
+| `burst`, seed 632 | 72 (45) | 122 (107) | 137 (122) | 196 (125) | 141 | 88 (77) | 446 | 108 | 0 | 59 |
+| `peak-failure`, seed 633 | 76 (45) | 124 (107) | 145 (123) | 266 (125) | 144 | 106 (77) | 938 | 126 | 0 | 78 |
+| `long-split`, seed 634 | 73 (42) | 124 (109) | 138 (123) | 176 (125) | 139 | 163 (77) | 390 | 87 | **1** | 74 |
+
+In `long-split` Europe caught up on 12 million purges, with a million keys in each cache. By their own logs half of its servers took 7.8 s, and 90% took 8.9. The last was done 12.8 s after the heal.
+A copy of the backlog takes 0.9 s at 1 Gbit/s, which is the limit. The p95 elsewhere was 137 ms meanwhile, against 133 before.
+
+| `lossy`, % of the protocol thread's time | Signatures | Other computing | Sending and receiving | Waiting for a core | Asleep | Turns a second | Datagrams in; out | Pulls |
+|---|---|---|---|---|---|---|---|---|
+| Leaf | 1.1 | 1.9 | 0.2 | 5 | 92 | 191 | 352; 62 | 0 |
+| Relay | 1.2 | 3.8 | 1.9 | 5 | 88 | 429 | 448; 1,832 | 1 |
+| Feeder | 1.9 | 8.1 | 3.3 | 7 | 80 | 743 | 1,829; 2,939 | 2 |
+| Intake | 0.5 | 25.0 | 0.9 | 2 | 71 | 920 | 6,106; 8,832 | 2 |
+| **`burst`** | | | | | | | | |
+| Leaf | 1.2 | 2.3 | 0.3 | 7 | 90 | 216 | 958; 73 | 1 |
+| Relay | 1.3 | 4.7 | 2.5 | 7 | 84 | 477 | 1,078; 5,326 | 2 |
+| Feeder | 1.9 | 9.4 | 3.8 | 9 | 76 | 753 | 2,821; 5,664 | 1 |
+| Intake | 0.6 | 25.3 | 0.9 | 1 | 72 | 1,035 | 7,371; 10,041 | 4 |
+
+An intake now sends from another thread, which took up to 15% of a core. These machines were not those of the earlier sets, and the build differs in its optimisation, so the sets do not show what the changes gained.
+
+**Why the last were last.** In the first three runs every server that missed sat on a machine that lost at least 13% of its time. The one in `long-split` had a p99.9 of 1,136 ms. Its machine lost 6.5% over the whole run, but 27 to 83% for the 24 s
+around that miss. By the rule that was fixed beforehand it is sound, so the run fails. The one server outside Europe that lost its lease was on a machine that lost 36%. I did not run it a second time, since the code will change again.
+
+## What stands in the way
+
+- **Purges now mostly wait by choice.** The median is 27 ms over its limit and the p95 14 to 17, against a goal of 6. Each real hop inside a city also took over 1 ms in the tunnel. Shorter waits cost turns and checks, and so the cores that the slowest servers need.
+- **Relays and feeders pay for datagrams.** The second way doubles them: a leaf takes in about three times the purges' own bytes in a burst.
+- **Catch-up shares four cores among six readers and fourteen other servers.** Each reader's bulk thread waited for a core three times as long as it ran.
+- **The simulator's prices are out of date.** They were measured again beside a full machine, where a signing took twice as long, and were not kept. A write to the gate is now counted once for a turn's frames, but still has the price of one frame, so the simulator charges too little for it.
