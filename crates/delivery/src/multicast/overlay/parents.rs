@@ -142,7 +142,9 @@ impl Overlay {
         }
         let routeless = self.other_intakes().filter(|&intake| self.parents(intake).is_empty()).count();
         self.announce(now);
-        self.city_spacings = self.choices.iter().map(|[first, _]| city_spacing(first, cx.tuning())).collect();
+        let is_thin = self.link.bytes_per_s().is_some();
+        self.city_spacings =
+            self.choices.iter().map(|[first, _]| city_spacing(first, is_thin, cx.tuning())).collect();
         if cx.tuning().push {
             self.renew_subscriptions(now);
         }
@@ -421,10 +423,11 @@ fn way_bytes_per_s(purges_per_s: f32) -> f32 {
 ///
 /// It is a third of the time that is left, since frames wait both between cities and inside one, and a lost datagram
 /// doubles a wait. Between cities they wait for only part of a long spacing, so a near site takes nearly half.
-fn city_spacing(choice: &ParentChoice, tuning: &Tuning) -> Spacing {
+/// A site on a thin link may have only one way, and keeps most of its time for queues and pulls.
+fn city_spacing(choice: &ParentChoice, is_thin: bool, tuning: &Tuning) -> Spacing {
     let Some(route) = choice.route() else { return Spacing::new(BEAT) };
     let left = DEADLINE.saturating_sub(Duration::from_micros(route.cost_us.into()));
-    let spacing = (left / 3).max((left / 2).saturating_sub(BEAT));
+    let spacing = if is_thin { left / 8 } else { (left / 3).max((left / 2).saturating_sub(BEAT)) };
     Spacing::new(spacing.min(Duration::from_micros(tuning.city_spacing_us)).max(LEAST_SPACING))
 }
 
