@@ -74,6 +74,13 @@ I expected wider spacings to be the cure. But a node that waits for a core alrea
 
 Over 8 s the final code has no miss on 1.5 cores, and 63 on one. There the simulator's charges for frames and bytes alone fill about two thirds of the core.
 
+## Thin links
+
+A near site on a thin link spent the time that it needed for queues and pulls. It now waits an eighth of what is left. In three seeds of the thin sites' test, Oslo's p95 went from 155, 267 and 118 ms to 90, 163 and 91.
+
+Two tests became known issues. In `thin-hub` for 1 s, three seeds gave a p95 of 133.4, 128.3 and 131.6, against 127.4, 125.9 and 127.0 before, and five servers missed in the first. Its link queued for up to 27 ms in the first 200 ms.
+Sums took a fifth more of it, perhaps because a seal of two uneven frames has sums as long as the longer. And a city with room only for the purges had kept up only while its link was measured too high.
+
 ## Real processes
 
 31 servers and seven intakes ran in turn with 23fc18e8, without link-time optimisation, on eight cores that other work kept 83 to 97% busy. So the latencies say nothing, and both builds missed in `burst`.
