@@ -36,7 +36,13 @@ impl PacketTrain {
 
     /// Whether it is so even that only a thin link can have spaced it.
     pub fn is_exact(&self) -> bool {
-        self.gaps().array_windows::<8>().any(|&[least, .., most]| are_alike(least, most))
+        self.even_gap().is_some()
+    }
+
+    fn even_gap(&self) -> Option<Duration> {
+        self.gaps()
+            .array_windows::<8>()
+            .find_map(|&[least, .., most]| are_alike(least, most).then_some(least))
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
@@ -65,7 +71,8 @@ impl PacketTrain {
         if gaps[gaps.len() * 7 / 8] > longest_even {
             // Cars that jitter brings to a thin link together still leave it one sending time apart.
             let is_thin = gaps.get(GAPS_AT_THE_LEAST - 1).is_some_and(|&gap| are_alike(gaps[0], gap));
-            return Some(if is_thin { CAR_BYTES / gaps[0].as_secs_f32() } else { f32::INFINITY });
+            let gap = if is_thin { Some(gaps[0]) } else { self.even_gap() };
+            return Some(gap.map_or(f32::INFINITY, |gap| CAR_BYTES / gap.as_secs_f32()));
         }
         // Jitter that keeps the order leaves a few long gaps in a close train.
         gaps.retain(|&gap| gap <= longest_even);
