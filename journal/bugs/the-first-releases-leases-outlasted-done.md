@@ -9,3 +9,5 @@
 **Cost.** That upgrade refuses purges for 3.6 s more.
 
 **Test.** `nothing_is_done_while_a_lease_of_the_first_release_can_last` said `done` after 8.84 s before. The check with 0.1.0's own program was not run again.
+
+**Since removed.** Wire 5 deleted this wait and its test. The changelog has the step for those who upgrade from so early a release.
