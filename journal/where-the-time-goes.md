@@ -119,9 +119,31 @@ An intake now sends from another thread, which took up to 15% of a core. These m
 **Why the last were last.** In the first three runs every server that missed sat on a machine that lost at least 13% of its time. The one in `long-split` had a p99.9 of 1,136 ms. Its machine lost 6.5% over the whole run, but 27 to 83% for the 24 s
 around that miss. By the rule that was fixed beforehand it is sound, so the run fails. The one server outside Europe that lost its lease was on a machine that lost 36%. I did not run it a second time, since the code will change again.
 
+## Against 23fc18e8, on one machine
+
+a73cfb5c and 23fc18e8 ran in turn, three times each, on 32 cores with nothing else, without link-time optimisation. The world was `crowded-europe`, with 10% loss and seed 701.
+A dagger marks a run that lost over a tenth of its time to the hypervisor, which also distorts its CPU. Each cell has the three runs.
+
+| Load, and servers | Build | Leaf, % of a core | Relay | Feeder | p95, ms | Servers that miss |
+|---|---|---|---|---|---|---|
+| `lossy`, 100 | Old | 10.1, 9.7, 11.0† | 15.0, 13.8, 16.6 | 27.7, 26.6, 27.5 | 123, 123, 131 | 0, 0, 0 |
+| | New | 4.8, 5.0, 5.5† | 7.3, 7.7, 8.6 | 16.2, 16.2, 18.0 | 126, 126, 128 | 0, 0, 0 |
+| `burst`, 100 | Old | 11.5, 7.2†, 8.5† | 17.2, 10.3, 11.2 | 29.9, 15.8, 16.8 | 77, 533, 1,629 | 0, 100, 100 |
+| | New | 5.6, 6.0, 6.0 | 8.9, 9.6, 9.6 | 18.4, 19.6, 19.3 | 91, 89, 91 | 0, 0, 0 |
+| 100,000 a second, 50 | Old | 11.5, 11.6, 15.0† | 16.5, 16.4, 18.1 | 25.4, 25.5, 27.8 | 123, 125, 1,533 | 0, 0, 50 |
+| | New | 6.0, 6.0, 5.7 | 9.7, 9.8, 9.3 | 18.4, 19.2, 17.4 | 126, 126, 126 | 0, 0, 0 |
+| 500,000 a second, 50 | Old | 29.0, 24.5, 18.7† | 37.7, 32.0, 24.2 | 49.6, 44.8, 33.0 | 350, 382, never | 44, 50, 50 |
+| | New | 14.1, 14.9, 13.5 | 24.0, 24.8, 23.1 | 39.6, 41.8, 38.2 | 130, 131, 130 | 0, 0, 0 |
+
+So a leaf takes about half as much at every rate, which is 280 ns a purge at the highest. A feeder takes 0.6 to 0.9 as much. The goal of a third at high rates is missed.
+
+**The crowded catch-up is not mended.** `short.toml` on 142 servers took 20.8, 17.4 and 22.0† s on the old build. The new one took 14.9 s, and did not finish in the other two runs, which lost 25 and 16% of their time.
+In every run of both, at least 132 servers missed and `accepts` failed.
+
 ## What stands in the way
 
 - **Purges now mostly wait by choice.** The median is 27 ms over its limit and the p95 14 to 17, against a goal of 6. Each real hop inside a city also took over 1 ms in the tunnel. Shorter waits cost turns and checks, and so the cores that the slowest servers need.
 - **Relays and feeders pay for datagrams.** The second way doubles them: a leaf takes in about three times the purges' own bytes in a burst.
 - **Catch-up shares four cores among six readers and fourteen other servers.** Each reader's bulk thread waited for a core three times as long as it ran.
+- **One needless fetch is untraced.** In one run of `a_continent_that_is_cut_off_…`, at a load of over 50 on 32 cores, a server fetched one unpurged page whole 0.9 s after the heal.
 - **The simulator's prices are out of date.** They were measured again beside a full machine, where a signing took twice as long, and were not kept. A write to the gate is now counted once for a turn's frames, but still has the price of one frame, so the simulator charges too little for it.
