@@ -14,4 +14,4 @@ class SharedErrors(unittest.TestCase):
         """In this case Varnish stores a 500, and takes a header off its hits. A second child gets the page from the shield."""
         command = [sys.executable, "compare.py", "--first", "192758384", "--cases", "1"]
         run = subprocess.run(command, cwd=Path(__file__).parent, capture_output=True, text=True, check=False)
-        self.assertEqual(run.returncode, 0, run.stdout[-2000:])
+        self.assertEqual(run.returncode, 0, run.stdout)
