@@ -16,6 +16,7 @@ pub mod block;
 mod code;
 mod direct;
 mod field;
+mod loss;
 mod overflow;
 mod packet;
 mod pull;

@@ -17,8 +17,9 @@ use larkspur_types::position::MAX_INTAKES;
 
 use crate::batch::{Batches, LARGE_BYTES, LastWhole};
 use crate::code::SumEncoder;
+use crate::loss::Loss;
 use crate::packet::PACKET_HEADER_BYTES;
-use crate::room::{Loss, Room};
+use crate::room::Room;
 use crate::subscription::Spacing;
 use crate::timing::{FEEDER_RESTS_FOR, LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
 

@@ -1,4 +1,4 @@
-//! How much redundancy is wanted, and how much the links have room for.
+//! How much the links have room for.
 //!
 //! Every node gets every stream, so each parent can tell for itself what the purges take of a subscriber's link. All
 //! come to the same answer within milliseconds of a burst, with no message between them.
@@ -7,11 +7,10 @@ use larkspur_frame::{FRAME_HEADER_BYTES, FrameRef};
 use larkspur_types::position::MAX_INTAKES;
 use larkspur_types::{Time, water_level};
 
+use crate::loss::Loss;
 use crate::subscription::Spacing;
 use crate::timing::{BEAT, RATE_AVERAGED_OVER, RATE_KEPT_FOR};
 
-/// The least loss that is planned for, since a clean link may begin to lose at any moment.
-const LEAST_LOSS: f32 = 0.02;
 /// What a frame's bytes are multiplied by on the wire, if it fills a datagram. Its signature counts as a header.
 const WITH_HEADERS: f32 = 1.12;
 /// The headers of a light stream's datagrams, which are far from full, at one for every other beat.
@@ -152,34 +151,4 @@ pub(crate) struct Room {
 
 impl Room {
     pub const AMPLE: Self = Self { has_second_ways: true, most_sums: f32::INFINITY };
-}
-
-/// The share of a link's packets that are lost. Its methods give the sums that each batch should have.
-#[derive(Clone, Copy)]
-pub(crate) struct Loss(f32);
-
-impl Loss {
-    pub fn from_percent(percent: u8) -> Self {
-        Self((f32::from(percent) / 100.0).max(LEAST_LOSS))
-    }
-
-    /// The other way mends most losses sooner, so these only have to keep up while it stalls.
-    pub fn sums_beside_another_way(self) -> f32 {
-        (3.0 * self.0).min(0.5)
-    }
-
-    /// Small frames wait for a lost one before them, and their sums reach less far back.
-    pub fn sums_for_small_frames(self) -> f32 {
-        (5.0 * self.0).min(1.0)
-    }
-
-    /// With no second way, whatever the sums fail to rebuild must be pulled.
-    pub fn sums_on_the_only_way(self) -> f32 {
-        (6.0 * self.0).min(1.0)
-    }
-
-    /// For batches that cannot wait, and whose sums cost little.
-    pub fn sums_in_a_hurry(self) -> f32 {
-        (16.0 * self.0).min(1.0)
-    }
 }

@@ -10,8 +10,9 @@ use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
 
 use crate::batch::LARGE_BYTES;
+use crate::loss::Loss;
 use crate::queue::{Conditions, QueuedFrame, SendQueue};
-use crate::room::{Inflow, Loss, Outflow, Room, StreamRates, on_the_wire};
+use crate::room::{Inflow, Outflow, Room, StreamRates, on_the_wire};
 use crate::subscription::{Feed, Spacing, Subscription};
 use crate::timing::{BEAT, CROWDED_AFTER, CROWDED_FOR, FEEDER_RESTS_FOR, LEAST_SPACING};
 
