@@ -3,11 +3,12 @@
 
 use std::borrow::Cow;
 
-use larkspur_history::KeyList;
+use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Understood};
 use larkspur_keys::{Host, Prefix, PublisherKeys, Tag, Url};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_publishers::{Publisher, Publishers};
 use larkspur_types::{Fingerprint, Purge};
+use serde::{Deserialize, Serialize};
 
 use crate::caller::Caller;
 use crate::failure::{ApiError, quote};
@@ -32,6 +33,26 @@ pub struct Purges {
     pub fingerprints: Vec<Purge>,
     pub text: KeyList,
     pub manner: Manner,
+    pub widened_to: WidenedTo,
+}
+
+/// What was purged for patterns that no key matches exactly, as URLs that end in `*`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct WidenedTo(pub Vec<String>);
+
+impl WidenedTo {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Like a reply's list of keys, it stops once it is long.
+    fn add(&mut self, key: &Parsed) {
+        if self.0.iter().map(String::len).sum::<usize>() < BRIEF_KEY_BYTES {
+            let Understood { urls, prefixes, hosts, .. } = key.alone().understood(false, usize::MAX);
+            let folders = prefixes.iter().chain(&hosts).map(|folder| format!("https://{folder}/*"));
+            self.0.extend(folders.chain(urls).find(|url| !self.0.contains(url)));
+        }
+    }
 }
 
 pub struct PurgeOrder<'a> {
@@ -52,6 +73,8 @@ struct Interpretation<'a> {
     /// True for every reading of a key but the first. A guess that cannot be parsed, or is on another's host, is
     /// skipped.
     is_guess: bool,
+    /// It reaches pages that the key does not match.
+    is_widened: bool,
 }
 
 /// How many purges Larkspur's own API will make of one key, or why it will refuse the key whoever sends it.
@@ -87,12 +110,14 @@ impl<'a> PurgeOrder<'a> {
             }
             let key = key.into();
             if meaning::is_plain(kind, &key) {
-                self.push([(kind, key)]);
+                self.push([(kind, key)], false);
             } else {
                 let (readings, steps) = meaning::readings_and_steps(kind, &key);
                 self.steps += steps;
                 match readings {
-                    Ok(readings) => self.push(readings),
+                    Ok(readings) => {
+                        self.push(readings, kind == LiteralKind::Url && !meaning::ends_in_wildcard(&key))
+                    }
                     Err(cause) => self.refuse(kind, &key, cause),
                 }
             }
@@ -103,7 +128,7 @@ impl<'a> PurgeOrder<'a> {
     pub fn with_literal(mut self, keys: impl IntoIterator<Item = (LiteralKind, Vec<u8>)>) -> Self {
         for (kind, key) in keys.into_iter().take((MAX_REQUEST_PURGES + 1).saturating_sub(self.written)) {
             match meaning::of_literal(kind, &key) {
-                Ok(readings) => self.push(readings.into_iter().map(|text| (kind, text.into()))),
+                Ok(readings) => self.push(readings.into_iter().map(|text| (kind, text.into())), false),
                 Err(cause) => self.refuse(kind, &key, cause),
             }
         }
@@ -114,11 +139,13 @@ impl<'a> PurgeOrder<'a> {
         self.refusal.get_or_insert_with(|| ApiError::BadKey { kind: kind.name(), key: quote(key), cause });
     }
 
-    /// Adds the readings of one key.
-    fn push(&mut self, readings: impl IntoIterator<Item = LiteralKey<'a>>) {
+    /// Adds the readings of one key. If that `is_narrow`, it did not ask for a whole folder or for every query.
+    fn push(&mut self, readings: impl IntoIterator<Item = LiteralKey<'a>>, is_narrow: bool) {
         for (index, (kind, text)) in readings.into_iter().enumerate() {
             self.text_bytes += text.len();
-            self.readings.push(Interpretation { kind, text, is_guess: index > 0 });
+            let is_widened = kind == LiteralKind::Stem
+                || is_narrow && matches!(kind, LiteralKind::Prefix | LiteralKind::Queries);
+            self.readings.push(Interpretation { kind, text, is_guess: index > 0, is_widened });
         }
         self.written += 1;
     }
@@ -129,7 +156,7 @@ impl<'a> PurgeOrder<'a> {
 
     pub fn with_everything(mut self, wanted: bool) -> Self {
         if wanted {
-            self.push([(LiteralKind::Everything, Cow::Borrowed(&b""[..]))]);
+            self.push([(LiteralKind::Everything, Cow::Borrowed(&b""[..]))], false);
         }
         self
     }
@@ -187,8 +214,10 @@ impl<'a> PurgeOrder<'a> {
         let mut purges = Vec::with_capacity(self.size());
         // The last host found to be the publisher's. A batch nearly always has only one.
         let mut owned = None;
-        let purview = publisher.purview();
-        for (index, Interpretation { kind, text: key, is_guess }) in self.readings.iter().enumerate() {
+        let (purview, mut widened_to) = (publisher.purview(), WidenedTo::default());
+        for (index, Interpretation { kind, text: key, is_guess, is_widened }) in
+            self.readings.iter().enumerate()
+        {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
                 tokio::task::yield_now().await;
             }
@@ -196,11 +225,7 @@ impl<'a> PurgeOrder<'a> {
                 Err(_) if *is_guess => continue,
                 parsed => parsed?,
             };
-            let outside = purview.as_ref().and_then(|purview| {
-                let mut alone = KeyList::default();
-                parsed.write(&mut alone);
-                purview.first_outside(&alone)
-            });
+            let outside = purview.as_ref().and_then(|purview| purview.first_outside(&parsed.alone()));
             // A token for `/blog` may purge `/blog#top`, and cannot mean a file of that name.
             if outside.is_some() && *kind == LiteralKind::File {
                 continue;
@@ -215,6 +240,9 @@ impl<'a> PurgeOrder<'a> {
                 if key.host().is_none() || owned.is_some() {
                     purges.push(Purge::new(key.fingerprint(&keys), self.manner.soft));
                     key.write(&mut text);
+                    if *is_widened {
+                        widened_to.add(key);
+                    }
                 }
             };
             push(&parsed);
@@ -238,7 +266,7 @@ impl<'a> PurgeOrder<'a> {
             return Err(ApiError::TooManyToRepeat);
         }
         let text = text.again_after(manner.again_after_s).with_reason(manner.reason.as_deref());
-        Ok(Purges { fingerprints: purges, text, manner })
+        Ok(Purges { fingerprints: purges, text, manner, widened_to })
     }
 }
 
@@ -258,6 +286,7 @@ impl Parsed {
             LiteralKind::Queries => Url::parse(key).map(Self::Queries),
             LiteralKind::Tag => Tag::parse(key).map(Self::Tag),
             LiteralKind::Prefix => Prefix::parse(key).map(Self::Prefix),
+            LiteralKind::Stem => Prefix::around(key).map(Self::Prefix),
             LiteralKind::Host => Host::parse(key).map(Self::Host),
             LiteralKind::Everything => Ok(Self::Everything),
         };
@@ -281,6 +310,12 @@ impl Parsed {
             Self::Prefix(prefix) => Self::Prefix(prefix.on_host(twin)),
             _ => Self::Host(twin),
         })
+    }
+
+    fn alone(&self) -> KeyList {
+        let mut list = KeyList::default();
+        self.write(&mut list);
+        list
     }
 
     fn write(&self, list: &mut KeyList) {

@@ -33,7 +33,7 @@ use crate::history::History;
 use crate::id::{IdHolder, IdKey};
 use crate::machine::{IntakeCommand, IntakeMachine};
 use crate::metrics::IntakeMetrics;
-use crate::order::{Manner, PurgeOrder, Purges};
+use crate::order::{Manner, PurgeOrder, Purges, WidenedTo};
 use crate::outcomes::SaveOutcomes;
 use crate::publishers::{TableFreshness, wait_until};
 use crate::waiters::{OwnWait, Waiters};
@@ -72,6 +72,7 @@ pub struct Acknowledged {
     /// The ID as publishers see it.
     pub text: String,
     pub understood: Understood,
+    pub widened_to: WidenedTo,
 }
 
 /// What a request's handler needs. Each HTTP thread has its own `outcomes`, and shares the rest with the other threads.
@@ -211,7 +212,7 @@ impl Service {
         &self,
         publisher: &Caller,
         api: Api,
-        Purges { fingerprints: purges, text, manner }: Purges,
+        Purges { fingerprints: purges, text, manner, widened_to }: Purges,
         room: Option<CallerShare>,
         verdict: &RateDecision,
     ) -> Result<Acknowledged, ApiError> {
@@ -227,7 +228,7 @@ impl Service {
         let key_bytes = if api == Api::Larkspur { BRIEF_KEY_BYTES } else { FEW_KEY_BYTES };
         let understood = request.keys.understood(soft, key_bytes);
         let text = self.ids.issue(self.holder(publisher), id);
-        Ok(Acknowledged { id, text, understood })
+        Ok(Acknowledged { id, text, understood, widened_to })
     }
 
     async fn save(

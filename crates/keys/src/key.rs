@@ -95,6 +95,12 @@ impl Prefix {
         if url.segments().count() > MAX_PREFIX_DEPTH { Err(KeyError::PrefixTooDeep) } else { Ok(Self(url)) }
     }
 
+    /// The deepest prefix that covers every URL which begins with `stem`.
+    pub fn around(stem: &[u8]) -> Result<Self, KeyError> {
+        let (host, path) = split_host(stem)?;
+        Ok(Self(Url::from_request(host, &path[..memrchr(b'/', path).unwrap_or(0)])))
+    }
+
     pub fn host(&self) -> &Host {
         self.0.host()
     }
@@ -104,7 +110,7 @@ impl Prefix {
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &[u8]> {
-        self.0.segments()
+        self.0.segments().take(MAX_PREFIX_DEPTH)
     }
 }
 

@@ -109,7 +109,7 @@ pub fn run(args: PurgeArgs) -> Result<ExitCode> {
                 "only the first {saved} of {total} keys were saved; it is safe to send all again"
             )),
         })?;
-        if let Some(SavedBody { id, understood }) = outcome {
+        if let Some(SavedBody { id, understood, .. }) = outcome {
             output.saved(&id, size, understood.iter());
         }
     }

@@ -51,7 +51,7 @@ pub fn send(kind: GivenKind, manner: Value, sender: &mut ApiClient, output: &mut
         let mut saved = Vec::new();
         for (line, result) in batch.iter().zip(results) {
             match result.outcome {
-                LineOutcome::Saved { id, understood } => saved.push((id, line.keys, understood)),
+                LineOutcome::Saved { id, understood, .. } => saved.push((id, line.keys, understood)),
                 LineOutcome::Refused { error, .. } => refused += complain(line.number, &error),
             }
         }

@@ -19,6 +19,8 @@ pub type ApiReply = Response<Full<Bytes>>;
 const ID_HEADER: &str = "larkspur-purge-id";
 /// The JSON of a native reply's `understood`, in ASCII.
 const UNDERSTOOD_HEADER: &str = "larkspur-understood";
+/// The same for `widened_to`.
+const WIDENED_HEADER: &str = "larkspur-widened-to";
 pub const BEARER_HEADER: &str = "Authorization: Bearer TOKEN";
 
 pub fn json_reply(status: StatusCode, body: &impl Serialize) -> ApiReply {
@@ -41,17 +43,28 @@ pub fn json_bytes_reply(status: StatusCode, json: Bytes) -> ApiReply {
 }
 
 pub fn vendor_reply(saved: &Acknowledged, body: &impl Serialize) -> ApiReply {
-    let mut reply = json_reply(StatusCode::OK, body);
-    reply.headers_mut().insert(ID_HEADER, HeaderValue::from_str(&saved.text).expect("an ID is hex digits"));
+    with_purge_headers(saved, json_reply(StatusCode::OK, body))
+}
+
+pub fn with_purge_headers(saved: &Acknowledged, mut reply: ApiReply) -> ApiReply {
+    let headers = reply.headers_mut();
+    headers.insert(ID_HEADER, HeaderValue::from_str(&saved.text).expect("an ID is hex digits"));
+    headers.insert(UNDERSTOOD_HEADER, json_header(&saved.understood));
+    if !saved.widened_to.is_empty() {
+        headers.insert(WIDENED_HEADER, json_header(&saved.widened_to));
+    }
+    reply
+}
+
+fn json_header(value: &impl Serialize) -> HeaderValue {
     let mut json = Vec::new();
-    for unit in serde_json::to_string(&saved.understood).expect("it has no maps").encode_utf16() {
+    for unit in serde_json::to_string(value).expect("it has no maps").encode_utf16() {
         match unit {
             0x20..0x7f => json.push(unit as u8),
             _ => json.extend_from_slice(format!("\\u{unit:04x}").as_bytes()),
         }
     }
-    reply.headers_mut().insert(UNDERSTOOD_HEADER, json.try_into().expect("it is printable"));
-    reply
+    json.try_into().expect("it is printable")
 }
 
 pub fn require_method(head: &RequestHead, allow: &'static str) -> Result<(), ApiError> {

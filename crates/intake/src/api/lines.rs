@@ -16,7 +16,7 @@ use crate::body::RequestBody;
 use crate::caller::Caller;
 use crate::failure::ApiError;
 use crate::meaning::{MAX_READINGS, MAX_READINGS_BYTES};
-use crate::order::{Manner, Purges};
+use crate::order::{Manner, Purges, WidenedTo};
 use crate::service::{FEW_KEY_BYTES, Service};
 use crate::settings::MAX_BODY_BYTES;
 
@@ -37,8 +37,16 @@ pub struct LineResult {
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum LineOutcome {
-    Saved { id: String, understood: Understood },
-    Refused { code: String, error: String },
+    Saved {
+        id: String,
+        understood: Understood,
+        #[serde(default, skip_serializing_if = "WidenedTo::is_empty")]
+        widened_to: WidenedTo,
+    },
+    Refused {
+        code: String,
+        error: String,
+    },
 }
 
 /// Lines of one manner are saved as one purge, so that they cost little more than a list does.
@@ -53,9 +61,10 @@ struct Merger {
 impl Merger {
     fn add(&mut self, line: usize, purges: Result<Purges, ApiError>) {
         let (outcome, index) = match purges {
-            Ok(purges) => {
+            Ok(mut purges) => {
                 let understood = purges.text.understood(purges.manner.soft, FEW_KEY_BYTES);
-                (LineOutcome::Saved { id: String::new(), understood }, self.merge(purges))
+                let widened_to = std::mem::take(&mut purges.widened_to);
+                (LineOutcome::Saved { id: String::new(), understood, widened_to }, self.merge(purges))
             }
             Err(failure) => {
                 (LineOutcome::Refused { code: failure.code().into(), error: failure.to_string() }, 0)

@@ -20,6 +20,7 @@ use crate::body::RequestBody;
 use crate::caller::{Authority, Caller};
 use crate::failure::{ApiError, quote};
 use crate::head::RequestHead;
+use crate::order::WidenedTo;
 use crate::service::{Acknowledged, ReceiptWait, Service};
 
 /// Long enough for a cut-off server to be barred, which takes under ten seconds.
@@ -33,6 +34,8 @@ pub struct SavedBody {
     pub id: String,
     /// An earlier release leaves it out.
     pub understood: Option<Understood>,
+    #[serde(default, skip_serializing_if = "WidenedTo::is_empty")]
+    pub widened_to: WidenedTo,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +50,8 @@ pub struct ReceiptBody {
     pub lagging: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub understood: Option<Understood>,
+    #[serde(default, skip_serializing_if = "WidenedTo::is_empty")]
+    pub widened_to: WidenedTo,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message: Option<String>,
 }
@@ -82,20 +87,16 @@ pub async fn answer(
         let publisher = caller(service, head, query, OperatorRole::Manager)?;
         let wait = parse_wait(query)?;
         headers::refuse_selectors(head, &[])?;
-        let Acknowledged { id, text, understood } =
+        let Acknowledged { id, text, understood, widened_to } =
             service.purge(&publisher, Api::Larkspur, body, translate).await?;
-        if wait.is_none() {
-            return Ok(json_reply(StatusCode::OK, &SavedBody { id: text, understood: Some(understood) }));
-        }
         let is_soft = understood.soft;
+        let saved = SavedBody { id: text, understood: Some(understood), widened_to };
+        if wait.is_none() {
+            return Ok(json_reply(StatusCode::OK, &saved));
+        }
         // The purge is saved, so even with no receipt the reply must give its ID.
-        Ok(progress(
-            text,
-            id.has_repeat(),
-            Some(understood),
-            Box::pin(service.receipt(&publisher, id, is_soft, wait)).await.unwrap_or_default(),
-            wait,
-        ))
+        let receipt = Box::pin(service.receipt(&publisher, id, is_soft, wait)).await.unwrap_or_default();
+        Ok(progress(saved, id.has_repeat(), receipt, wait))
     } else if path == b"/v1/purges/lines" {
         require_method(head, "POST")?;
         let publisher = caller(service, head, query, OperatorRole::Manager)?;
@@ -114,7 +115,8 @@ pub async fn answer(
             && Box::pin(service.understood(&publisher, id)).await?.is_none_or(|it| it.soft);
         let both = join(service.understood(&publisher, id), service.receipt(&publisher, id, is_soft, wait));
         let (understood, receipt) = Box::pin(both).await;
-        Ok(progress(text.into(), id.has_repeat(), understood?, receipt.ok_or(Refusal::Overloaded)?, wait))
+        let saved = SavedBody { id: text.into(), understood: understood?, widened_to: WidenedTo::default() };
+        Ok(progress(saved, id.has_repeat(), receipt.ok_or(Refusal::Overloaded)?, wait))
     } else if path == b"/v1/explain" {
         require_method(head, "GET")?;
         Box::pin(questions::explain(service, head, query)).await
@@ -181,9 +183,8 @@ fn parse_wait(query: &[u8]) -> Result<Option<ReceiptWait>, ApiError> {
 }
 
 fn progress(
-    id: String,
+    SavedBody { id, understood, widened_to }: SavedBody,
     has_repeat: bool,
-    understood: Option<Understood>,
     receipt: Receipt,
     wait: Option<ReceiptWait>,
 ) -> ApiReply {
@@ -203,5 +204,8 @@ fn progress(
         format!("the purge is saved, but {state}{hold}; ask again at /v1/purges/{id}")
     });
     let status = if gave_up { StatusCode::ACCEPTED } else { StatusCode::OK };
-    json_reply(status, &ReceiptBody { id, done, covers, connected, servers, lagging, understood, message })
+    json_reply(
+        status,
+        &ReceiptBody { id, done, covers, connected, servers, lagging, understood, widened_to, message },
+    )
 }

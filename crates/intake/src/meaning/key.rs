@@ -26,6 +26,8 @@ pub enum LiteralKind {
     Queries,
     Tag,
     Prefix,
+    /// What comes before a final wildcard that begins inside a name, as in `/img/hero*`.
+    Stem,
     Host,
     Everything,
 }
@@ -33,12 +35,17 @@ pub enum LiteralKind {
 impl LiteralKind {
     pub fn name(self) -> &'static str {
         match self {
-            Self::Url | Self::File | Self::Queries => "URL",
+            Self::Url | Self::File | Self::Queries | Self::Stem => "URL",
             Self::Tag => "tag",
             Self::Prefix => "prefix",
             Self::Host => "host",
             Self::Everything => "publisher",
         }
+    }
+
+    /// Whether it may purge a whole folder.
+    pub fn is_wide(self) -> bool {
+        matches!(self, Self::Prefix | Self::Stem)
     }
 }
 
@@ -93,7 +100,7 @@ pub enum Unclear {
     )]
     NotTags,
     #[error(
-        "a pattern must spell out whole paths, as ^/news$ does, or whole segments, as ^/news/.* does, or be .*"
+        "a pattern must spell out whole paths, as ^/news$ does, or whole segments, as ^/news/ does, or end in .*"
     )]
     NotPaths,
     #[error("a pattern must spell out whole hosts, as ^(a.example|b.example)$ does, or be .*")]

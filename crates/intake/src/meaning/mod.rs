@@ -1,8 +1,8 @@
 //! What a sender means by a key. A key that is taken too literally gets a 200 and purges nothing.
 //!
 //! Each thing that a key may mean is a *reading*. Every reading is purged, since a needless purge costs only a fetch.
-//! The exception is a pattern that nothing less than a whole site would cover, which is refused, as is a key that a
-//! script has left unfinished.
+//! The exception is a pattern that nothing less than a whole site would cover, which is refused unless its only
+//! wildcard is at the end. So is a key that a script has left unfinished.
 
 mod file_names;
 mod key;
@@ -28,7 +28,7 @@ pub fn is_plain(kind: LiteralKind, text: &[u8]) -> bool {
     match kind {
         LiteralKind::Tag | LiteralKind::Host => text.len() <= MAX_TAG_BYTES && Tag::is_plain(text),
         LiteralKind::Url | LiteralKind::Prefix => urls::is_plain(text) && scripts::refuse(kind, text).is_ok(),
-        LiteralKind::File | LiteralKind::Queries | LiteralKind::Everything => true,
+        _ => true,
     }
 }
 
@@ -70,7 +70,7 @@ fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), Uncl
             }
             urls::read(kind, text, found)?;
         }
-        LiteralKind::File | LiteralKind::Queries | LiteralKind::Host | LiteralKind::Everything => {
+        _ => {
             scripts::refuse(kind, text)?;
             found.add(kind, text);
         }
@@ -86,6 +86,6 @@ impl LiteralKind {
 
     /// Whether a key that is sent as this kind purges everything under a path.
     pub fn reads_as_prefix(self, text: &[u8]) -> bool {
-        readings(self, text).is_ok_and(|keys| keys.iter().any(|(kind, _)| *kind == Self::Prefix))
+        readings(self, text).is_ok_and(|keys| keys.iter().any(|(kind, _)| kind.is_wide()))
     }
 }

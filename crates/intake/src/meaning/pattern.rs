@@ -93,7 +93,7 @@ pub fn paths_anywhere(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unc
     if is_covered { Ok(paths) } else { Err(Unclear::LoosePath) }
 }
 
-/// The paths that a pattern names, each as a URL's or as a prefix. It starts at the root, as a request's target does.
+/// The paths that a pattern names, each as a URL's, a prefix or a stem. It starts at the root, as a request's target does.
 pub fn paths(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear> {
     // WordPress plugins add `.*` to a path without escaping the path.
     let is_path = |path: &&[u8]| path.starts_with(b"/") && sign(path).is_none();
@@ -104,6 +104,11 @@ pub fn paths(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear> {
         let is_repetition = matches!(page, [.., b'/' | b')' | b']' | b'.']);
         let ending = if is_repetition && pattern.ends_with(b".*") { &b"?.*"[..] } else { br"(\?.*)?$" };
         (page, vec![(LiteralKind::Url, page.to_vec()), (LiteralKind::Queries, page.to_vec())], ending)
+    } else if let [start @ .., last, b'*'] = pattern
+        && (last.is_ascii_alphanumeric() || b"-_".contains(last))
+    {
+        // This covers `/blog*` both as a wildcard, and as a pattern that repeats its last letter.
+        return spelled_paths(&[start, b".*"].concat());
     } else {
         return spelled_paths(pattern);
     };
@@ -126,7 +131,9 @@ fn spelled_paths(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear>
             _ if !path.starts_with('/') || path.contains(char::is_control) => None,
             _ if is_closed && !is_open => Some((LiteralKind::Url, path.into())),
             _ if path.find('?') == Some(path.len() - 1) => Some((LiteralKind::Queries, path.into())),
-            _ => (path.ends_with('/') && !path.contains('?')).then(|| (LiteralKind::Prefix, path.into())),
+            _ if path.contains('?') => None,
+            _ if path.ends_with('/') => Some((LiteralKind::Prefix, path.into())),
+            _ => is_open.then(|| (LiteralKind::Stem, path.into())),
         }
     };
     let paths: Option<Vec<_>> = spell(pattern).and_then(|all| all.into_iter().map(path).collect());
@@ -279,8 +286,10 @@ mod tests {
         "/", "/", "/", "a", "b", "1", "(a)", "(a|b)", "(/a)?", "[ab]", "[1-2]", "[ ,]", "|/", "$", "^",
         r"\b", "a+", "a?", "../", "./", ".$", r"\.", r"\?", r"\d", "(/|$)", "(?:b/)", "a{1,2}", ".+",
     ];
-    const ENDINGS: [&str; 14] = [
+    const ENDINGS: [&str; 16] = [
         "",
+        ".*",
+        "a*",
         "$",
         "/",
         "/.*",
@@ -301,6 +310,7 @@ mod tests {
         match kind {
             LiteralKind::Url => path.trim_end_matches('?') == key.trim_end_matches('?'),
             LiteralKind::Queries => page == key.trim_end_matches('?'),
+            LiteralKind::Stem => page.starts_with(key),
             _ => format!("{page}/").starts_with(key),
         }
     }

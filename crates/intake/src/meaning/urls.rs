@@ -44,7 +44,7 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
                 add_file_names(kind, whole_name.as_bytes(), found);
             }
             // A wrong guess may cost a page, but not a folder or a host.
-            if let (LiteralKind::Prefix, Some(sign)) = (reach, doubt) {
+            if let Some(sign) = doubt.filter(|_| reach.is_wide()) {
                 let fault = Prefix::parse(whole.as_bytes()).err().filter(|_| kind == LiteralKind::Prefix);
                 return Err(fault.map_or(Unclear::OneOrSeveral(sign), Unclear::from));
             }
@@ -132,9 +132,9 @@ fn add(kind: LiteralKind, address: &[u8], found: &mut Distinct) -> Result<Litera
     let widened = placeholders::widened(address)?;
     let address = widened.as_deref().unwrap_or(address);
     let (page, query) = address.split_at(memchr::memchr(b'?', address).unwrap_or(address.len()));
-    if let Some(folder) = wildcards::folder(page, query)? {
-        found.add(LiteralKind::Prefix, folder);
-        Ok(LiteralKind::Prefix)
+    if let Some((kind, start)) = wildcards::common_start(page, query)? {
+        found.add(kind, start);
+        Ok(kind)
     } else if kind == LiteralKind::Prefix {
         found.add(kind, wildcards::any_query(address).unwrap_or(address));
         Ok(kind)

@@ -2,10 +2,10 @@
 
 use larkspur_keys::{Tag, Url};
 
-use super::key::Unclear;
+use super::key::{LiteralKind, Unclear};
 
-/// The folder that has every page which `page` may stand for, if it may be a pattern. `query` is the rest of its URL.
-pub fn folder<'a>(page: &'a [u8], query: &[u8]) -> Result<Option<&'a [u8]>, Unclear> {
+/// The prefix or stem of every page that `page` may stand for, if it may be a pattern. `query` is the rest of its URL.
+pub fn common_start<'a>(page: &'a [u8], query: &[u8]) -> Result<Option<(LiteralKind, &'a [u8])>, Unclear> {
     let Ok((.., path)) = Url::split(page) else { return Ok(None) };
     let is_top = |folder: &[u8]| Url::parse(folder).map(|folder| folder.segments().next().is_none());
     let Some(sign) = sign(under(path).unwrap_or(path)) else {
@@ -13,17 +13,27 @@ pub fn folder<'a>(page: &'a [u8], query: &[u8]) -> Result<Option<&'a [u8]>, Uncl
         let picks_some = !matches!(query, b"" | b"?" | b"?*" | b"?.*");
         return match under(page).zip(sign(path)) {
             Some((folder, sign)) if picks_some && is_top(folder)? => Err(Unclear::UrlPattern(sign.into())),
-            _ => Ok(under(page)),
+            _ => Ok(under(page).map(|folder| (LiteralKind::Prefix, folder))),
         };
     };
     // If it is a pattern, then these signs are too, wherever they stand.
     let first = path.iter().position(|byte| br"*+\{([|".contains(byte)).unwrap_or_default();
-    let folder = &path[..memchr::memrchr(b'/', &path[..first]).map_or(0, |slash| slash + 1)];
-    let folder = &page[..page.trim_ascii_end().len() - path.len() + folder.len()];
-    if is_top(folder)? {
-        return Err(Unclear::UrlPattern(sign.into()));
+    let up_to = |length: usize| &page[..page.trim_ascii_end().len() - path.len() + length];
+    let folder = up_to(memchr::memrchr(b'/', &path[..first]).map_or(0, |slash| slash + 1));
+    let is_top = is_top(folder)?;
+    match stem(path).filter(|_| matches!(query, b"" | b"?*")) {
+        Some(stem) if is_top || !path[first..].contains(&b'/') => {
+            Ok(Some((LiteralKind::Stem, up_to(stem.len()))))
+        }
+        _ if is_top => Err(Unclear::UrlPattern(sign.into())),
+        _ => Ok(Some((LiteralKind::Prefix, folder))),
     }
-    Ok(Some(folder))
+}
+
+/// What comes before a path's final wildcard, if it has no other. The dot of `.*` may be a pattern's too.
+fn stem(path: &[u8]) -> Option<&[u8]> {
+    let stem = [&b".*"[..], b"**", b"*"].iter().find_map(|wildcard| path.strip_suffix(*wildcard))?;
+    sign(stem).is_none().then_some(stem)
 }
 
 /// Whether a URL says outright that it stands for many pages.

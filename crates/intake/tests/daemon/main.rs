@@ -18,4 +18,5 @@ mod scopes;
 mod stolen_edge;
 mod varnish;
 mod vendors;
+mod wildcards;
 mod wire;

@@ -481,7 +481,7 @@ fn a_key_that_cannot_be_honoured_is_refused_with_the_way_to_write_it() {
     let long = "x".repeat(500_000);
     for (field, key, advice) in [
         ("urls", "p0.example/*.jpg", "%2A"),
-        ("urls", "p0.example/w*", "%2A"),
+        ("urls", "p0.example/*w*", "%2A"),
         ("urls", "p0.example/*/a/*", "%2A"),
         ("urls", "p0.example/a/../*.jpg", "%2A"),
         ("urls", "p0.example/(a|b)", "%7C"),
@@ -490,7 +490,7 @@ fn a_key_that_cannot_be_honoured_is_refused_with_the_way_to_write_it() {
         ("urls", "p0.example/{slug}", "%7B"),
         ("urls", r"p0.example/a\.jpg", "%5C"),
         ("urls", "p0.example/w/a p0.example/*.jpg", "%2A"),
-        ("prefixes", "p0.example/img*", "%2A"),
+        ("prefixes", "p0.example/img*/a", "%2A"),
         ("prefixes", "p0.example/a?b=1,/c", "query"),
         ("prefixes", "p0.example/c#/intro", "fragment"),
         ("hosts", "p0.example p1.example", "not a valid name"),

@@ -96,6 +96,8 @@ fn no_spelling_or_reading_leads_out_of_a_prefix() {
         "p0.example/blog/&#46;&#46;/shop",
         r"p0.example/blog/\u002e\u002e/shop",
         "p0.example/blog/../*",
+        "p0.example/blog*",
+        "p0.example/blog/../blog*",
         "p0.example/blog/..,",
         "p0.example/blog/a /shop",
         "p0.example/blog/a,p0.example/shop",
@@ -124,6 +126,7 @@ fn no_spelling_or_reading_leads_out_of_a_prefix() {
         "p0.example/shop/../blog/a?b",
         "p0.example/blog?amp#top",
         "p0.example/blog/*",
+        "p0.example/blog/a*",
         "p0.example/blog/a,b.example/c",
     ];
     holder.purge(&intake, json!({"urls": urls})).expect(200, "id");

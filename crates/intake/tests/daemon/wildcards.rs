@@ -1,0 +1,124 @@
+//! A URL that ends in `*` purges every URL that begins so, and the reply owns up to any more.
+
+use larkspur_keys::Url;
+use serde_json::{Value, json};
+
+use crate::fixture::Fixture;
+use crate::wire::{Reply, request};
+
+/// The same wildcard in each API that has patterns.
+fn requests(intake: &Fixture, target: &str) -> [Vec<u8>; 5] {
+    let (key, url) = (format!("Fastly-Key: {}", intake.tokens[0]), format!("https://p0.example{target}"));
+    let headers = [&intake.bearer(0), &key, "Host: p0.example"];
+    [
+        request("POST /v1/purges", &headers, json!({"urls": [url]}).to_string()),
+        request("POST /v1/purges/lines", &headers, json!({"urls": [url]}).to_string()),
+        request("POST /client/v4/zones/p0/purge_cache", &headers, json!({"files": [url]}).to_string()),
+        request(format!("POST /purge/p0.example{target}"), &headers, ""),
+        request(format!("PURGE {target}"), &headers, ""),
+    ]
+}
+
+fn widened_to(reply: &Reply) -> Value {
+    match reply.headers.get("larkspur-widened-to") {
+        Some(header) => serde_json::from_str(header).unwrap(),
+        None => reply.json()["widened_to"].clone(),
+    }
+}
+
+#[test]
+fn a_wildcard_misses_no_url_that_begins_with_its_stem() {
+    const PARTS: [&str; 22] = [
+        "/", "/", "/", "a", "a", "ab", "hero.jpg", "product-", "12", "3", "_", ".x", "é", "%C3%A9", "%20",
+        "%2F", "%3F", "%25", "+", "(1)", ";v", "~",
+    ];
+    const QUERIES: [&str; 6] = ["", "", "", "?a", "?b=1&a=2", "?_rsc=1"];
+    let (intake, mut random) = (Fixture::start(), fastrand::Rng::with_seed(1));
+    let (keys, mut matches, mut accepted) = (intake.keys(0), 0, 0);
+    let ending = |random: &mut fastrand::Rng| {
+        let path: String = (0..random.usize(..7)).map(|_| random.choice(PARTS).unwrap()).collect();
+        path + random.choice(QUERIES).unwrap()
+    };
+    for round in 0..400 {
+        let page = format!("/{}", ending(&mut random));
+        // It may end anywhere, even inside an escape or a query.
+        let stem = &page[..page.ceil_char_boundary(random.usize(1..=page.len()))];
+        let before = intake.saved().len();
+        let reply = intake.wire().send(&requests(&intake, &format!("{stem}*"))[round % 5]).reply();
+        let purged = Vec::from_iter(intake.saved()[before..].iter().map(|purge| purge.fingerprint()));
+        // It may be two addresses.
+        if purged.is_empty() && stem.contains(';') {
+            continue;
+        }
+        accepted += 1;
+        let near = (0..200).map(|_| {
+            let kept = if random.bool() {
+                stem.len()
+            } else {
+                page.ceil_char_boundary(random.usize(1..=page.len()))
+            };
+            format!("{}{}", &page[..kept], ending(&mut random))
+        });
+        for other in Vec::from_iter(near).iter().chain([&page]) {
+            let url = Url::parse(format!("p0.example{other}")).unwrap();
+            // No server sees a path's dot segments.
+            if other.starts_with(stem) && !other.split(['/', '?']).any(|name| name == "." || name == "..") {
+                assert!(
+                    keys.implicit(&url).any(|key| purged.contains(&key)),
+                    "{stem}* misses {other}: {reply:?}"
+                );
+                matches += 1;
+            }
+        }
+    }
+    assert!(accepted > 390 && matches > 30_000, "{accepted} wildcards matched {matches} pages");
+}
+
+#[test]
+fn the_reply_says_what_a_pattern_was_widened_to() {
+    let intake = Fixture::start();
+    let (deep, deepest) = ("/a".repeat(40) + "*", format!("https://p0.example{}/*", "/a".repeat(31)));
+    for (target, wanted) in [
+        ("/blog*", json!(["https://p0.example/*"])),
+        ("/c++/intro*", json!(["https://p0.example/c%2B%2B/*"])),
+        ("/img/hero.jpg*", json!(["https://p0.example/img/*"])),
+        ("/img/*.jpg", json!(["https://p0.example/img/*"])),
+        ("/hat?size=*", json!(["https://p0.example/hat?*"])),
+        (&deep, json!([deepest])),
+        ("/*", Value::Null),
+        ("/img/.*", Value::Null),
+        ("/hat?*", Value::Null),
+        ("/hat%2A", Value::Null),
+    ] {
+        for request in requests(&intake, target) {
+            let reply = intake.wire().send(request).reply().expect(200, "id");
+            assert_eq!(widened_to(&reply), wanted, "{target}: {reply:?}");
+        }
+    }
+    let both = json!({"urls": ["p0.example/a*", "p0.example/b*"]}).to_string();
+    let waited = intake.call("POST /v1/purges?wait=applied&timeout_s=0", &[&intake.bearer(0)], both);
+    assert_eq!(widened_to(&waited), json!(["https://p0.example/*"]));
+}
+
+#[test]
+fn a_regular_expression_may_end_in_a_wildcard_too() {
+    let intake = Fixture::start();
+    for (start, header, wanted) in [
+        ("PURGE /news.*", "X-Purge-Method: regex", &["prefix:p0.example"][..]),
+        ("PURGE /news.+", "X-Purge-Method: regex", &["prefix:p0.example"]),
+        ("BAN /img/hero*", "Accept: */*", &["prefix:p0.example/img"]),
+        ("BAN /", "X-Url: ^/(a|b)/c.*", &["prefix:p0.example/a", "prefix:p0.example/b"]),
+        (
+            "PURGE /blog/?.*",
+            "X-Purge-Method: regex",
+            &[
+                "prefix:p0.example",
+                "prefix:p0.example/blog",
+                "url:p0.example/blog/",
+                "queries:p0.example/blog/",
+            ],
+        ),
+    ] {
+        intake.assert_purges(&request(start, &[&intake.bearer(0), "Host: p0.example", header], ""), wanted);
+    }
+}
