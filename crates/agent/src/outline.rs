@@ -22,7 +22,7 @@ pub fn look(
         return PageState::UnknownHost;
     };
     let Some(site) = page.site(&publishers, host.as_str()) else { return PageState::UnknownHost };
-    let (keys, url) = (guard.fingerprinter.publisher(&site.publisher.id), Url::from_request(host, target));
+    let (keys, url) = (guard.fingerprinter.publisher(site.id), Url::from_request(host, target));
     if gate.lock().attendance() != Attendance::Guarded {
         return PageState::Unguarded;
     }

@@ -3,7 +3,7 @@
 use larkspur_gate::Occupancy;
 use larkspur_keys::{Fingerprinter, Host};
 use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
-use larkspur_publishers::{Publishers, Site};
+use larkspur_publishers::Publishers;
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
 use larkspur_shm::{GateWriter, Purger};
@@ -54,40 +54,40 @@ impl SharedGateOwner {
 
     /// Kills the copies of each host that is not as the last agent left it.
     fn follow_first(&self, table: &Publishers, now: Time) {
-        let hosts: Vec<_> =
-            table.iter().flat_map(|it| &it.hosts).filter_map(|name| host_named(name)).collect();
+        let none = Publishers::default();
+        let hosts = table.hosts_unshared_with(&none).filter_map(|(name, _)| host_named(&name));
         self.writer.lock().retain_hosts(hosts);
-        self.follow(&Publishers::default(), table, now);
+        self.follow(&none, table, now);
     }
 
     fn follow(&self, old: &Publishers, new: &Publishers, now: Time) {
         // In the versions that the gate has missed or lost, a host may have gained a publisher and lost it again.
         let followed = self.writer.lock().table_version();
-        for host in new.unlisted_since(old, followed).filter_map(host_named) {
+        for host in new.unlisted_since(old, followed).filter_map(|name| host_named(&name)) {
             self.writer.lock().remove_host(&host);
         }
-        let bound_since = |table: &Publishers, id| table.entry(id).map_or(0, |entry| entry.bound_since);
-        let has_new_bound = |id| bound_since(old, id) != bound_since(new, id);
-        let rebound = new.unshared_with(old).filter(|it| has_new_bound(&it.id)).flat_map(|it| &it.hosts);
-        let site = |name| (name, new.listed(name).expect("the table lists each publisher's hosts"));
-        let others =
-            new.hosts_unshared_with(old).map(site).filter(|(_, it)| !has_new_bound(&it.publisher.id));
-        for (name, Site { publisher, generation, .. }) in rebound.map(|name| site(name)).chain(others) {
-            let Some(host) = host_named(name) else { continue };
-            let has_moved = old
-                .listed(name)
-                .is_none_or(|was| was.generation != generation || was.publisher.id != publisher.id);
+        let has_new_bound = |id| old.bound_since(id) != new.bound_since(id);
+        let rebound = new.bounds_since(old).into_iter().filter_map(|(id, _)| new.by_id(id));
+        let rebound =
+            rebound.flat_map(|it| &it.hosts).filter_map(|it| Some((it.into(), new.listed_route(it)?)));
+        let others = new.hosts_unshared_with(old).filter(|(_, it)| !has_new_bound(it.id));
+        for (name, route) in rebound.chain(others) {
+            let (Some(host), id, generation) = (host_named(&name), route.id, route.generation) else {
+                continue;
+            };
+            let has_moved =
+                old.listed_route(&name).is_none_or(|was| (was.generation, was.id) != (generation, id));
             if has_moved {
-                let owner = self.fingerprinter.publisher(&publisher.id);
-                let source =
-                    digest(&self.fingerprinter, &[publisher.origin.as_str(), &generation.to_string()]);
-                if !self.writer.lock().set_owner(&host, owner, source) {
+                let source = digest(&self.fingerprinter, &[&route.origin(), &generation.to_string()]);
+                if !self.writer.lock().set_owner(&host, self.fingerprinter.publisher(id), source) {
                     return self.overflow.cancel();
                 }
             }
-            if has_new_bound(&publisher.id) || has_moved && bound_since(new, &publisher.id) > 0 {
-                let grace = new.entry(&publisher.id).map_or((0, false), |it| it.grace_after(old));
-                self.writer.lock().set_terms(&host, publisher.staleness_bound(), grace, now);
+            if (has_new_bound(id) || has_moved && new.bound_since(id) > 0)
+                && let Some(entry) = new.entry(id)
+            {
+                let bound = entry.publisher.staleness_bound();
+                self.writer.lock().set_terms(&host, bound, entry.grace_after(old), now);
             }
         }
         self.writer.lock().set_table_version(new.version());

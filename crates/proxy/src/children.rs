@@ -12,6 +12,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode, Version};
 use larkspur_gate::validators::Trust;
 use larkspur_keys::{Fingerprinter, PublisherKeys};
+use larkspur_publishers::HostRoute;
 use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_tier::{CopyProvenance, Demand, LABEL_HEADER, ShieldAddress, ShieldLabel, backend_key};
 use larkspur_types::Time;
@@ -86,17 +87,17 @@ impl AdmittedChild {
     }
 
     /// Refuses a child that would itself ask another server, since that may have another site.
-    pub fn check_origin(&self, origin: &url::Url) -> Result<(), ErrorReply> {
+    pub fn check_origin(&self, site: HostRoute<'_>) -> Result<(), ErrorReply> {
         static REFUSALS: AtomicU64 = AtomicU64::new(0);
         let backends = &self.demand.terms().backends;
-        let is_same = backends.is_empty() || backends.contains(&backend_key(origin.as_str().as_bytes()));
+        let is_same = backends.is_empty() || backends.contains(&backend_key(site.origin().as_bytes()));
         if is_same {
             return Ok(());
         }
         let refusals = REFUSALS.fetch_add(1, Ordering::Relaxed) + 1;
         if refusals.is_power_of_two() {
             tracing::warn!(
-                %origin,
+                origin = %site.origin(),
                 refusals,
                 "refused a child whose backend is not this origin: if it is the same site, give the child `same_as`"
             );

@@ -28,7 +28,7 @@ impl Proxy {
             let stem = [&key, Partition::MARK.as_bytes()].concat();
             let own = (&key[..], Vec::from_iter(self.store.peek(&key)), false);
             for (key, resources, is_childs) in [own, (&stem, self.store.peek_partitions(&stem), true)] {
-                let on_disk = resources.is_empty().then(|| self.look_on_disk(key, site.publisher)).flatten();
+                let on_disk = resources.is_empty().then(|| self.look_on_disk(key, site)).flatten();
                 for object in resources.iter().flat_map(|it| it.objects()).chain(on_disk.iter().flatten()) {
                     let mut variant = vec![
                         if is_childs {

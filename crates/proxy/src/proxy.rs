@@ -9,7 +9,7 @@ use http::header::HOST;
 use http::request::Parts;
 use http::{HeaderName, Method, Request, StatusCode};
 use hyper::body::{Body as _, Incoming};
-use larkspur_publishers::Site;
+use larkspur_publishers::HostRoute;
 use larkspur_service::http::acknowledge_after;
 use larkspur_service::tls::TlsAcceptor;
 use larkspur_service::{CancellationToken, ORIGIN_LEASE_PATIENCE};
@@ -138,9 +138,9 @@ impl Proxy {
 
     /// Whether the request may still go to the origin that it was routed to.
     pub(crate) fn is_current(&self, read: &ReaderRequest) -> bool {
-        let is_same = |site: Site| (site.lineage, site.generation) == read.routed_in;
+        let is_same = |site: HostRoute| (site.lineage, site.generation) == read.routed_in;
         self.may_ask_origins(self.clock.now())
-            && self.publishers.current().by_host(read.url.host().as_str()).is_some_and(is_same)
+            && self.publishers.current().route(read.url.host().as_str()).is_some_and(is_same)
     }
 
     fn refuse(&self, refusal: ErrorReply) -> Response {
@@ -181,14 +181,14 @@ impl Proxy {
             return Err(ErrorReply::ORIGIN_IN_DOUBT);
         }
         let publishers = self.publishers.current();
-        let site = publishers.by_host(aim.host.as_str()).ok_or_else(|| match publishers.version() {
+        let site = publishers.route(aim.host.as_str()).ok_or_else(|| match publishers.version() {
             0 => ErrorReply(StatusCode::SERVICE_UNAVAILABLE, "this edge has no publishers yet"),
             _ => ErrorReply(StatusCode::MISDIRECTED_REQUEST, "no publisher has this host"),
         })?;
 
         if let Some(child) = child {
-            child.check_publisher(self.fingerprinter.publisher(&site.publisher.id))?;
-            child.check_origin(&site.publisher.origin)?;
+            child.check_publisher(self.fingerprinter.publisher(site.id))?;
+            child.check_origin(site)?;
         }
 
         let is_cacheable = is_read && is_empty;
@@ -206,10 +206,10 @@ impl Proxy {
             }
         {
             self.metrics.hits.inc();
-            self.per_publisher.add(&site.publisher.id, [1, 1]);
+            self.per_publisher.add(site.id, [1, 1]);
             return Ok(Dispatch::Answered(response));
         }
-        self.per_publisher.add(&site.publisher.id, [1, 0]);
+        self.per_publisher.add(site.id, [1, 0]);
         let mut read = ReaderRequest::new(request, aim, site, peer, child, &self.fingerprinter)?;
         read.held_bytes += larkspur_service::http::unread_bytes(request.version, body);
         if is_purge {

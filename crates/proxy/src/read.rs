@@ -7,7 +7,7 @@ use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use larkspur_keys::{Fingerprinter, Host, MAX_URL_BYTES, PublisherKeys, Url};
-use larkspur_publishers::Site;
+use larkspur_publishers::HostRoute;
 use larkspur_types::Fingerprint;
 use smallvec::SmallVec;
 
@@ -47,7 +47,7 @@ impl<'a> Aim<'a> {
     /// too, since the origin gets their requests unchanged.
     pub fn key(
         &self,
-        site: Site<'_>,
+        site: HostRoute<'_>,
         peer: Downstream<'_>,
         child: Option<&AdmittedChild>,
     ) -> SmallVec<[u8; 256]> {
@@ -64,7 +64,7 @@ pub fn store_key(
     authority: &[u8],
     is_https: bool,
     is_authorised: bool,
-    site: Site<'_>,
+    site: HostRoute<'_>,
     target: &str,
 ) -> SmallVec<[u8; 256]> {
     // A read that came under a former table may fetch again after the cache has been emptied.
@@ -98,7 +98,7 @@ impl ReaderRequest {
     pub fn new(
         request: &Parts,
         aim: Aim<'_>,
-        site: Site<'_>,
+        site: HostRoute<'_>,
         peer: Downstream<'_>,
         child: Option<&Arc<AdmittedChild>>,
         fingerprinter: &Fingerprinter,
@@ -108,13 +108,13 @@ impl ReaderRequest {
         Ok(Self {
             method: request.method.clone(),
             key: CacheKey::from(&aim.key(site, peer, child.map(Arc::as_ref))[..]),
-            origin_uri: origin_uri(&site.publisher.origin, aim.target).ok_or(invalid)?,
+            origin_uri: routed_uri(site, aim.target).ok_or(invalid)?,
             routed_in: (site.lineage, site.generation),
             headers: match child {
                 None => forwarding::headers(request, authority, peer),
                 Some(_) => forwarding::childs_headers(request, authority),
             },
-            publisher: fingerprinter.publisher(&site.publisher.id),
+            publisher: fingerprinter.publisher(site.id),
             child: child.cloned(),
             held_bytes: larkspur_service::http::held_bytes(request, peer.is_tls),
             url: Url::from_request(aim.host, aim.target),
@@ -152,5 +152,13 @@ impl ReaderRequest {
 }
 
 pub fn origin_uri(origin: &url::Url, target: &str) -> Option<Uri> {
-    Uri::builder().scheme(origin.scheme()).authority(origin.authority()).path_and_query(target).build().ok()
+    uri(origin.scheme(), origin.authority(), target)
+}
+
+pub fn routed_uri(site: HostRoute<'_>, target: &str) -> Option<Uri> {
+    uri(site.scheme, &site.authority(), target)
+}
+
+fn uri(scheme: &str, authority: &str, target: &str) -> Option<Uri> {
+    Uri::builder().scheme(scheme).authority(authority).path_and_query(target).build().ok()
 }

@@ -1,67 +1,33 @@
 //! Changes and snapshots as bytes. Intakes store and sign them, so every later release must read this format.
 //!
-//! Each has a public part, which is all that an edge needs, and a secret part for intakes. A part is a byte for the
-//! format, and then [items](crate::items) in Postcard up to its end. Both list the same publishers in the same order.
-//! A large part, unless it is a snapshot's secret one, is wrapped in Zstandard, behind a byte of its own.
+//! Each has a public [part](crate::parts), which is all that an edge needs, and a secret part for intakes. Both list the
+//! same publishers in the same order. Every large part is compressed, except a snapshot's secret one.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Result, ensure};
 
-use crate::checksum::append;
 use crate::former::UnlistedHost;
 use crate::items::{
     OriginInterner, PublicField, PublicItem, SecretItem, fill_in, operator_of, public_of, secret_of,
     token_from,
 };
+use crate::packing::Packing;
+use crate::parts::{UNREADABLE, compressed_part, part, read_items};
 use crate::snapshot::Snapshot;
+use crate::table::in_order;
 use crate::{Change, OperatorToken, Publisher, Publishers, TokenHash, legacy};
 
-const FORMAT: u8 = 2;
-const COMPRESSED: u8 = 0x80;
-/// A smaller part travels in one datagram anyway.
-const COMPRESSED_FROM_BYTES: usize = 400;
 /// A snapshot gives [`Publishers::resumed_at`] as the version that this request made, since 0.5.0 would refuse a new item.
 /// Real requests are random numbers.
 const RESUMPTION: u64 = u64::from_be_bytes(*b"resumed!");
-const UNREADABLE: &str = "the publishers are damaged, or use something of a later release: upgrade this node";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Encoded {
     pub public: Vec<u8>,
     /// Never sent to an edge.
     pub secret: Vec<u8>,
-}
-
-fn part(items: impl Iterator<Item = impl Serialize>) -> Vec<u8> {
-    items.fold(vec![FORMAT], |part, item| append(part, &item))
-}
-
-pub(crate) fn compressed(part: Vec<u8>) -> Vec<u8> {
-    if part.len() < COMPRESSED_FROM_BYTES {
-        return part;
-    }
-    let frame = zstd::bulk::compress(&part, zstd::DEFAULT_COMPRESSION_LEVEL).expect("memory takes any frame");
-    [&[COMPRESSED], &frame[..]].concat()
-}
-
-pub(crate) fn decompressed(part: &[u8]) -> Result<Cow<'_, [u8]>> {
-    match part {
-        [COMPRESSED, frame @ ..] => Ok(zstd::decode_all(frame).context(UNREADABLE)?.into()),
-        _ => Ok(part.into()),
-    }
-}
-
-fn items<'a, T: Deserialize<'a>>(part: &'a [u8]) -> Result<impl Iterator<Item = Result<T>>> {
-    ensure!(part.first().is_none_or(|&format| format == FORMAT), UNREADABLE);
-    let mut rest = part.get(1..).unwrap_or_default();
-    Ok(std::iter::from_fn(move || {
-        let taken = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest))?;
-        rest = taken.as_ref().map_or(&[], |taken| taken.1);
-        Some(taken.map(|(item, _)| item).context(UNREADABLE))
-    }))
 }
 
 impl Change {
@@ -87,8 +53,8 @@ impl Change {
         let edges = self.revoked_edges.names().into_iter().map(PublicItem::RevokedEdge);
         let drains = self.drains.iter().cloned().map(PublicItem::Drain);
         Encoded {
-            public: compressed(part(updates.chain(edges).chain(drains))),
-            secret: compressed(part(secrets)),
+            public: compressed_part(updates.chain(edges).chain(drains)),
+            secret: compressed_part(secrets),
         }
     }
 }
@@ -103,36 +69,44 @@ impl Publishers {
             return Ok(());
         }
         self.is_public |= secret.is_empty();
-        *self = self.after(version, &self.decode(public, secret)?)?;
+        let mut packing = Packing::for_change((&self.ids, &self.packed), version, self.added);
+        let change = self.decode(public, secret, self.is_public.then_some(&mut packing))?;
+        *self = self.after_packing(version, &change, packing)?;
         Ok(())
     }
 
     /// Reads a change to this version.
-    pub(crate) fn decode(&self, public: &[u8], secret: &[u8]) -> Result<Change> {
+    pub(crate) fn decode(
+        &self,
+        public: &[u8],
+        secret: &[u8],
+        packing: Option<&mut Packing>,
+    ) -> Result<Change> {
         match public.first() {
             Some(&legacy::FORMAT) => legacy::change(self, public, secret),
-            _ => Ok(read(public, secret)?.content),
+            _ => Ok(read(public, secret, packing)?.content),
         }
     }
 
     /// On an edge `secret` is empty. If `public` is empty too, so is the table.
     pub fn from_snapshot(version: u64, public: &[u8], secret: &[u8]) -> Result<Self> {
+        let (is_public, mut packing) = (secret.is_empty() && !public.is_empty(), Packing::default());
         let snapshot = match public.first() {
             Some(&legacy::FORMAT) => legacy::snapshot(public, secret)?,
-            _ => read(public, secret)?,
+            _ => read(public, secret, is_public.then_some(&mut packing))?,
         };
-        snapshot.into_table(version, secret.is_empty() && !public.is_empty())
+        snapshot.into_table(version, is_public, packing)
     }
 
     pub fn snapshot(&self) -> Encoded {
-        let (entries, provenance) = (self.entries(), &self.provenance);
-        let publishers = entries.iter().map(|entry| public_of(&entry.publisher, Some(self.dates(entry))));
+        let (entries, provenance) = (in_order(self.ids.iter()), &self.provenance);
+        let publishers = self.public_items(&entries);
         let edges = self.revoked_edges.names().into_iter().map(PublicItem::RevokedEdge);
         let drains = self.drains.iter().map(PublicItem::Drain);
         let unlisted = self.unlisted.sorted();
         let unlisted =
             unlisted.iter().map(|it| PublicItem::UnlistedHost { name: &it.name, version: it.version });
-        let public = compressed(part(publishers.chain(edges).chain(drains).chain(unlisted)));
+        let public = compressed_part(publishers.chain(edges).chain(drains).chain(unlisted));
         if self.is_public {
             return Encoded { public, secret: Vec::new() };
         }
@@ -176,15 +150,17 @@ impl Publishers {
     }
 }
 
-/// A change reads as a snapshot that has only its content.
-fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
-    let public = decompressed(public)?;
+/// A change reads as a snapshot that has only its content. That leaves out the publishers that `packing` takes.
+fn read(public: &[u8], secret: &[u8], mut packing: Option<&mut Packing>) -> Result<Snapshot> {
     let (mut snapshot, mut origins) = (Snapshot::default(), OriginInterner::default());
     let Snapshot { content, dates, provenance, audit, rerouted, unlisted } = &mut snapshot;
-    for item in items(&public)? {
-        match item? {
+    read_items(public, |bytes| {
+        let (item, rest) = postcard::take_from_bytes(bytes).ok()?;
+        match item {
+            PublicItem::Publisher { id, hosts, origin, fields }
+                if packing.as_mut().is_some_and(|it| it.take(id, &hosts, &origin, &fields)) => {}
             PublicItem::Publisher { id, hosts, origin, fields } => {
-                let mut publisher = Publisher::sharing(id, hosts.into_owned(), origins.get(origin));
+                let mut publisher = Publisher::sharing(id, hosts.into_owned(), origins.get(&origin));
                 for field in fields {
                     match field {
                         PublicField::Dates(own) => dates.push(own),
@@ -201,14 +177,13 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
                 _ = unlisted.replace(UnlistedHost { name: name.into(), version })
             }
         }
-    }
+        Some(rest)
+    })?;
     let mut publishers = content.updates.iter_mut().flat_map(|(_, publisher)| publisher).map(Arc::make_mut);
-    for item in items(&decompressed(secret)?)? {
-        match item? {
-            SecretItem::Publisher(fields) => match publishers.next() {
-                Some(publisher) => fill_in(publisher, fields),
-                None => bail!(UNREADABLE),
-            },
+    read_items(secret, |bytes| {
+        let (item, rest) = postcard::take_from_bytes(bytes).ok()?;
+        match item {
+            SecretItem::Publisher(fields) => fill_in(publishers.next()?, fields),
             SecretItem::RevokedToken(hash) => content.revoked.push(TokenHash(hash)),
             SecretItem::FormerPublisher(former) => content.former_publishers.push(former.into_owned()),
             SecretItem::FormerHost(former) => content.former_hosts.push(former.into_owned()),
@@ -241,7 +216,8 @@ fn read(public: &[u8], secret: &[u8]) -> Result<Snapshot> {
             }
             SecretItem::FormerOriginLeaseS(seconds) => content.former_origin_lease_s = Some(seconds),
         }
-    }
+        Some(rest)
+    })?;
     ensure!(secret.is_empty() || publishers.next().is_none(), UNREADABLE);
     Ok(snapshot)
 }

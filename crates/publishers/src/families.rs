@@ -86,7 +86,7 @@ impl Publishers {
             return Ok(self);
         }
         let updates = holders.into_iter().map(|it| (it.id.clone(), Some(self.strip_revoked(it)))).collect();
-        self.updated(self.version, &Change { updates, ..Change::default() })
+        self.updated(self.version, &Change { updates, ..Change::default() }, Default::default())
     }
 
     /// The record without its revoked tokens and their descendants, which are revoked too.

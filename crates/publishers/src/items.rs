@@ -43,12 +43,21 @@ pub struct EntryVersions {
 
 #[derive(Serialize, Deserialize)]
 pub enum PublicItem<'a> {
-    Publisher { id: &'a str, hosts: Cow<'a, [String]>, origin: &'a str, fields: Vec<PublicField> },
+    Publisher {
+        id: &'a str,
+        hosts: Cow<'a, [String]>,
+        #[serde(borrow)]
+        origin: Cow<'a, str>,
+        fields: Vec<PublicField>,
+    },
     Removed(&'a str),
     RevokedEdge(&'a str),
     Drain(larkspur_types::Drain),
     // In snapshots.
-    UnlistedHost { name: &'a str, version: u64 },
+    UnlistedHost {
+        name: &'a str,
+        version: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -151,7 +160,7 @@ pub fn public_of<'a>(publisher: &'a Publisher, dates: Option<EntryVersions>) -> 
     let stale = publisher.serve_stale_s.map(PublicField::ServeStaleS);
     let fields = dates.map(PublicField::Dates).into_iter().chain(bound).chain(stale).collect();
     let Publisher { id, hosts, origin, .. } = publisher;
-    PublicItem::Publisher { id, hosts: hosts.into(), origin: origin.as_str(), fields }
+    PublicItem::Publisher { id, hosts: hosts.into(), origin: origin.as_str().into(), fields }
 }
 
 pub fn secret_of(publisher: &Publisher) -> SecretItem<'_> {
@@ -177,18 +186,21 @@ pub fn measure(publisher: &Publisher) -> (u64, usize) {
     (checksum_of(&bytes), bytes.len() + for_hosts + 3 * VERSION_BYTES)
 }
 
+/// Earlier releases could save an origin that cannot be read back. That must cost its publisher alone.
+pub fn origin_from(text: &str) -> Url {
+    text.parse().or_else(|_| UNREADABLE_ORIGIN.parse()).expect("the stand-in is a URL")
+}
+
 /// Lets publishers with the same origin share one copy of it.
 #[derive(Default)]
-pub struct OriginInterner<'a>(FxHashMap<&'a str, Arc<Url>>);
+pub struct OriginInterner(FxHashMap<Box<str>, Arc<Url>>);
 
-impl<'a> OriginInterner<'a> {
-    /// Earlier releases could save an origin that cannot be read back. That must cost its publisher alone.
-    pub fn get(&mut self, text: &'a str) -> Arc<Url> {
-        let parse = || text.parse().or_else(|_| UNREADABLE_ORIGIN.parse()).expect("the stand-in is a URL");
+impl OriginInterner {
+    pub fn get(&mut self, text: &str) -> Arc<Url> {
         if self.0.len() == RECENT_ORIGINS {
             self.0.clear();
         }
-        Arc::clone(self.0.entry(text).or_insert_with(|| Arc::new(parse())))
+        Arc::clone(self.0.entry(text.into()).or_insert_with(|| origin_from(text).into()))
     }
 }
 

@@ -74,7 +74,7 @@ impl Publishers {
 
     fn try_out(&self, change: &Change) -> Result<(Encoded, Self)> {
         let (encoded, unreadable) = (change.encode(), "nodes could not read this change back");
-        let read = self.decode(&encoded.public, &encoded.secret).context(unreadable)?;
+        let read = self.decode(&encoded.public, &encoded.secret, None).context(unreadable)?;
         ensure!(read == *change, unreadable);
         Ok((encoded, self.after(self.version + 1, &read).context(unreadable)?))
     }

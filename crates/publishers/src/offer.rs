@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 
-use crate::encoding::{compressed, decompressed};
+use crate::parts::{compressed, decompressed};
 use crate::plan::Gathering;
 use crate::{ChangeRequest, Encoded, Publishers};
 
@@ -49,7 +49,7 @@ impl Publishers {
         secret: &[u8],
         offers: &[impl AsRef<[u8]>],
     ) -> Option<Encoded> {
-        let change = self.decode(public, secret).ok().filter(|_| base == self.version)?;
+        let change = self.decode(public, secret, None).ok().filter(|_| base == self.version)?;
         let (own, mut made) = (change.requests.len(), FxHashSet::from_iter(change.requests.clone()));
         made.extend(self.made_requests().take_while(|made| made.1 == base).map(|made| made.0));
         let mut gathering = Gathering::new(self, change)?;

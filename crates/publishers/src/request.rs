@@ -77,3 +77,7 @@ impl fmt::Display for Denial {
 }
 
 impl std::error::Error for Denial {}
+
+pub(crate) fn taken(kind: &str, name: &str, owner: &str) -> Denial {
+    Objection::Conflict.because(format!("the {kind} {name} already belongs to {owner}"))
+}

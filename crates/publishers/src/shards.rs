@@ -6,11 +6,7 @@ use std::sync::Arc;
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
-/// So many groups, each of so many shards. A write to a copy clones one group and one shard: about 190 pointers, if there
-/// are a million items.
-const WIDTH: usize = 128;
-
-type Fan<T> = [Arc<T>; WIDTH];
+use crate::grid::{SHARDS, ShardGrid};
 
 pub(crate) trait Keyed: Clone {
     type Key: Hash + Eq + ?Sized;
@@ -25,7 +21,7 @@ pub(crate) trait Keyed: Clone {
 
 #[derive(Clone)]
 pub(crate) struct Shards<T> {
-    groups: Arc<Fan<Fan<Shard<T>>>>,
+    shards: ShardGrid<Shard<T>>,
     len: usize,
 }
 
@@ -45,26 +41,21 @@ struct ShardSlot {
 
 impl<T> Default for Shards<T> {
     fn default() -> Self {
-        Self { groups: fan(fan(Arc::new(Shard { slots: HashTable::new(), items: Vec::new() }))), len: 0 }
+        Self { shards: ShardGrid::default(), len: 0 }
     }
 }
 
-fn fan<T>(each: Arc<T>) -> Arc<Fan<T>> {
-    Arc::new(std::array::from_fn(|_| Arc::clone(&each)))
-}
-
-fn differing<'a, T>((own, other): (&'a Fan<T>, &'a Fan<T>)) -> impl Iterator<Item = (&'a T, &'a T)> {
-    own.iter()
-        .zip(other)
-        .filter(|(own, other)| !Arc::ptr_eq(own, other))
-        .map(|(own, other)| (&**own, &**other))
+impl<T> Default for Shard<T> {
+    fn default() -> Self {
+        Self { slots: HashTable::new(), items: Vec::new() }
+    }
 }
 
 /// A key's shard, and its hash within that.
 #[inline]
 fn locate(key: &(impl Hash + ?Sized)) -> (usize, u32) {
     let hash = FxBuildHasher.hash_one(key);
-    ((hash >> 32) as usize % (WIDTH * WIDTH), hash as u32)
+    ((hash >> 32) as usize % SHARDS, hash as u32)
 }
 
 /// A hash table uses both the lowest bits and the highest.
@@ -81,26 +72,15 @@ impl<T: Keyed> Shards<T> {
     #[inline]
     pub fn get(&self, key: &T::Key) -> Option<&T> {
         let (shard, hash) = locate(key);
-        let Shard { slots, items } = self.shard(shard);
+        let Shard { slots, items } = self.shards.get(shard);
         let slot = slots.find(widen(hash), |it| it.hash == hash && items[it.item as usize].key() == key)?;
         Some(&items[slot.item as usize])
-    }
-
-    #[inline]
-    fn shard(&self, number: usize) -> &Shard<T> {
-        &self.groups[number / WIDTH][number % WIDTH]
-    }
-
-    fn shard_mut(&mut self, number: usize) -> &mut Shard<T> {
-        Arc::make_mut(
-            &mut Arc::make_mut(&mut Arc::make_mut(&mut self.groups)[number / WIDTH])[number % WIDTH],
-        )
     }
 
     /// The keys that hash as this one does, and perhaps a few more.
     pub fn near<'a>(&'a self, key: &T::Key) -> impl Iterator<Item = &'a T::Key> + use<'a, T> {
         let (shard, hash) = locate(key);
-        let Shard { slots, items } = self.shard(shard);
+        let Shard { slots, items } = self.shards.get(shard);
         slots.iter_hash(widen(hash)).map(|slot| items[slot.item as usize].key())
     }
 
@@ -114,7 +94,7 @@ impl<T: Keyed> Shards<T> {
     /// The key must not be present.
     pub fn insert(&mut self, item: T) {
         let (shard, hash) = locate(item.key());
-        let Shard { slots, items } = self.shard_mut(shard);
+        let Shard { slots, items } = Arc::make_mut(self.shards.get_mut(shard));
         slots.insert_unique(widen(hash), ShardSlot { hash, item: items.len() as u32 }, |it| widen(it.hash));
         items.push(item);
         self.len += 1;
@@ -123,7 +103,7 @@ impl<T: Keyed> Shards<T> {
     pub fn remove(&mut self, key: &T::Key) -> Option<T> {
         self.get(key)?;
         let (shard, hash) = locate(key);
-        let Shard { slots, items } = self.shard_mut(shard);
+        let Shard { slots, items } = Arc::make_mut(self.shards.get_mut(shard));
         let found =
             slots.find_entry(widen(hash), |it| it.hash == hash && items[it.item as usize].key() == key);
         let gap = found.ok()?.remove().0.item;
@@ -137,8 +117,7 @@ impl<T: Keyed> Shards<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        let groups = self.groups.iter().filter(|_| self.len > 0);
-        groups.flat_map(|group| group.iter()).flat_map(|shard| &shard.items)
+        self.shards.iter().take_while(|_| self.len > 0).flat_map(|shard| &shard.items)
     }
 
     /// In the order of their keys, so that equal sets are written alike.
@@ -153,7 +132,7 @@ impl<T: Keyed> Shards<T> {
 
     /// Every item that `other` may lack or hold differently. What the two share is skipped.
     pub fn unshared<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a T> {
-        differing((&self.groups, &other.groups)).flat_map(differing).flat_map(|(own, other)| {
+        self.shards.unshared(&other.shards).flat_map(|(own, other)| {
             let is_shared =
                 |(place, item): &(usize, &T)| other.items.get(*place).is_some_and(|it| it.is_clone_of(item));
             own.items.iter().enumerate().filter(move |it| !is_shared(it)).map(|(_, item)| item)

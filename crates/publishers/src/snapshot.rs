@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 
 use crate::audit::AuditLog;
 use crate::former::UnlistedHost;
-use crate::items::EntryVersions;
+use crate::items::{EntryVersions, PublicField, PublicItem, public_of};
+use crate::packing::Packing;
 use crate::provenance::TableProvenance;
 use crate::shards::Shards;
 use crate::{Change, PublisherEntry, Publishers};
@@ -25,7 +26,7 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn into_table(self, version: u64, is_public: bool) -> Result<Publishers> {
+    pub fn into_table(self, version: u64, is_public: bool, mut packing: Packing) -> Result<Publishers> {
         let Self { mut content, dates, mut provenance, audit, rerouted, unlisted } = self;
         let publishers = std::mem::take(&mut content.updates);
         ensure!(publishers.len() == dates.len(), "the snapshot's publishers are damaged");
@@ -41,27 +42,53 @@ impl Snapshot {
             unlisted,
             ..Publishers::default()
         };
-        let mut table = empty.updated(version, &content)?;
+        let mut table = empty.updated(version, &content, Packing::default())?;
+        let mut places = std::mem::take(&mut packing.places).into_iter();
         for ((_, publisher), EntryVersions { generations, since, bound_since }) in
             publishers.into_iter().zip(dates)
         {
             let publisher = table.strip_revoked(publisher.context("a snapshot removes a publisher")?);
-            table.index(
-                PublisherEntry { publisher, since, bound_since, place: table.added, least_generation: 0 },
-                generations.into_iter(),
-            )?;
-            table.added += 1;
+            let place = places.next().unwrap_or(table.added);
+            let entry = PublisherEntry { publisher, since, bound_since, place, least_generation: 0 };
+            if !(is_public && packing.add(&entry, generations.iter().copied())) {
+                table.index(entry, generations.into_iter())?;
+            }
+            table.added = place + 1;
         }
+        table.pack(&empty, packing)?;
         Ok(table)
     }
 }
 
 impl Publishers {
-    pub(crate) fn dates(
-        &self,
-        PublisherEntry { publisher, since, bound_since, .. }: &PublisherEntry,
-    ) -> EntryVersions {
-        let sites = publisher.hosts.iter().filter_map(|host| self.listed(host));
+    /// Those of every publisher, in the order of addition, given the unpacked ones in that order.
+    pub(crate) fn public_items<'a>(
+        &'a self,
+        unpacked: &[&'a PublisherEntry],
+    ) -> impl Iterator<Item = PublicItem<'a>> {
+        let mut packed = Vec::with_capacity(self.packed.len);
+        packed.extend(self.packed.iter().map(|it| (it.record().place(), it)));
+        packed.sort_unstable_by_key(|(place, _)| *place);
+        let (mut packed, mut unpacked) = (packed.into_iter().peekable(), unpacked.iter().peekable());
+        std::iter::from_fn(move || {
+            let is_next = |(place, _): &(u64, _)| unpacked.peek().is_none_or(|it| *place < it.place);
+            let Some(record) = packed.next_if(is_next).map(|(_, it)| it.record()) else {
+                return unpacked.next().map(|it| public_of(&it.publisher, Some(self.dates(it))));
+            };
+            let (id, (hosts, generations)) = (record.id(), record.host_lists());
+            let dates =
+                PublicField::Dates(EntryVersions { generations, since: record.since(), bound_since: 0 });
+            Some(PublicItem::Publisher {
+                id,
+                hosts: hosts.into(),
+                origin: record.origin().into(),
+                fields: vec![dates],
+            })
+        })
+    }
+
+    fn dates(&self, PublisherEntry { publisher, since, bound_since, .. }: &PublisherEntry) -> EntryVersions {
+        let sites = publisher.hosts.iter().filter_map(|host| self.listed_unpacked(host));
         EntryVersions {
             generations: sites.map(|site| site.generation).collect(),
             since: *since,

@@ -17,8 +17,9 @@ use crate::deeds::{Deed, MAX_FILE_ENTRIES, MAX_REQUEST_ENTRIES, deeds};
 use crate::draft::Draft;
 use crate::items::fields_of;
 use crate::operators::{MAX_JOIN_S, MAX_OPERATORS};
+use crate::request::taken;
 use crate::revoked_edges::MAX_NAME_BYTES;
-use crate::table::{revoked_for_good, taken, unknown};
+use crate::table::{revoked_for_good, unknown};
 use crate::{
     AuditAction, Author, Change, ChangeRequest, Credential, Operation, OperatorRole, OperatorToken,
     Publisher, Publishers, Token, TokenHash, TokenTerms,

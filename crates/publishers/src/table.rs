@@ -12,18 +12,24 @@ use crate::checksum::checksum;
 use crate::former::{FormerHost, FormerPublisher, UnlistedHost};
 use crate::host_edit::{HostEdit, LONG_LIST};
 use crate::items::{measure, operator_of};
+use crate::packed::{PackedEntry, PackedPublishers};
+use crate::packing::Packing;
 use crate::provenance::TableProvenance;
+use crate::request::taken;
 use crate::shards::{Keyed, Shards};
 use crate::sources::Sources;
 use crate::{
-    Change, Denial, FormerGrace, Objection, OperatorRole, OperatorToken, Publisher, RevokedEdges, Token,
-    TokenHash, Update,
+    Change, Denial, FormerGrace, Objection, OperatorRole, OperatorToken, Publisher, PublisherEntry,
+    RevokedEdges, Site, Token, TokenHash, Update,
 };
 
 /// Every publisher, found by id, host or token. A clone shares nearly everything with its original.
 #[derive(Clone, Default)]
 pub struct Publishers {
     pub(crate) version: u64,
+    /// On a server, most publishers are here, and not in `ids` and `hosts`. Any call that gives a [`Publisher`] unpacks
+    /// it, so servers go by [`Self::route`].
+    pub(crate) packed: PackedPublishers,
     pub(crate) ids: Shards<PublisherEntry>,
     pub(crate) hosts: Shards<HostOwner>,
     pub(crate) tokens: Shards<TokenEntry>,
@@ -55,20 +61,6 @@ pub struct Publishers {
     pub(crate) sources: Arc<OnceLock<Sources>>,
 }
 
-/// A publisher, and what the table knows of its past.
-#[derive(Clone, Debug, PartialEq)]
-pub struct PublisherEntry {
-    pub publisher: Arc<Publisher>,
-    /// The version at which it was added, or its hosts or origin last changed, or else `bound_since`.
-    pub since: u64,
-    /// The version at which its bound or its `serve_stale_s` last changed. Zero if it has never had either.
-    pub bound_since: u64,
-    /// Keeps listings in the order of addition.
-    pub(crate) place: u64,
-    /// None of its hosts has an earlier generation. It is not stored, since a snapshot has each host's own.
-    pub(crate) least_generation: u64,
-}
-
 impl PublisherEntry {
     /// Its `serve_stale_s`, and whether these terms directly follow those in `old`, with no longer bound.
     pub fn grace_after(&self, old: &Publishers) -> (u32, bool) {
@@ -77,17 +69,6 @@ impl PublisherEntry {
             self.bound_since == old.version + 1 && old_bound >= Some(self.publisher.staleness_bound());
         (self.publisher.serve_stale_s.unwrap_or(0), follows)
     }
-}
-
-/// A host and who holds it.
-#[derive(Clone, Copy)]
-pub struct Site<'a> {
-    pub publisher: &'a Arc<Publisher>,
-    /// The version at which the host last got another publisher or origin. A copy from another
-    /// generation must not be served: the purges that were meant for it may not have matched it.
-    pub generation: u64,
-    /// How often generations have begun again in this process. They compare only while this is the same.
-    pub lineage: u64,
 }
 
 impl Publishers {
@@ -109,11 +90,11 @@ impl Publishers {
     }
 
     pub fn len(&self) -> usize {
-        self.ids.len()
+        self.ids.len() + self.packed.len
     }
 
     pub fn host_count(&self) -> usize {
-        self.hosts.len()
+        self.hosts.len() + self.packed.host_count
     }
 
     pub fn is_empty(&self) -> bool {
@@ -122,16 +103,23 @@ impl Publishers {
 
     /// In the order of addition.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<Publisher>> {
-        self.entries().into_iter().map(|entry| &entry.publisher)
+        in_order(self.ids.iter().chain(self.packed.iter().map(PackedEntry::unpacked)))
+            .into_iter()
+            .map(|entry| &entry.publisher)
     }
 
     /// In no order.
     pub fn ids(&self) -> impl Iterator<Item = &str> {
-        self.ids.iter().map(Keyed::key)
+        self.ids.iter().map(Keyed::key).chain(self.packed.iter().map(|it| it.record().id()))
     }
 
     pub fn entry(&self, id: &str) -> Option<&PublisherEntry> {
-        self.ids.get(id)
+        self.ids.get(id).or_else(|| self.packed.get(id).map(PackedEntry::unpacked))
+    }
+
+    /// See [`PublisherEntry::bound_since`].
+    pub fn bound_since(&self, id: &str) -> u64 {
+        self.ids.get(id).map_or(0, |entry| entry.bound_since)
     }
 
     pub fn by_id(&self, id: &str) -> Option<&Arc<Publisher>> {
@@ -146,15 +134,11 @@ impl Publishers {
     /// no port or final dot.
     #[inline]
     pub fn by_host(&self, host: &str) -> Option<Site<'_>> {
-        self.listed(host).or_else(|| self.listed(self.wildcard_over(host)?.key()))
+        self.listed(host).or_else(|| self.listed(self.wildcard_over(host)?.0.as_str()))
     }
 
     pub fn is_owner(&self, publisher: &Publisher, host: &Host) -> bool {
         self.by_host(host.as_str()).is_some_and(|site| site.publisher.id == publisher.id)
-    }
-
-    fn wildcard_over(&self, host: &str) -> Option<&HostOwner> {
-        Host::parse_pattern(host).ok()?.wildcards().find_map(|wildcard| self.hosts.get(wildcard.as_str()))
     }
 
     /// The publishers whose `purge_from` has this address, perhaps with repeats.
@@ -167,6 +151,14 @@ impl Publishers {
     /// Who lists exactly this name or wildcard.
     #[inline]
     pub fn listed(&self, host: &str) -> Option<Site<'_>> {
+        self.listed_unpacked(host).or_else(|| {
+            let (entry, _, generation) = self.packed.lister(host)?;
+            Some(Site { publisher: &entry.unpacked().publisher, generation, lineage: self.lineage })
+        })
+    }
+
+    #[inline]
+    pub(crate) fn listed_unpacked(&self, host: &str) -> Option<Site<'_>> {
         let HostOwner { publisher, generation, is_current, .. } = self.hosts.get(host)?;
         let site = Site { publisher, generation: *generation, lineage: self.lineage };
         if *is_current {
@@ -192,68 +184,28 @@ impl Publishers {
 
     /// Every publisher that `other` may lack, or have with other terms or generations, in any order. After one change
     /// that is a small part of them.
-    pub fn unshared_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<Publisher>> {
-        self.ids.unshared(&other.ids).map(|entry| &entry.publisher)
-    }
-
-    /// Every name that `other` may lack, or have with another publisher or generation. Some may come twice.
-    pub fn hosts_unshared_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a str> {
-        let has_moved = |entry: &&PublisherEntry| {
-            other.entry(entry.key()).is_some_and(|was| was.least_generation < entry.least_generation)
-        };
-        let moved = self.ids.unshared(&other.ids).filter(has_moved).flat_map(|entry| &entry.publisher.hosts);
-        self.hosts.unshared(&other.hosts).map(Keyed::key).chain(moved.map(String::as_str))
-    }
-
-    /// Each name that is not listed, but is in `old` or was in any version from `version` on. Some may come twice.
-    pub fn unlisted_since<'a>(&'a self, old: &'a Self, version: u64) -> impl Iterator<Item = &'a str> {
-        let noted = self.unlisted.unshared(&old.unlisted).filter(move |host| host.version > version);
-        let names = old.hosts.unshared(&self.hosts).map(Keyed::key).chain(noted.map(Keyed::key));
-        names.filter(|name| self.listed(name).is_none())
+    fn unshared_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a PublisherEntry> {
+        self.ids.unshared(&other.ids).chain(self.packed.unshared(&other.packed).map(PackedEntry::unpacked))
     }
 
     /// What turns `old` into this table: removals, and then the rest in the order of addition.
     pub fn updates_since(&self, old: &Self) -> Vec<Update> {
         let differs = |entry: &&PublisherEntry| old.by_id(entry.key()) != Some(&entry.publisher);
-        let kept = in_order(self.ids.unshared(&old.ids).filter(differs));
-        let removals = self.removed_since(old).into_iter().map(|entry| (entry.key().to_owned(), None));
+        let kept = in_order(self.unshared_with(old).filter(differs));
+        let removed = in_order(old.unshared_with(self).filter(|entry| self.entry(entry.key()).is_none()));
+        let removals = removed.into_iter().map(|entry| (entry.key().to_owned(), None));
         let put = |entry: &PublisherEntry| (entry.key().to_owned(), Some(Arc::clone(&entry.publisher)));
         removals.chain(kept.into_iter().map(put)).collect()
     }
 
     /// Each publisher whose bound has changed since `old`, even if it changed back. One that had a
-    /// bound and is gone comes with no entry.
+    /// bound and is gone, or is back without any, comes with no entry.
     pub fn bounds_since<'a>(&'a self, old: &'a Self) -> Vec<(&'a str, Option<&'a PublisherEntry>)> {
-        let was = |entry: &PublisherEntry| if old.is_empty() { None } else { old.entry(entry.key()) };
-        let changed =
-            |entry: &&PublisherEntry| was(entry).map_or(0, |old| old.bound_since) != entry.bound_since;
+        let changed = |entry: &&PublisherEntry| old.bound_since(entry.key()) != entry.bound_since;
         let kept = self.ids.unshared(&old.ids).filter(changed).map(|entry| (entry.key(), Some(entry)));
-        let removed = self.removed_since(old).into_iter().filter(|entry| entry.bound_since > 0);
-        kept.chain(removed.map(|entry| (entry.key(), None))).collect()
-    }
-
-    /// Whether some host has gone back to an earlier generation, as when every intake is restored from
-    /// a backup. Copies that were left behind under that generation could then be found again.
-    pub fn rewinds(&self, old: &Self) -> bool {
-        let sites = |name| Some((old.listed(name), self.listed(name)?));
-        self.hosts.unshared(&old.hosts).map(Keyed::key).filter_map(sites).any(|(was, host)| match was {
-            Some(was) if was.generation == host.generation => !same_source(was.publisher, host.publisher),
-            Some(was) => was.generation > host.generation,
-            None => host.generation <= old.version,
-        })
-    }
-
-    /// Call it as this table takes the place of `old`.
-    pub fn succeed(&mut self, old: &Self) {
-        self.lineage = old.lineage + u64::from(self.version < old.version || self.rewinds(old));
-    }
-
-    fn removed_since<'a>(&'a self, old: &'a Self) -> Vec<&'a PublisherEntry> {
-        in_order(old.ids.unshared(&self.ids).filter(|entry| self.entry(entry.key()).is_none()))
-    }
-
-    pub(crate) fn entries(&self) -> Vec<&PublisherEntry> {
-        in_order(self.ids.iter())
+        let is_gone = |entry: &&PublisherEntry| entry.bound_since > 0 && self.ids.get(entry.key()).is_none();
+        let removed = in_order(old.ids.unshared(&self.ids).filter(is_gone));
+        kept.chain(removed.into_iter().map(|entry| (entry.key(), None))).collect()
     }
 
     pub(crate) fn tokens(&self) -> impl Iterator<Item = &TokenHash> {
@@ -269,7 +221,16 @@ impl Publishers {
 
     /// The table after `change`. It fails if two publishers would share a host or a token.
     pub fn after(&self, version: u64, change: &Change) -> Result<Self> {
-        let mut next = self.updated(version, change)?;
+        self.after_packing(version, change, Packing::default())
+    }
+
+    pub(crate) fn after_packing<'a>(
+        &'a self,
+        version: u64,
+        change: &Change,
+        packing: Packing<'a>,
+    ) -> Result<Self> {
+        let mut next = self.updated(version, change, packing)?;
         if !self.is_public {
             next.note_lower_graces(self, change);
             next.note_reroutes(self, change);
@@ -282,17 +243,31 @@ impl Publishers {
     }
 
     /// As [`Self::after`], but it records nothing of what the change replaces.
-    pub(crate) fn updated(&self, version: u64, change: &Change) -> Result<Self> {
+    pub(crate) fn updated<'a>(
+        &'a self,
+        version: u64,
+        change: &Change,
+        mut packing: Packing<'a>,
+    ) -> Result<Self> {
         let mut next = Self { version, sources: Arc::default(), ..self.clone() };
         // All go before any comes, so that a host or a token can move in one change.
         let edits = Vec::from_iter(change.updates.iter().map(|(id, new)| self.host_edit(id, new.as_deref())));
         let former_hosts = edits.iter().flat_map(|edit| &edit.removed);
         former_hosts.clone().for_each(|host| _ = next.hosts.remove(host));
-        change.updates.iter().for_each(|(id, _)| next.take_out(id));
-        for ((_, publisher), edit) in change.updates.iter().zip(&edits) {
-            publisher.iter().try_for_each(|publisher| next.put_after(self, publisher, edit))?;
+        for (id, _) in &change.updates {
+            match self.packed.get(id) {
+                Some(entry) => packing.packer.remove(entry),
+                None => next.take_out(id),
+            }
         }
-        former_hosts.for_each(|host| next.note_if_unlisted(host));
+        let mut places = std::mem::take(&mut packing.places).into_iter();
+        for ((_, publisher), edit) in change.updates.iter().zip(&edits) {
+            let Some(publisher) = publisher else { continue };
+            next.added = places.next().unwrap_or(next.added);
+            next.put_after(self, publisher, edit, &mut packing)?;
+        }
+        next.pack(self, packing)?;
+        former_hosts.into_iter().try_for_each(|host| next.note_if_unlisted(host))?;
         next.former_origin_lease_s = self.former_origin_lease_s.max(change.former_origin_lease_s);
         next.revoked_edges.extend(change.revoked_edges.names());
         change.drains.iter().for_each(|drain| Arc::make_mut(&mut next.drains).set(drain));
@@ -313,17 +288,20 @@ impl Publishers {
     /// A host that is no longer listed falls to the wildcard over it. Edges may still hold copies from that
     /// wildcard's last turn, which missed the purges in between, so the wildcard starts a new generation.
     /// With no wildcard it has no generation, and only the note tells a guarded cache that it has had a publisher.
-    fn note_if_unlisted(&mut self, host: &str) {
-        if self.listed(host).is_some() {
-            return;
+    fn note_if_unlisted(&mut self, host: &str) -> Result<()> {
+        if self.listed_route(host).is_some() {
+            return Ok(());
         }
         self.unlisted.replace(UnlistedHost { name: host.into(), version: self.version });
-        let Some(wildcard) = self.wildcard_over(host) else { return };
-        let wildcard = HostOwner { generation: self.version, ..wildcard.clone() };
-        let entry = self.ids.remove(&wildcard.publisher.id).expect("every host has a publisher");
+        let Some((name, id)) = self.wildcard_over(host).map(|(name, it)| (name, it.id.to_owned())) else {
+            return Ok(());
+        };
+        self.unpack(&id)?;
+        let wildcard = self.hosts.remove(name.as_str()).expect("the wildcard is listed");
+        let entry = self.ids.remove(&id).expect("every host has a publisher");
         self.ids.insert(PublisherEntry { since: self.version, ..entry });
-        self.hosts.remove(wildcard.key());
-        self.hosts.insert(wildcard);
+        self.hosts.insert(HostOwner { generation: self.version, ..wildcard });
+        Ok(())
     }
 
     /// Indexes a publisher that is new.
@@ -333,12 +311,22 @@ impl Publishers {
     }
 
     /// Indexes a publisher, and carries over from `old` whatever has not changed.
-    fn put_after(&mut self, old: &Self, publisher: &Arc<Publisher>, edit: &HostEdit) -> Result<()> {
+    fn put_after(
+        &mut self,
+        old: &Self,
+        publisher: &Arc<Publisher>,
+        edit: &HostEdit,
+        packing: &mut Packing,
+    ) -> Result<()> {
         let (version, Publisher { id, origin, .. }) = (self.version, &**publisher);
         let generations = edit.added.iter().map(|host| {
             let site = old.listed(host).filter(|site| same_source(site.publisher, publisher));
             site.map_or(version, |site| site.generation)
         });
+        let entry = self.next_entry(publisher, old.entry(id));
+        if self.is_public && edit.is_whole && packing.add(&entry, generations.clone()) {
+            return Ok(());
+        }
         // A record of just the added hosts keeps no further copy of the long list alive.
         let excerpt =
             || Publisher::sharing(id, edit.added.iter().copied().cloned().collect(), Arc::clone(origin));
@@ -347,7 +335,6 @@ impl Publishers {
             edit.is_whole,
             generations,
         )?;
-        let entry = self.next_entry(publisher, old.entry(id));
         self.index_record(entry)
     }
 
@@ -500,10 +487,6 @@ pub(crate) fn unknown(id: &str) -> Denial {
     Objection::NotFound.because(format!("there is no publisher {id:?}: `larkspur publisher list` shows them"))
 }
 
-pub(crate) fn taken(kind: &str, name: &str, owner: &str) -> Denial {
-    Objection::Conflict.because(format!("the {kind} {name} already belongs to {owner}"))
-}
-
 pub(crate) fn revoked_for_good(token: &TokenHash) -> Denial {
     Objection::Conflict.because(format!("the token {} has been revoked, which is for good", token.id()))
 }
@@ -512,23 +495,10 @@ fn same_source(one: &Publisher, other: &Publisher) -> bool {
     one.id == other.id && one.origin == other.origin
 }
 
-fn in_order<'a>(entries: impl Iterator<Item = &'a PublisherEntry>) -> Vec<&'a PublisherEntry> {
+pub(crate) fn in_order<'a>(entries: impl Iterator<Item = &'a PublisherEntry>) -> Vec<&'a PublisherEntry> {
     let mut entries: Vec<_> = entries.collect();
     entries.sort_unstable_by_key(|entry| entry.place);
     entries
-}
-
-impl Keyed for PublisherEntry {
-    type Key = str;
-
-    fn key(&self) -> &str {
-        &self.publisher.id
-    }
-
-    fn is_clone_of(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.publisher, &other.publisher)
-            && (self.since, self.bound_since) == (other.since, other.bound_since)
-    }
 }
 
 #[derive(Clone)]

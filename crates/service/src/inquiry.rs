@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_gate::{Doubt, Verdict};
 use larkspur_keys::Tag;
-use larkspur_publishers::{Publishers, Site};
+use larkspur_publishers::{HostRoute, Publishers};
 use serde::{Deserialize, Serialize};
 
 /// All of a page's variants must fit in one answer.
@@ -30,8 +30,8 @@ pub struct RequestedPage {
 
 impl RequestedPage {
     /// An edge whose table is behind may still hold the copies of the host's last owner, and must not show them.
-    pub fn site<'a>(&self, publishers: &'a Publishers, host: &str) -> Option<Site<'a>> {
-        publishers.by_host(host).filter(|site| site.publisher.id == self.publisher)
+    pub fn site<'a>(&self, publishers: &'a Publishers, host: &str) -> Option<HostRoute<'a>> {
+        publishers.route(host).filter(|site| site.id == self.publisher)
     }
 }
 

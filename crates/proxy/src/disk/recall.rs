@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use larkspur_keys::{PublisherKeys, Url};
-use larkspur_publishers::Publisher;
+use larkspur_publishers::HostRoute;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -13,7 +13,7 @@ use super::record::DiskRecord;
 use super::{DiskAnswer, DiskTransfer, Recalled};
 use crate::Proxy;
 use crate::cache::{CacheKey, Object, Objects, Resource};
-use crate::read::{ReaderRequest, origin_uri};
+use crate::read::{ReaderRequest, routed_uri};
 use crate::rules::partition::Partition;
 use crate::rules::tags;
 
@@ -95,9 +95,9 @@ impl Proxy {
     }
 
     /// The disk's copies under a key, or those of the latest partition under a stem. It blocks.
-    pub(crate) fn look_on_disk(&self, key: &[u8], publisher: &Publisher) -> Option<Objects> {
-        let (disk, keys) = (self.store.disk.as_ref()?, self.fingerprinter.publisher(&publisher.id));
-        let name = super::name(key, &keys, &origin_uri(&publisher.origin, "/")?);
+    pub(crate) fn look_on_disk(&self, key: &[u8], site: HostRoute<'_>) -> Option<Objects> {
+        let (disk, keys) = (self.store.disk.as_ref()?, self.fingerprinter.publisher(site.id));
+        let name = super::name(key, &keys, &routed_uri(site, "/")?);
         let is_wanted = |own: &[u8]| own == &*name || Partition::stem(own) == Some(&name);
         let reading = disk.in_time(disk.read(&name, is_wanted, &self.budget, keys.everything()));
         let found =

@@ -8,6 +8,7 @@ mod graces;
 mod limits;
 mod long_lists;
 mod offers;
+mod packing;
 mod requests;
 mod restores;
 mod revoked_edges;

@@ -76,7 +76,7 @@ fn an_edge_that_skips_versions_learns_which_hosts_came_and_went_in_them() {
     for (new, known) in [(&network.edge, &old), (&copied, &old), (&copied, &Publishers::default())] {
         assert_eq!(
             BTreeSet::from_iter(new.unlisted_since(known, old.version())),
-            ["brief.example", "left.example"].into()
+            ["brief.example".into(), "left.example".into()].into()
         );
     }
 }

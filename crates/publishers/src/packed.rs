@@ -1,0 +1,257 @@
+//! How a server holds most publishers: as [records](crate::record) laid end to end in shards, with an index of hosts.
+//!
+//! Both kinds of shard are sorted lists of words, whose upper halves are hashes. A host's word ends in the hash of its
+//! publisher's ID, which no change to other publishers alters. A change writes anew just the shards that it touches.
+
+use std::hash::BuildHasher;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Result, bail};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::grid::{SHARDS, ShardGrid};
+use crate::items::origin_from;
+use crate::record::{PackedRecord, PlainPublisher};
+use crate::request::taken;
+use crate::{Publisher, PublisherEntry};
+
+#[derive(Clone, Default)]
+pub(crate) struct PackedPublishers {
+    records: ShardGrid<RecordShard>,
+    hosts: ShardGrid<[u64]>,
+    pub len: usize,
+    pub host_count: usize,
+}
+
+#[derive(Default)]
+struct RecordShard {
+    /// The hash of each record's ID, and where the record ends.
+    words: Box<[u64]>,
+    bytes: Box<[u8]>,
+    /// For callers that want a whole [`Publisher`]. Servers ask for few.
+    unpacked: OnceLock<Box<[OnceLock<Box<PublisherEntry>>]>>,
+}
+
+/// One publisher, where it lies.
+#[derive(Clone, Copy)]
+pub(crate) struct PackedEntry<'a>(&'a RecordShard, usize);
+
+#[inline]
+fn hash_of(name: &str) -> u32 {
+    let hash = FxBuildHasher.hash_one(name);
+    (hash >> 32 ^ hash) as u32
+}
+
+fn word(hash: u32, rest: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(rest)
+}
+
+#[inline]
+fn hash_in(word: u64) -> u32 {
+    (word >> 32) as u32
+}
+
+#[inline]
+fn shard_of(hash: u32) -> usize {
+    (hash >> (32 - SHARDS.ilog2())) as usize
+}
+
+/// Where a shard has this hash. Hashes are spread evenly, so the first guess is seldom a cache line off.
+#[inline]
+fn places(words: &[u64], hash: u32) -> impl Iterator<Item = usize> {
+    let guess = ((u64::from(hash << SHARDS.ilog2()) * words.len() as u64) >> 32) as usize;
+    let start = guess - words[..guess].iter().rev().take_while(|&&it| hash_in(it) >= hash).count();
+    let later = (start..words.len()).skip_while(move |&place| hash_in(words[place]) < hash);
+    later.take_while(move |&place| hash_in(words[place]) == hash)
+}
+
+impl RecordShard {
+    fn entries(&self) -> impl Iterator<Item = PackedEntry<'_>> {
+        (0..self.words.len()).map(|place| PackedEntry(self, place))
+    }
+
+    #[inline]
+    fn with_hash(&self, hash: u32) -> impl Iterator<Item = PackedEntry<'_>> {
+        places(&self.words, hash).map(|place| PackedEntry(self, place))
+    }
+}
+
+impl<'a> PackedEntry<'a> {
+    fn hash(self) -> u32 {
+        hash_in(self.0.words[self.1])
+    }
+
+    #[inline]
+    fn bytes(self) -> &'a [u8] {
+        let end = |place: usize| self.0.words[place] as u32 as usize;
+        &self.0.bytes[self.1.checked_sub(1).map_or(0, end)..end(self.1)]
+    }
+
+    #[inline]
+    pub fn record(self) -> PackedRecord<'a> {
+        PackedRecord::read(self.bytes())
+    }
+
+    /// The result takes ten times the record's memory, until its shard is next written.
+    pub fn unpacked(self) -> &'a PublisherEntry {
+        let cells = self.0.unpacked.get_or_init(|| self.0.words.iter().map(|_| OnceLock::new()).collect());
+        cells[self.1].get_or_init(|| {
+            let record = self.record();
+            let publisher = Publisher::new(record.id(), record.host_lists().0, origin_from(&record.origin()));
+            let (publisher, since, place) = (Arc::new(publisher), record.since(), record.place());
+            Box::new(PublisherEntry { publisher, since, bound_since: 0, place, least_generation: 0 })
+        })
+    }
+}
+
+impl PackedPublishers {
+    #[inline]
+    fn with_hash(&self, hash: u32) -> impl Iterator<Item = PackedEntry<'_>> {
+        self.records.get(shard_of(hash)).with_hash(hash)
+    }
+
+    /// The hashes of the IDs of those who list a host with this hash.
+    #[inline]
+    fn listers(&self, hash: u32) -> impl Iterator<Item = u32> {
+        let words = self.hosts.get(shard_of(hash));
+        places(words, hash).map(|place| words[place] as u32)
+    }
+
+    pub fn get(&self, id: &str) -> Option<PackedEntry<'_>> {
+        (self.len > 0).then(|| self.with_hash(hash_of(id)).find(|it| it.record().id() == id))?
+    }
+
+    /// Who lists exactly this name, and the name's generation.
+    #[inline]
+    pub fn lister(&self, host: &str) -> Option<(PackedEntry<'_>, PackedRecord<'_>, u64)> {
+        if self.len == 0 {
+            return None;
+        }
+        for hash in self.listers(hash_of(host)) {
+            for entry in self.with_hash(hash) {
+                let record = entry.record();
+                if let Some((_, generation)) = record.hosts().find(|(name, _)| name.is(host)) {
+                    return Some((entry, record, generation));
+                }
+            }
+        }
+        None
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = PackedEntry<'_>> {
+        self.records.iter().take_while(|_| self.len > 0).flat_map(RecordShard::entries)
+    }
+
+    /// Every record that `other` lacks.
+    pub fn unshared<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = PackedEntry<'a>> {
+        self.records.unshared(&other.records).take_while(|_| self.len > 0).flat_map(|(own, other)| {
+            own.entries().filter(|entry| !other.with_hash(entry.hash()).any(|it| it.bytes() == entry.bytes()))
+        })
+    }
+
+    /// It fails if two publishers would share a host.
+    pub fn edit(&mut self, mut packer: RecordPacker<'_>) -> Result<()> {
+        self.len = self.len + packer.added.len() - packer.removed.len();
+        self.host_count = self.host_count + packer.added_hosts.len() - packer.removed_hosts.len();
+        let removed = Vec::from_iter(packer.removed.iter().map(|it| word(it.hash(), it.1 as u32)));
+        by_shard(std::mem::take(&mut packer.added), removed, |number, added, removed| {
+            let old = self.records.get(number).entries();
+            let kept = old.filter(|it| !removed.contains(&word(it.hash(), it.1 as u32)));
+            let new = added.iter().map(|&it| (hash_in(it), packer.record(it as u32)));
+            let mut records = Vec::from_iter(kept.map(|it| (it.hash(), it.bytes())).chain(new));
+            records.sort_by_key(|it| it.0);
+            let mut bytes = Vec::with_capacity(records.iter().map(|it| it.1.len()).sum());
+            let lay = |(hash, record): (u32, &[u8])| {
+                bytes.extend_from_slice(record);
+                word(hash, bytes.len() as u32)
+            };
+            let words = records.into_iter().map(lay).collect();
+            let shard = RecordShard { words, bytes: bytes.into(), unpacked: OnceLock::new() };
+            *self.records.get_mut(number) = Arc::new(shard);
+        });
+        let mut shared_hashes = Vec::new();
+        by_shard(packer.added_hosts, packer.removed_hosts, |number, added, removed| {
+            let mut words = [self.hosts.get(number), added].concat();
+            for gone in removed {
+                words.remove(words.iter().position(|it| it == gone).expect("every packed host has a word"));
+            }
+            words.sort();
+            let pairs = words.windows(2).filter(|pair| hash_in(pair[0]) == hash_in(pair[1]));
+            shared_hashes.extend(pairs.map(|pair| hash_in(pair[0])));
+            *self.hosts.get_mut(number) = words.into();
+        });
+        shared_hashes.dedup();
+        shared_hashes.into_iter().try_for_each(|hash| self.require_distinct(hash))
+    }
+
+    /// Of the hosts that have this hash.
+    fn require_distinct(&self, hash: u32) -> Result<()> {
+        let (mut listers, mut owners) = (Vec::from_iter(self.listers(hash)), FxHashMap::default());
+        listers.dedup();
+        for record in listers.into_iter().flat_map(|it| self.with_hash(it)).map(PackedEntry::record) {
+            for (name, _) in record.hosts() {
+                if let Some(owner) = owners.insert(name.joined(), record.id()) {
+                    bail!(taken("host", &name.joined(), owner));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Calls `write` once for each shard that either list has words of, with those words.
+fn by_shard(mut added: Vec<u64>, mut removed: Vec<u64>, mut write: impl FnMut(usize, &[u64], &[u64])) {
+    added.sort_unstable();
+    removed.sort_unstable();
+    let (mut lists, shard) = ([&added[..], &removed[..]], |word: &u64| shard_of(hash_in(*word)));
+    while let Some(number) = lists.iter().flat_map(|list| list.first()).map(shard).min() {
+        let parts = lists.map(|list| list.split_at(list.iter().take_while(|it| shard(it) == number).count()));
+        write(number, parts[0].0, parts[1].0);
+        lists = parts.map(|(_, rest)| rest);
+    }
+}
+
+/// Gathers an edit, so that each shard is written once however many publishers come.
+#[derive(Default)]
+pub(crate) struct RecordPacker<'a> {
+    /// The new records, each behind its length.
+    bytes: Vec<u8>,
+    /// The hash of each one's ID, and where it is in `bytes`.
+    added: Vec<u64>,
+    added_hosts: Vec<u64>,
+    removed: Vec<PackedEntry<'a>>,
+    removed_hosts: Vec<u64>,
+}
+
+impl<'a> RecordPacker<'a> {
+    /// Returns false if the publisher cannot be packed.
+    pub fn add(&mut self, publisher: &PlainPublisher, generations: impl Iterator<Item = u64>) -> bool {
+        let (start, id) = (self.bytes.len(), hash_of(publisher.id));
+        self.bytes.extend([0; 4]);
+        if !publisher.write(&mut self.bytes, generations) {
+            self.bytes.truncate(start);
+            return false;
+        }
+        let (length, record) = self.bytes[start..].split_at_mut(4);
+        length.copy_from_slice(&(record.len() as u32).to_le_bytes());
+        self.added.push(word(id, start as u32));
+        self.added_hosts.extend(publisher.hosts.iter().map(|host| word(hash_of(host), id)));
+        true
+    }
+
+    pub fn host_count(&self) -> usize {
+        self.added_hosts.len()
+    }
+
+    /// The entry must be of the version that is to be edited.
+    pub fn remove(&mut self, entry: PackedEntry<'a>) {
+        let hosts = entry.record().hosts();
+        self.removed_hosts.extend(hosts.map(|(name, _)| word(hash_of(&name.joined()), entry.hash())));
+        self.removed.push(entry);
+    }
+
+    fn record(&self, start: u32) -> &[u8] {
+        let (length, rest) = self.bytes[start as usize..].split_first_chunk().expect("a length leads each");
+        &rest[..u32::from_le_bytes(*length) as usize]
+    }
+}
