@@ -73,13 +73,14 @@ def check_all_well(page: Page, cluster: Cluster) -> None:
     assert fetch(f"{cluster.admin(WATCHER)}/readyz") == (200, "ready\n")
 
 
-def check_dead_cache(page: Page, cluster: Cluster, kind: str, fault: str, seconds: int) -> None:
+def check_dead_cache(page: Page, cluster: Cluster, kind: str, fault: str) -> None:
     edge = cluster.edge_with(kind)
-    cluster.fault(fault, seconds, strike="cache", where=edge["name"])
+    cluster.fault(fault, FOR_GOOD, strike="cache", where=edge["name"])
     check_shown(page, cluster, edge["city"], "cache_down", "cache down", 2)
     check_shown_on_edge(page, edge["admin"], "cache_down", "Cache down", 503)
     receipt = json.loads(purge(cluster, WATCHER)[1])
     assert receipt["done"] and receipt["servers"]["barred"] == 1, receipt
+    cluster.run("heal")
     check_all_well(page, cluster)
 
 
@@ -102,9 +103,10 @@ def check_unguarded_cache(page: Page, cluster: Cluster) -> None:
     retire = [cluster.larkspur, "node", "retire", edge["name"], "--dir", str(cluster.folder)]
     said = subprocess.run(retire, capture_output=True, text=True, check=False)
     assert said.returncode != 0 and "have been heard" in said.stderr, said
-    cluster.fault("pause", 20, where=edge["name"])
+    cluster.fault("pause", FOR_GOOD, where=edge["name"])
     expect(row(page, edge["city"]).locator("td").last).to_have_text(edge["name"])
     subprocess.check_output([*varnishadm, "vcl.use", "boot"])
+    cluster.run("heal")
     check_all_well(page, cluster)
     assert purge(cluster, WATCHER)[0] == 200
 
@@ -112,12 +114,13 @@ def check_unguarded_cache(page: Page, cluster: Cluster) -> None:
 def check_missed_bound(page: Page, cluster: Cluster, city: str) -> None:
     set_bound = [cluster.larkspur, "publisher", "--file", str(cluster.publishers), "set", "p0"]
     subprocess.run([*set_bound, "--staleness-bound-s", "2"], check=True)
-    cluster.fault("delay", 14, where=city, ms=700, jitter_ms=0)
+    cluster.fault("delay", FOR_GOOD, where=city, ms=700, jitter_ms=0)
     check_shown(page, cluster, city, "bound_missed", "tight bound missed", 6)
     said = finding(page, "warn", "missed lately: .*last 15 s").inner_text()
     page.locator("#filter").fill(re.findall(r"[\d.]+:\d+", said)[0])
     expect(page.locator("tbody th")).to_have_text([city])
     check_shown_on_edge(page, cluster.admin(f"{city}-0"), "bound_missed", "Tight bound missed", 200)
+    cluster.run("heal")
     subprocess.run([*set_bound, "--staleness-bound-s", "10"], check=True)
     check_all_well(page, cluster)
 
@@ -137,12 +140,13 @@ def check_cut_after_heavy_loss(page: Page, cluster: Cluster, city: str) -> None:
 
 
 def check_dead_cache_in_a_cut_off_city(page: Page, cluster: Cluster, city: str) -> None:
-    cluster.fault("kill", 20, strike="cache", where=city)
+    cluster.fault("kill", FOR_GOOD, strike="cache", where=city)
     check_shown(page, cluster, city, "cache_down", "cache down", 1)
-    cluster.fault("partition", 15, sides=[[city], ["rest"]])
+    cluster.fault("partition", FOR_GOOD, sides=[[city], ["rest"]])
     expect(row(page, city)).to_contain_text("cut off or down")
     findings = page.locator("#findings").inner_text()
     assert "Cache down when last heard" in findings and "goes to the origin" not in findings, findings
+    cluster.run("heal")
     check_all_well(page, cluster)
 
 
@@ -170,8 +174,8 @@ def check_troubles(page: Page, larkspur: str, folder: Path) -> None:
     with started(larkspur, folder / "caches", "--cache=mixed", "--servers=9") as cluster:
         check_all_well(page, cluster)
         for kind in ("varnish", "nginx", "trafficserver"):
-            check_dead_cache(page, cluster, kind, "kill", 12)
-            check_dead_cache(page, cluster, kind, "pause", 16)
+            check_dead_cache(page, cluster, kind, "kill")
+            check_dead_cache(page, cluster, kind, "pause")
         check_unguarded_cache(page, cluster)
         intake_cities = {node["city"] for node in cluster.manifest["nodes"] if node["role"] == "intake"}
         city = next(node["city"] for node in cluster.manifest["nodes"] if node["city"] not in intake_cities)

@@ -38,6 +38,7 @@ pub struct Fleet {
     /// Of each local node, in order.
     pub states: watch::Receiver<Vec<State>>,
     emulated: Mutex<Faults>,
+    heals: watch::Sender<()>,
 }
 
 /// Why real processes cannot suffer this fault, if they cannot.
@@ -86,7 +87,13 @@ impl Fleet {
             (node, sender)
         };
         let orders = blueprint.local.iter().zip(sites).enumerate().map(supervise).collect();
-        Ok(Arc::new(Self { blueprint, orders, states, emulated: Mutex::default() }))
+        Ok(Arc::new(Self {
+            blueprint,
+            orders,
+            states,
+            emulated: Mutex::default(),
+            heals: watch::Sender::new(()),
+        }))
     }
 
     /// Each node that has ended unasked, with the reason.
@@ -174,7 +181,8 @@ impl Fleet {
                     }
                     for &node in victims {
                         let Some(orders) = self.orders.get(&node) else { continue };
-                        let victim = Victim { orders: orders.clone(), target: target(node), zero };
+                        let (orders, heals) = (orders.clone(), self.heals.subscribe());
+                        let victim = Victim { orders, heals, target: target(node), zero };
                         strikes.push(match action {
                             NodeFault::Stalls(_) => {
                                 victim.suffer(NodeFault::Pause, Box::new(world.stalls_ns(fault, node, *seed)))
@@ -191,6 +199,14 @@ impl Fleet {
         emulated.write(&self.blueprint.faults_path())?;
         strikes.into_iter().for_each(|strike| drop(tokio::spawn(strike)));
         Ok(())
+    }
+
+    /// Ends every fault of links and of processes, and cancels those that have not begun.
+    pub fn heal(&self) -> Result<()> {
+        self.heals.send_replace(());
+        let mut emulated = self.emulated.lock();
+        emulated.links.clear();
+        Ok(emulated.write(&self.blueprint.faults_path())?)
     }
 
     /// Returns once every process has ended.
@@ -216,21 +232,32 @@ fn check_memory(nodes: usize) -> Result<()> {
 
 struct Victim {
     orders: mpsc::UnboundedSender<Order>,
+    heals: watch::Receiver<()>,
     target: Target,
     zero: Time,
 }
 
 impl Victim {
-    async fn suffer(self, fault: NodeFault, spans_ns: Box<dyn Iterator<Item = Range<u64>> + Send>) {
+    async fn suffer(mut self, fault: NodeFault, spans_ns: Box<dyn Iterator<Item = Range<u64>> + Send>) {
         for span_ns in spans_ns {
-            let [begin, end] = [Order::Begin(fault, self.target), Order::End(fault, self.target)];
-            for (at_ns, order) in [(span_ns.start, begin), (span_ns.end, end)] {
-                sleep_until(self.zero + Duration::from_nanos(at_ns)).await;
-                // A supervisor is gone only once the cluster is stopping.
-                if self.orders.send(order).is_err() {
-                    return;
-                }
+            // A supervisor is gone only once the cluster is stopping.
+            if !self.lasts_until(span_ns.start).await
+                || self.orders.send(Order::Begin(fault, self.target)).is_err()
+            {
+                return;
             }
+            let lasts = self.lasts_until(span_ns.end).await;
+            if self.orders.send(Order::End(fault, self.target)).is_err() || !lasts {
+                return;
+            }
+        }
+    }
+
+    /// Waits for that time, or for a heal.
+    async fn lasts_until(&mut self, at_ns: u64) -> bool {
+        tokio::select! {
+            () = sleep_until(self.zero + Duration::from_nanos(at_ns)) => true,
+            _ = self.heals.changed() => false,
         }
     }
 }

@@ -31,4 +31,4 @@ pub use outage::{OutageArgs, outage};
 pub use rustix::process::Signal;
 pub use supervisor::Target;
 pub use testbed::Testbed;
-pub use up::{UpArgs, fault, up};
+pub use up::{UpArgs, fault, heal, up};

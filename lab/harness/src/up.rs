@@ -197,6 +197,12 @@ async fn serve_control(fleet: Arc<Fleet>, changed: Arc<Notify>) -> Result<Contro
             let target = Target::from_str(&target, true).map_err(anyhow::Error::msg).map_err(refuse)?;
             apply_fault(&fleet, &json, target).await.map_err(refuse)
         };
+    let take_heal = async move |fleet: Shared, headers: HeaderMap| {
+        check(&headers)?;
+        fleet.heal().map_err(refuse)?;
+        tokio::time::sleep(FAULT_TAKES_HOLD).await;
+        Ok::<_, (StatusCode, String)>(())
+    };
     let take_step = async move |fleet: Shared, headers: HeaderMap, step: Json<(String, IntakeStep)>| {
         check(&headers)?;
         let Json((city, step)) = step;
@@ -204,7 +210,10 @@ async fn serve_control(fleet: Arc<Fleet>, changed: Arc<Notify>) -> Result<Contro
         changed.notify_one();
         Ok::<_, (StatusCode, String)>(address.to_string())
     };
-    let routes = Router::new().route("/faults/{target}", post(take_fault)).route("/intakes", post(take_step));
+    let routes = Router::new()
+        .route("/faults/{target}", post(take_fault))
+        .route("/heal", post(take_heal))
+        .route("/intakes", post(take_step));
     Ok(Control { address: serve_on_loopback(routes.with_state(fleet)).await?, token })
 }
 
@@ -306,6 +315,11 @@ fn announce(manifest: &Manifest, dir: &Path) {
 /// Asks the cluster in `dir` to apply a fault, and gives its answer.
 pub async fn fault(dir: &Path, json: &str, target: Target) -> Result<String> {
     command(dir, &format!("/faults/{target:?}"), json.into()).await
+}
+
+/// Asks the cluster in `dir` to end its faults of links and of processes.
+pub async fn heal(dir: &Path) -> Result<()> {
+    command(dir, "/heal", String::new()).await.map(drop)
 }
 
 pub(crate) async fn command(dir: &Path, path: &str, json: String) -> Result<String> {

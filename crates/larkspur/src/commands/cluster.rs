@@ -20,6 +20,12 @@ pub enum ClusterCommand {
         /// Such as '{"fault": "loss", "where": "all", "percent": 10, "for_ms": 60000}'
         json: String,
     },
+    /// End that cluster's faults of links and of processes now
+    Heal {
+        /// The folder given to `up`
+        #[arg(long, value_name = "FOLDER")]
+        dir: PathBuf,
+    },
     /// Run a scenario on real processes, on this machine or on many, and check every promise
     Bench(Box<BenchArgs>),
     /// Measure what an origin of limited capacity and its readers see when the caches stop giving hits
@@ -34,6 +40,7 @@ impl ClusterCommand {
             Self::Bench(args) => return larkspur_harness::bench(*args).await,
             Self::Outage(args) => larkspur_harness::outage(args).await?,
             Self::Up(args) => larkspur_harness::up(args).await?,
+            Self::Heal { dir } => larkspur_harness::heal(&dir).await?,
             Self::Fault { dir, strike, json } => {
                 println!("{}", larkspur_harness::fault(&dir, &json, strike).await?)
             }
