@@ -42,6 +42,7 @@ class Page:
     version: int = 1
     text: str = ""
     status: int = 200
+    error_has_headers: bool = False
     headers: dict[str, str] = field(default_factory=dict)
     requests: list[Message] = field(default_factory=list)
     protocols: list[str] = field(default_factory=list)
@@ -83,7 +84,7 @@ class Origin(BaseHTTPRequestHandler):
             status, body = 206, body[first : last + 1]
         self.send_response(status)
         for name, value in headers.items():
-            if (status < 500 or name == "Retry-After") and value != WITHHELD:
+            if (status < 500 or page.error_has_headers or name == "Retry-After") and value != WITHHELD:
                 self.send_header(name, value)
         if "Content-Type" not in headers:
             self.send_header("Content-Type", "text/html")

@@ -335,6 +335,17 @@ class Varnish(Children):
         last = f"sub vcl_backend_fetch {{ larkspur.try_shield(shield); {after} }}"
         return sites.varnish(sites.beside(self.cluster), f"{backends} {lines} {last}")
 
+    def test_a_shared_error_that_finds_a_purged_marker_has_no_header_of_another_readers(self) -> None:
+        lines = [self.lines["own_token"], self.lines["withholds"]]
+        lines += ["sub vcl_backend_response { set beresp.ttl = 1h; }"]
+        first, second = (self.enterContext(self.start(self.shield, "\n".join(lines))) for _ in range(2))
+        self.page.status, self.page.error_has_headers, self.page.headers = 500, True, {"Mine": "1"}
+        second.get(self.path)
+        self.cluster.purge(urls=[f"p0.example{self.path}"], soft=True)
+        for child, reader in (first, "alice"), (second, "bob"):
+            self.page.headers = {"Token": reader}
+            self.assertEqual(child.get(self.path).headers["Token"], reader)
+
     def test_vcl_sees_the_origin_as_its_backend_and_may_retry_at_another(self) -> None:
         child = self.child("retries")
         self.assertEqual(child.get(self.path).headers["Backend"], "origin")

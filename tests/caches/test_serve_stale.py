@@ -86,9 +86,9 @@ class Choice(unittest.TestCase):
     def ask_intake(self, path: str, request: object = None) -> dict[str, object]:
         headers = {"Authorization": f"Bearer {self.cluster.tokens[self.publisher]}"}
         method, body = ("POST", json.dumps(request)) if request else ("GET", None)
-        return dict(
-            json.loads(send(self.cluster.intake_port, method, f"/v1/purges{path}", headers, body).body)
-        )
+        reply = send(self.cluster.intake_port, method, f"/v1/purges{path}", headers, body)
+        self.assertLess(reply.status, 300, reply)
+        return dict(json.loads(reply.body))
 
     def purge(self, soft: bool, suffix: str = "") -> str:
         purge = self.ask_intake("", {"urls": [self.host + self.path + suffix], "soft": soft})["id"]

@@ -51,6 +51,12 @@ impl BackendTask {
     }
 }
 
+/// `vcl_backend_error` follows, and retries at the origin.
+fn refuse_shields_copy(filters: *mut vfp_ctx) -> vfp_status {
+    // SAFETY: Varnish has passed these filters to the caller, and the text is static.
+    unsafe { VFP_Error(filters, c"larkspur: the shield's copy may be another reader's page".as_ptr()) }
+}
+
 /// Varnish opens the filters after all of `vcl_backend_response`, which may have added tags, and before it stores.
 extern "C" fn stamp_last(ctx: *const vrt_ctx, filters: *mut vfp_ctx, entry: *mut vfp_entry) -> vfp_status {
     let (ctx, mut task) = (Ptr(ctx.cast_mut()), Ptr(Ptr(entry).priv1.cast::<BackendTask>()));
@@ -58,10 +64,7 @@ extern "C" fn stamp_last(ctx: *const vrt_ctx, filters: *mut vfp_ctx, entry: *mut
     task.refill.hear(reply.lines());
     let ttl = (bo.uncacheable() == 0).then(|| Ptr(bo.fetch_objcore).ttl);
     if task.leg == Leg::ShieldAnswered && task.may_be_anothers(ctx, ttl) {
-        // `vcl_backend_error` follows, and retries.
-        return unsafe {
-            VFP_Error(filters, c"larkspur: the shield's copy may be another reader's page".as_ptr())
-        };
+        return refuse_shields_copy(filters);
     }
     task.backdate();
     let sent =
@@ -72,6 +75,10 @@ extern "C" fn stamp_last(ctx: *const vrt_ctx, filters: *mut vfp_ctx, entry: *mut
         bo.set_uncacheable(1);
     } else {
         task.write_stamp(ctx, None);
+    }
+    // Only a stamp can tell `vcl_deliver` that the origin made this reply for another reader.
+    if task.refill.is_shared() && !reply.has(STAMP) {
+        return refuse_shields_copy(filters);
     }
     if task.asked.is_aside {
         // Lookups pass over an object with no lifetime.
