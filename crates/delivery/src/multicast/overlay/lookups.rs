@@ -11,6 +11,7 @@ use larkspur_wire::{CityId, Join, NEIGHBOURS, OverlayRole, Rank};
 
 use super::Overlay;
 use super::peers::OverlayPeer;
+use super::routes::parents_city;
 use crate::contact::Contact;
 
 impl Overlay {
@@ -108,11 +109,12 @@ impl Overlay {
 
     /// The peers from which to pull a frame that has failed to come, each with how soon it would then be here.
     ///
-    /// One that is fed through this city lacks the same frames, and so may one that is fed through the parent's.
+    /// One that is fed through this city lacks the same frames, and so may one that is fed through the parent's. A stub
+    /// mostly loses them on its last hop, so any other city will do.
     pub(super) fn stand_ins(&self, now: Time, stream: u8) -> Vec<(PullSource, Duration)> {
         let own = self.choices[usize::from(stream)][0].route();
         let missed = own.map_or(Duration::ZERO, |it| Duration::from_micros(it.cost_us.into()) + 3 * BEAT);
-        let parents_city = own.and_then(|it| it.transit.iter().nth_back(1));
+        let parent = self.choices[usize::from(stream)][0].address().and_then(|it| self.reach(now, it));
         let peers = self.peers.known(now).filter(|(_, it)| !self.is_fellow_feeder(it));
         let mut ranked = Vec::from_iter(peers.map(|(contact, profile)| {
             let (source, route) = (contact.source(), profile.routes[usize::from(stream)].as_ref());
@@ -123,7 +125,10 @@ impl Overlay {
                 (
                     passes(&self.city.tag()),
                     contact.is_doubtful() || profile.link_bytes_per_s.is_some(),
-                    parents_city.is_some_and(passes),
+                    match self.is_stub() {
+                        true => parent.is_some_and(|(_, it)| it.city == profile.city),
+                        false => own.and_then(parents_city).as_ref().is_some_and(passes),
+                    },
                     here,
                 ),
                 source,

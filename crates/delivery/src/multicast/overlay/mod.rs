@@ -68,8 +68,8 @@ pub struct Overlay {
     pub(crate) lag: OwnLag,
     /// The least that it has been since the children were told of it.
     told_lag_ms: u8,
-    /// Of each stream. It falls slowly, since bursts come again.
-    peak_purges_per_s: PerIntake<f32>,
+    /// It falls slowly, since bursts come again.
+    peak_purges_per_s: f32,
     flows: [FlowWatch; MAX_INTAKES],
     /// What all streams take at present.
     pub one_way_bytes_per_s: f32,
@@ -81,6 +81,10 @@ pub struct Overlay {
     city_spacings: PerIntake<Spacing>,
     /// As of the last choice of parents.
     announced: PerIntake<Option<Route>>,
+    /// Whether the site was lossy then, and whether it was a stub.
+    announced_poor: [bool; 2],
+    /// A stub's, for each way.
+    hubs: [Option<SocketAddr>; WAYS],
     heads: Heads,
     /// Pairs that an intake has heard as heads of one city since its last tick.
     rival_heads: Vec<[SocketAddr; 2]>,
@@ -115,7 +119,7 @@ impl Overlay {
             link: SiteLink::new(now),
             lag: OwnLag::new(now),
             told_lag_ms: 0,
-            peak_purges_per_s: config.intakes.iter().map(|_| 0.0).collect(),
+            peak_purges_per_s: 0.0,
             flows: Default::default(),
             one_way_bytes_per_s: 0.0,
             fan_out: config.tuning.wide_fan_out.max(1),
@@ -124,6 +128,8 @@ impl Overlay {
             children: config.intakes.iter().map(|_| 0).collect(),
             city_spacings: config.intakes.iter().map(|_| Spacing::new(BEAT)).collect(),
             announced: PerIntake::new(),
+            announced_poor: [false; _],
+            hubs: [None; _],
             heads: Heads::default(),
             rival_heads: Vec::new(),
             asks_sent: TokenBucket::default(),
@@ -146,7 +152,6 @@ impl Overlay {
         let intakes = config.intakes.len();
         self.peers.follow_roster(now, config, moved);
         widen(&mut self.choices, intakes, Default::default);
-        widen(&mut self.peak_purges_per_s, intakes, || 0.0);
         widen(&mut self.weights, intakes, || 1.0);
         widen(&mut self.children, intakes, || 0);
         widen(&mut self.city_spacings, intakes, || Spacing::new(BEAT));
@@ -221,14 +226,13 @@ impl Overlay {
 
     /// Takes what each stream has brought in the last [`LOAD_INTERVAL`].
     pub fn hear_load(&mut self, now: Time, purges_per_s: &[u32]) {
-        self.one_way_bytes_per_s = 12.0 * purges_per_s.iter().map(|&rate| rate as f32).sum::<f32>();
-        let kept = 1.0 - LOAD_INTERVAL.div_duration_f32(PEAK_LOAD_FADES_OVER);
-        for (peak, &rate) in self.peak_purges_per_s.iter_mut().zip(purges_per_s) {
-            if rate as f32 > 2.0 * *peak && self.link.bytes_per_s().is_some() {
-                self.next_choice = now;
-            }
-            *peak = (*peak * kept).max(rate as f32);
+        let rate: f32 = purges_per_s.iter().map(|&rate| rate as f32).sum();
+        self.one_way_bytes_per_s = 12.0 * rate;
+        if rate > 2.0 * self.peak_purges_per_s && self.link.bytes_per_s().is_some() {
+            self.next_choice = now;
         }
+        let kept = 1.0 - LOAD_INTERVAL.div_duration_f32(PEAK_LOAD_FADES_OVER);
+        self.peak_purges_per_s = (self.peak_purges_per_s * kept).max(rate);
     }
 
     /// This node's share of the site's link to other cities, unless that is too wide to measure.

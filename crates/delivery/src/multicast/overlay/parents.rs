@@ -3,6 +3,10 @@
 //! A site takes each stream by two ways. Each of two feeders has one parent, and a node that is alone has both. A
 //! feeder that is far from the intake or from other cities, or on which many wait, has a spare as well.
 //!
+//! A site on a thin link is a *stub*. It feeds others only as a last resort, and takes all streams from one near *hub*,
+//! with another for the second way. So one sender fills its link, and a pull is short. A stream that would be late that
+//! way keeps a parent of its own.
+//!
 //! There is one rule for every change: a parent is taken only on an answer that has just come. Whoever looks better
 //! on older news is asked first. So a cut that takes many parents at once costs one round trip, and not one for each.
 
@@ -22,9 +26,8 @@ use larkspur_types::position::PerIntake;
 use larkspur_wire::{Context, OverlayRole, Profile, Route, WAYS, Way};
 
 use super::Overlay;
-use super::peers::OverlayPeer;
-use super::routes::{ParentChoice, RouteOffer, Seeker, weight};
-use crate::backpressure::LEAST_CAPACITY;
+use super::peers::{OverlayPeer, is_stub};
+use super::routes::{ParentChoice, RouteOffer, Seeker, parents_city, weight};
 
 /// Acknowledgements wait for an intake, so it weighs as much as this many near cities.
 const INTAKE_WEIGHT: f32 = 20.0;
@@ -45,8 +48,14 @@ const SPARE_UP_TO_SPACING: Duration = Duration::from_millis(16);
 const SPARE_SHARE: f32 = 1.0 / 16.0;
 /// Children are told of a change in cost from this size on.
 const NEWS_US: u32 = 3000;
-/// The share of a link that the push may fill.
-const PUSH_SHARE: f32 = 0.7;
+/// The share of a measured link that is offered as places. Heavy children fill it further.
+const PUSH_SHARE: f32 = 0.45;
+/// About what the push sends for a purge on one way.
+const BYTES_PER_PURGE: f32 = 16.0;
+/// Fewer purges take about as much, since each has a frame of its own.
+const LEAST_PURGES_PER_S: f32 = 3000.0;
+/// A stub's stream comes by its hub if it is then there within this time, which leaves enough for a pull.
+const BY_HUB_WITHIN_US: u32 = 100_000;
 
 impl Overlay {
     /// The first way's is first.
@@ -129,6 +138,7 @@ impl Overlay {
             .map(|(contact, _)| contact.address)
             .filter(|fellow| self.way != Way::ONLY && !self.peers.all[fellow].is_silent(now));
         self.count_children(now);
+        self.hubs = std::array::from_fn(|slot| self.choose_hub(now, slot));
 
         let mut shortfalls = vec![None; self.peers.all.len()];
         for stream in 0..self.choices.len() as u8 {
@@ -151,21 +161,12 @@ impl Overlay {
         self.peers.review(now, self.city, 2 * routeless >= self.peers.present.len());
     }
 
-    /// How many children it can feed with a stream, in eighths. A thin link is divided by the square roots of the
-    /// streams' loads. So a burst takes most of it, and yet moves few children of the other streams.
+    /// How many children it can feed with a stream, in eighths. An intake feeds both ways, but a burst loads it most.
     fn places_x8(&self, stream: u8) -> u16 {
-        let ways = if self.own_stream == Some(stream) { WAYS as u16 } else { 1 };
-        let affordable = self.link_share_bytes_per_s().map_or(f32::INFINITY, |link| {
-            let root = |&purges_per_s: &f32| way_bytes_per_s(purges_per_s).sqrt();
-            let roots: f32 = self.peak_purges_per_s.iter().map(root).sum();
-            link as f32 * PUSH_SHARE / (roots * root(&self.peak_purges_per_s[usize::from(stream)]))
-        });
-        // Where no link is ample, fewer places would only make chains. Back-pressure cuts a flood to fit instead.
-        let is_flood = self.peak_purges_per_s.iter().sum::<f32>() > LEAST_CAPACITY as f32;
-        let mut profiles = self.peers.all.values().filter_map(|peer| peer.profile.as_ref());
-        let is_cut = is_flood && profiles.all(|it| it.link_bytes_per_s.is_some());
-        let affordable = if is_cut { 2.0 * affordable } else { affordable };
-        ((8.0 * affordable) as u16).min(8 * ways * u16::from(self.fan_out)).max(1)
+        let most = u16::from(self.fan_out) * if self.own_stream == Some(stream) { 11 } else { 8 };
+        let link = self.link_share_bytes_per_s().map_or(f32::INFINITY, |link| link as f32 * PUSH_SHARE);
+        ((8.0 * link / (BYTES_PER_PURGE * self.peak_purges_per_s.max(LEAST_PURGES_PER_S))) as u16)
+            .clamp(1, most)
     }
 
     /// A feeder shares its link with the intake in its city, and so counts half of that one's children as its own.
@@ -193,8 +194,7 @@ impl Overlay {
             fastest_us = seeker.offer(peer).map_or(fastest_us, |offer| offer.cost_us.min(fastest_us));
             if peer.wants.feed(seeker.stream).is_some() && peer.is_child(now) {
                 // Only the route that a child shows counts. Two may be each other's second parents.
-                let is_next =
-                    |route: &&Route| route.transit.iter().nth_back(1).is_none_or(|&it| it == self.city.tag());
+                let is_next = |route: &&Route| parents_city(route).is_none_or(|it| it == self.city.tag());
                 let route =
                     peer.profile.as_ref().and_then(|it| it.routes[usize::from(seeker.stream)].as_ref());
                 total += route.filter(is_next).map_or(0.0, |route| route.weight.into());
@@ -206,36 +206,57 @@ impl Overlay {
         [weight(cost_us) + INTAKE_WEIGHT * f32::from(seeker.is_intake), total]
     }
 
-    /// The deadline, if a peer with an ample link offers a route that keeps it with time to spare. With less to spare, the
-    /// site is heavy enough to win its place.
-    fn latest_us(&self, now: Time, seeker: &Seeker) -> u32 {
-        let deadline_us = DEADLINE.as_micros() as u32;
-        let is_ample = |peer: &&OverlayPeer| {
-            !peer.is_silent(now)
-                && !peer.is_lagging()
-                && peer.profile.as_ref().is_some_and(|it| it.link_bytes_per_s.is_none())
+    /// The cost of the fastest route that a prompt peer offers, unless all are stubs.
+    fn fastest_us(&self, now: Time, seeker: &Seeker) -> Option<u32> {
+        let peers =
+            self.peers.all.values().filter(|it| !(it.is_silent(now) || it.is_lagging() || it.is_stub()));
+        peers.filter_map(|peer| Some(seeker.offer(peer)?.cost_us)).min()
+    }
+
+    fn seeker(&self, now: Time, stream: u8) -> Seeker<'static> {
+        Seeker {
+            stream,
+            city: self.city,
+            way: self.way,
+            is_intake: self.own_stream.is_some(),
+            is_lossy: self.link.is_lossy,
+            is_stub: self.is_stub(),
+            shuns_stubs: true,
+            ran_dry: self.flows[usize::from(stream)].ran_dry(now),
+            weight: 1.0,
+            latest_us: u32::MAX,
+            gain_us: GAINS_US[1],
+            beside: None,
+            hub: None,
+        }
+    }
+
+    /// The peer that is nearest and serves all streams best. Each stream still moves only on a fresh answer.
+    fn choose_hub(&self, now: Time, slot: usize) -> Option<SocketAddr> {
+        let score_us = |peer: &OverlayPeer| {
+            let is_present = self.hubs[slot] == Some(peer.contact.address);
+            let for_stream = |stream: u8| {
+                let beside = match slot {
+                    0 => self.fellows_route(stream).filter(|_| self.way.index > 0),
+                    _ => self.choices[usize::from(stream)][0].route(),
+                };
+                let offer = Seeker { beside, ..self.seeker(now, stream) }.offer(peer);
+                let score_us =
+                    offer.map_or(u32::MAX, |it| (if is_present { it.bar_us } else { it.score_us }) as u32);
+                u128::from(score_us) + peer.contact.round_trip().as_micros()
+            };
+            self.other_intakes().map(for_stream).sum::<u128>()
         };
-        let mut offers = self.peers.all.values().filter(is_ample).filter_map(|peer| seeker.offer(peer));
-        let has_time = offers.any(|offer| offer.cost_us <= deadline_us - LARGE_GAIN_US as u32);
-        if has_time { deadline_us } else { u32::MAX }
+        let peers =
+            self.peers.all.values().filter(|it| self.is_stub() && !it.is_silent(now) && !it.is_stub());
+        peers.min_by_key(|peer| score_us(peer)).map(|peer| peer.contact.address)
     }
 
     /// Lowers each peer's place in `shortfalls` to what it is in this stream.
     fn choose(&mut self, now: Time, stream: u8, shortfalls: &mut [Option<f32>], cx: &mut Context) {
-        let (city, way, is_lossy, is_intake) =
-            (self.city, self.way, self.link.is_lossy, self.own_stream.is_some());
-        let seeker = Seeker {
-            stream,
-            city,
-            way,
-            is_intake,
-            is_lossy,
-            ran_dry: self.flows[usize::from(stream)].ran_dry(now),
-            weight: 1.0,
-            latest_us: u32::MAX,
-            gain_us: 0.0,
-            beside: None,
-        };
+        let (way, seeker) = (self.way, self.seeker(now, stream));
+        let fastest_us = self.fastest_us(now, &seeker);
+        let seeker = Seeker { shuns_stubs: fastest_us.is_some(), ..seeker };
         // The children's weight follows slowly, or those that come and go would move their parent too.
         let ([own, children], smoothed) = (self.weigh(now, &seeker), &mut self.weights[usize::from(stream)]);
         let share =
@@ -243,10 +264,14 @@ impl Overlay {
         *smoothed += (children - *smoothed) * share.min(1.0);
         let weight = (own + *smoothed) * f32::from(way.of) / WAYS as f32;
         // One that is heavy enough for a spare leaves it to that to go through other cities.
-        let mut beside =
-            self.fellows_route(stream).filter(|_| way.index > 0 && weight < SPARE_FROM_WEIGHTS[0]).cloned();
+        let has_no_spare = weight < SPARE_FROM_WEIGHTS[0] || seeker.is_stub;
+        let mut beside = self.fellows_route(stream).filter(|_| way.index > 0 && has_no_spare).cloned();
         let is_short_of_time = self.flows[usize::from(stream)].spacing <= SPARE_UP_TO_SPACING;
-        let (latest_us, mut taken) = (self.latest_us(now, &seeker), None);
+        // With less time to spare, the site is heavy enough to win its place.
+        let deadline_us = DEADLINE.as_micros() as u32;
+        let has_time = fastest_us.is_some_and(|it| it <= deadline_us - LARGE_GAIN_US as u32);
+        let (latest_us, mut taken) = (if has_time { deadline_us } else { u32::MAX }, None);
+        let detour_us = BY_HUB_WITHIN_US.saturating_sub(fastest_us.unwrap_or(0)).max(GAINS_US[1] as u32);
         for (slot, gain_us) in GAINS_US.into_iter().enumerate() {
             let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);
             let is_spare = slot > 0 && way != Way::ONLY;
@@ -263,16 +288,13 @@ impl Overlay {
             let latest_us = if slot == 0 { latest_us } else { u32::MAX };
             // A node that is behind would gain nothing by a faster route, and pay for the move.
             let gain_us = if self.is_behind(now) { f32::INFINITY } else { gain_us };
-            let seeker = Seeker { weight, latest_us, beside: beside.as_ref(), gain_us, ..seeker };
+            let hub = self.hubs[slot].map(|hub| (hub, detour_us));
+            let seeker = Seeker { weight, latest_us, beside: beside.as_ref(), gain_us, hub, ..seeker };
             let peers =
                 self.peers.all.values().enumerate().filter(|(_, it)| Some(it.contact.address) != taken);
-            // A second parent is not worth overloading a thin link for.
-            let is_overloaded = |it: &Profile| {
-                it.link_bytes_per_s.is_some() && seeker.usable_route(it).is_some_and(|it| it.places_x8 < 8)
-            };
-            let peers = peers.filter(|(_, it)| slot == 0 || !it.profile.as_ref().is_some_and(is_overloaded));
             let mut offers = Vec::with_capacity(self.peers.all.len());
             offers.extend(peers.filter_map(|(index, peer)| Some((index, seeker.offer(peer)?))));
+            offers.retain(|(_, offer)| slot == 0 || !offer.is_shunned);
             let is_idle = self.flows[usize::from(stream)].is_idle();
             let (best, to_ask) = pick(now, &old, is_idle, offers.iter().map(|(_, offer)| offer), &mut cx.rng);
             for ((index, offer), best) in offers.iter().zip(best.iter().cycle()) {
@@ -324,12 +346,13 @@ impl Overlay {
         }
     }
 
-    /// Children seldom ask, so each is told when a stream that it takes has another route, fewer places or heavy loss.
+    /// Children seldom ask, so each is told when a stream that it takes has another route, fewer places, heavy loss or a thin link.
     fn announce(&mut self, now: Time) {
         let new = self.routes();
         let old = std::mem::replace(&mut self.announced, new.clone());
-        let has_turned_lossy =
-            !std::mem::replace(&mut self.peers.was_told_lossy, self.link.is_lossy) && self.link.is_lossy;
+        let is_poor = [self.link.is_lossy, self.is_stub()];
+        let was_poor = std::mem::replace(&mut self.announced_poor, is_poor);
+        let has_turned_poor = is_poor.into_iter().zip(was_poor).any(|(is, was)| is && !was);
         for (stream, routes) in (0..).zip(new.iter().zip(&old)) {
             let is_news = match routes {
                 (Some(new), Some(old)) => {
@@ -340,7 +363,7 @@ impl Overlay {
                 }
                 (new, old) => new.is_some() != old.is_some(),
             };
-            if is_news || has_turned_lossy {
+            if is_news || has_turned_poor {
                 self.peers
                     .all
                     .values_mut()
@@ -373,6 +396,15 @@ impl Overlay {
         own.map(|own| wanted.map_or(own, |wanted| wanted.min(own)))
     }
 
+    /// Whether this feeder's way is the stream's first in its city. At a stub one hub brings all first ways.
+    pub(super) fn leads(&self, stream: u8) -> bool {
+        if self.is_stub() { self.way.index == 0 } else { self.way.leads(self.city.tag(), stream) }
+    }
+
+    pub(super) fn is_stub(&self) -> bool {
+        self.own_stream.is_none() && is_stub(self.link.bytes_per_s())
+    }
+
     fn renew_subscriptions(&mut self, now: Time) {
         let spacings = PerIntake::from_iter((0..self.choices.len() as u8).map(|it| self.spacings(now, it)));
         self.flows.iter_mut().zip(&spacings).for_each(|(flow, [first, _])| flow.spacing = *first);
@@ -387,7 +419,7 @@ impl Overlay {
                     .and_then(|it| self.peers.all.get(&it));
                 let is_second = slot > 0
                     || successor.is_some_and(|it| it.counts_us[usize::from(stream)])
-                    || !self.way.leads(self.city.tag(), stream) && self.fellows_route(stream).is_some();
+                    || !self.leads(stream) && self.fellows_route(stream).is_some();
                 let is_spare = slot > 0 && self.way != Way::ONLY;
                 let spacing = if is_spare {
                     BACKUP_SPACING.max(spacings[usize::from(stream)][1])
@@ -412,11 +444,6 @@ impl Overlay {
             });
         }
     }
-}
-
-/// About what the push sends on one way. Few purges have a frame each, and many share theirs.
-fn way_bytes_per_s(purges_per_s: f32) -> f32 {
-    14.0 * purges_per_s + 40.0 * purges_per_s.clamp(100.0, 500.0)
 }
 
 /// How long frames may wait for a site, by its route. All other waits follow from it.
@@ -459,11 +486,9 @@ fn pick<'a>(
     let far_better = offers.iter().take_while(|it| it.score_us + LARGE_GAIN_US < present.score_us).count();
     offers.truncate(far_better.clamp(OFFERS_CHECKED[0], OFFERS_CHECKED[1]));
     let stands = |it: &&RouteOffer| is_fresh(it) && it.peer.contact.is_current();
-    let best = offers
-        .iter()
-        .copied()
-        .find(stands)
-        .filter(|_| present.peer.is_lagging() || is_fresh(&present) && rng.f32() < MOVE_CHANCE);
+    let best = offers.iter().copied().find(stands).filter(|_| {
+        present.peer.is_lagging() || present.is_shunned || is_fresh(&present) && rng.f32() < MOVE_CHANCE
+    });
     let doubted = offers.iter().copied().chain(offers.first().map(|_| present));
     (best.or(Some(present)), doubted.filter(|it| !stands(it)).map(|it| it.address).collect())
 }

@@ -20,6 +20,12 @@ use crate::contact::Contact;
 const PEERS_KEPT: usize = 64;
 /// Further askers are answered, but not remembered.
 const MAX_PEERS: usize = WAYS * MAX_SITES;
+/// One burst can fill a link of less than this, so its site is a *stub*.
+const STUB_BYTES_PER_S: u32 = 15_000_000;
+
+pub(super) fn is_stub(link_bytes_per_s: Option<u32>) -> bool {
+    link_bytes_per_s.is_some_and(|link| link < STUB_BYTES_PER_S)
+}
 
 pub(super) struct OverlayPeer {
     pub contact: Contact,
@@ -74,6 +80,10 @@ impl OverlayPeer {
         self.profile.as_ref().is_some_and(|it| u128::from(it.lag_ms) > LAG_ALLOWANCE.as_millis())
     }
 
+    pub fn is_stub(&self) -> bool {
+        self.profile.as_ref().is_some_and(|it| is_stub(it.link_bytes_per_s))
+    }
+
     pub fn is_parent(&self) -> bool {
         self.subscription.as_ref().is_some_and(|it| !it.is_empty())
     }
@@ -107,8 +117,6 @@ pub(super) struct OverlayPeers {
     pub present: PerIntake<u8>,
     seeds: Vec<SocketAddr>,
     pub neighbours: NearestSites,
-    /// Whether the children have been told that this site is lossy.
-    pub was_told_lossy: bool,
 }
 
 impl OverlayPeers {
@@ -121,7 +129,6 @@ impl OverlayPeers {
             present: PerIntake::new(),
             seeds: Vec::new(),
             neighbours: NearestSites::new(),
-            was_told_lossy: false,
         };
         peers.follow_roster(now, config, &[]);
         peers

@@ -15,17 +15,18 @@ use super::peers::OverlayPeer;
 
 /// What a hop costs beyond the wire, in batching and risk.
 const HOP_US: u32 = 1000;
-/// Added to a hop from a site where one stalled machine would stop both ways, or whose link a burst could fill.
+/// Added to a hop from a site where one stalled machine would stop both ways.
 const FRAIL_US: u32 = 5000;
 /// Counts against a second way that shares a city with the first, and twice if that is the parent's.
 const SHARED_US: u32 = 4000;
-/// The toll for a child of weight one when all places are taken, and the same at an intake or on a thin link. A burst
-/// loads the first most of all nodes, and would soon overfill the second. It goes by this power of their share.
-const FULL_TOLLS_US: [f32; 2] = [4000.0, 60_000.0];
+/// The toll for a child of weight one when all places are taken. It goes by this power of their share.
+const FULL_TOLL_US: f32 = 4000.0;
 const TOLL_POWER: i32 = 8;
-/// So much of its parent's toll drives a child away, on an ample link and on a thin one. Where there is room,
-/// one or two who arrive at the same time must not, or routes would never settle.
-const STAYERS_SHARES: [f32; 2] = [0.1, 0.5];
+/// So much of its parent's toll drives a child away. One or two who arrive at the same time must not, or routes would
+/// never settle.
+const STAYERS_SHARE: f32 = 0.1;
+/// Counts against a hop that is to be taken only if there is no other.
+const LAST_RESORT_US: u32 = 200_000;
 /// A feeder stays on its own way unless the other is this much faster. Otherwise both would follow the same parent.
 const OTHER_WAY_US: u32 = 10_000;
 /// Counts against another stream's intake, which would then be woken by each frame.
@@ -69,6 +70,9 @@ pub(super) struct Seeker<'a> {
     pub way: Way,
     pub is_intake: bool,
     pub is_lossy: bool,
+    pub is_stub: bool,
+    /// Some peer that is no stub offers the stream.
+    pub shuns_stubs: bool,
     /// When the stream ran dry, if that was lately.
     pub ran_dry: Option<Time>,
     pub weight: f32,
@@ -78,6 +82,8 @@ pub(super) struct Seeker<'a> {
     pub gain_us: f32,
     /// The route of the site's first way, if this is the second.
     pub beside: Option<&'a Route>,
+    /// A stub's hub for this way, and how much slower than another parent that may be.
+    pub hub: Option<(SocketAddr, u32)>,
 }
 
 pub(super) struct RouteOffer<'a> {
@@ -89,11 +95,13 @@ pub(super) struct RouteOffer<'a> {
     /// It has said so, and has shown the frames.
     pub is_flowing: bool,
     is_in_city: bool,
+    /// It is a stub, and need not feed this node.
+    pub is_shunned: bool,
     pub cost_us: u32,
     /// The cost, and all else that counts in choosing.
     pub score_us: f32,
     /// The score that another offer must be under, to take this one's place.
-    bar_us: f32,
+    pub bar_us: f32,
 }
 
 impl Seeker<'_> {
@@ -112,7 +120,7 @@ impl Seeker<'_> {
     pub fn offer<'a>(&self, peer: &'a OverlayPeer) -> Option<RouteOffer<'a>> {
         let profile = peer.profile.as_ref().filter(|_| peer.contact.has_answered())?;
         let (route, is_in_city) = (self.usable_route(profile)?, profile.city == self.city);
-        let risk_us = FRAIL_US * u32::from(profile.is_one_machine || profile.link_bytes_per_s.is_some())
+        let risk_us = FRAIL_US * u32::from(profile.is_one_machine)
             + LOSSY_US * u32::from(profile.is_lossy && !self.is_lossy);
         // No route avoids the stream's own city.
         let hop_us = HOP_US + if route.transit.is_empty() { 0 } else { risk_us };
@@ -127,17 +135,27 @@ impl Seeker<'_> {
             u32::from(route.transit.iter().any(is_shared))
                 + u32::from(route.transit.last().is_some_and(is_shared))
         };
+        let is_shunned = self.shuns_stubs && peer.is_stub() && !is_in_city && !route.transit.is_empty();
+        // A spell of loss on the path from one city would stop both of a stub's ways.
+        let is_same_path = self.is_stub && self.beside.and_then(parents_city) == Some(profile.city.tag());
+        let off_hub_us = self.hub.filter(|it| it.0 != peer.contact.address).map_or(0, |it| it.1);
         let handicap_us = OTHER_WAY_US
             * u32::from(self.way != Way::ONLY && !self.way.continues(profile.way()))
             + INTAKE_US * u32::from(profile.intake().is_some_and(|own| own != self.stream))
-            + SHARED_US * shared;
+            + SHARED_US * shared
+            + LAST_RESORT_US * u32::from(is_shunned || is_same_path)
+            + off_hub_us;
         // No route avoids the stream's own intake.
         let lag = Duration::from_millis(profile.lag_ms.into()).saturating_sub(LAG_ALLOWANCE);
         let lag_us = MOST_LAG_US
             .min(LAG_FACTOR * lag.as_micros() as u32 * u32::from(profile.intake() != Some(self.stream)))
             as f32;
         let newcomers = u16::from(!peer.counts_us[usize::from(self.stream)]);
-        let toll_us = if is_in_city { 0.0 } else { toll_us(profile, route.fullness(newcomers)) };
+        let toll_us = if is_in_city {
+            0.0
+        } else {
+            FULL_TOLL_US * route.fullness(newcomers).min(1000.0).powi(TOLL_POWER)
+        };
         let late_us = LATE_FACTOR * cost_us.saturating_sub(self.latest_us) as f32;
         let score_us = cost_us as f32 + late_us + handicap_us as f32 + lag_us + toll_us / self.weight;
         let gain_us = self.gain_us + MOVE_US / self.weight.max(1.0);
@@ -145,7 +163,7 @@ impl Seeker<'_> {
             - gain_us
             // Lags wander, so it takes twice as much to drive a child away as to keep one from coming.
             - lag_us / 2.0
-            - toll_us / self.weight * (1.0 - STAYERS_SHARES[usize::from(profile.link_bytes_per_s.is_some())]);
+            - toll_us / self.weight * (1.0 - STAYERS_SHARE);
         let is_in_doubt =
             self.ran_dry.is_some_and(|since| route.is_dry || peer.answered < since + round_trip / 2);
         Some(RouteOffer {
@@ -155,6 +173,7 @@ impl Seeker<'_> {
             is_in_doubt,
             is_flowing: !is_in_doubt && peer.was_ahead[usize::from(self.stream)],
             is_in_city,
+            is_shunned,
             cost_us,
             score_us,
             bar_us,
@@ -184,10 +203,9 @@ impl RouteOffer<'_> {
     }
 }
 
-/// For a child of weight one, when this share of the parent's places is taken.
-fn toll_us(parent: &Profile, fullness: f32) -> f32 {
-    let is_scarce = parent.link_bytes_per_s.is_some() || parent.intake().is_some();
-    FULL_TOLLS_US[usize::from(is_scarce)] * fullness.min(1000.0).powi(TOLL_POWER)
+/// There is no answer if that is the stream's own city.
+pub(super) fn parents_city(route: &Route) -> Option<[u8; 2]> {
+    route.transit.iter().nth_back(1).copied()
 }
 
 /// A site's own weight, if its route has this cost. One at the aim weighs seven times as much as a near one.
