@@ -26,7 +26,7 @@ static ngx_http_output_header_filter_pt next_header_filter;
 /* Under `if_modified_since before`, the reader's date may be that of a later version, which was rolled back. */
 static bool is_date_misleading(ngx_http_request_t *r) {
     const ngx_table_elt_t *since = r->headers_in.if_modified_since;
-    if (!since || r->headers_in.if_none_match || !reader_of(r))
+    if (!since || r->headers_in.if_none_match || !reader_of(r) || is_stock(r))
         return false;
     const ngx_list_t *reply = &r->upstream->headers_in.headers;
     return !larkspur_reader_has_date(text(since->value), value_of(first_line(reply, "Last-Modified")),
@@ -57,8 +57,10 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
         return next_header_filter(r);
     /* A page's validators say nothing of its fragments, and those may come from a cache. */
     if (will_be_assembled(r)) {
-        ngx_http_clear_etag(r);
-        ngx_http_clear_last_modified(r);
+        if (!is_stock(r)) {
+            ngx_http_clear_etag(r);
+            ngx_http_clear_last_modified(r);
+        }
         if (main_conf_of(r)->has_cache && ngx_larkspur_note_lookup(r) != NGX_OK)
             return NGX_ERROR;
     } else if (is_date_misleading(r)) {

@@ -130,6 +130,8 @@ static ngx_int_t take_renewal(ngx_http_request_t *r, reader_t *reader) {
         return NGX_ERROR;
     *fetch->renewal = u->headers_in.headers;
     stamp_reply(r, fetch);
+    if (larkspur_refill_is_stock(fetch->refill))
+        return NGX_OK;
     if (!(fetch->may_store &= !forbids_storing(u)))
         ngx_larkspur_delete_copy(r->cache);
     if (r->cache->valid_sec)

@@ -101,6 +101,8 @@ static ngx_int_t process_header(ngx_http_request_t *r) {
         return outcome;
     if (take_vary(r) != NGX_OK)
         return NGX_ERROR;
+    if (r->cached && !is_renewed && larkspur_is_stock(&reader->visit))
+        larkspur_count_hit(&reader->visit, gate_of(r), &reader->request, reader->note.stamp);
     if (r->cached && !is_renewed)
         larkspur_show(&reader->visit, gate_of(r), &reader->request, headers_and_note(r->cache), u->headers_in.status_n);
     if (r->cached)
@@ -163,8 +165,10 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         .visit = larkspur_arrive(),
     };
     if (ngx_larkspur_name_request(r, &reader->request) != NGX_OK || ngx_larkspur_try_bare_url(r, &reader->request) != NGX_OK ||
-        ngx_larkspur_note_slice(r) != NGX_OK || ngx_larkspur_note_lookup(r) != NGX_OK || add_capabilities_to_key(r) != NGX_OK ||
-        ngx_larkspur_lift_needless_lock(r) != NGX_OK)
+        ngx_larkspur_note_slice(r) != NGX_OK || ngx_larkspur_note_lookup(r) != NGX_OK)
+        return NGX_ERROR;
+    larkspur_name_host(&reader->visit, gate_of(r), &reader->request);
+    if (!larkspur_is_stock(&reader->visit) && (add_capabilities_to_key(r) != NGX_OK || ngx_larkspur_lift_needless_lock(r) != NGX_OK))
         return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;

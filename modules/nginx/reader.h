@@ -65,6 +65,17 @@ static inline reader_t *reader_of(ngx_http_request_t *r) {
     return reader && reader->upstream == r->upstream ? reader : NULL;
 }
 
+/* Whether the reader's host is only observed, so that the reply is to be as nginx alone would make it. */
+static inline bool is_stock(ngx_http_request_t *r) {
+    reader_t *reader = reader_of(r);
+    if (reader)
+        return larkspur_is_stock(&reader->visit);
+    larkspur_visit visit = larkspur_arrive();
+    larkspur_url url = {text(r->headers_in.server), text(r->unparsed_uri)};
+    larkspur_name_host(&visit, gate_of(r), &(larkspur_request){.urls = &url, .url_count = 1});
+    return larkspur_is_stock(&visit);
+}
+
 /* nginx takes any lifetime that is left in `c` for one that the next reply has named, and so would store that reply. */
 static inline lifetime_t take_lifetime(ngx_http_cache_t *c) {
     lifetime_t lifetime = {c->valid_sec, c->updating_sec, c->error_sec};

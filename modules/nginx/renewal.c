@@ -59,9 +59,20 @@ static bool is_exempt(ngx_http_request_t *r) {
     return holds;
 }
 
+/* nginx renews the copy by itself, with its old headers. The stamp must still gain any tag that the 304 has brought. */
+static ngx_int_t renew_stamp_alone(ngx_http_request_t *r, reader_t *reader) {
+    larkspur_note note = {reader->fetch->stamp, reader->note.changes, reader->note.room};
+    bool is_left = !note.room || ngx_larkspur_is_superseded(r, reader);
+    if (!is_left && !larkspur_rewrite_note(file_of(r->cache), r->cache->uniq, note) && !larkspur_condemn(file_of(r->cache)))
+        ngx_larkspur_delete_copy(r->cache);
+    return ngx_larkspur_apply_changes(r, reader);
+}
+
 ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     fetch_t *fetch = reader->fetch;
+    if (larkspur_refill_is_stock(fetch->refill))
+        return renew_stamp_alone(r, reader);
     /* Without the module a refused copy would have been a hit, and the config may keep a stored header from those. */
     u->cache_status = reader->is_refused ? NGX_HTTP_CACHE_HIT : NGX_HTTP_CACHE_REVALIDATED;
     larkspur_lines stored = lines_of(r->pool, &u->headers_in.headers), latest = lines_of(r->pool, fetch->renewal);

@@ -27,7 +27,7 @@ static bool is_origins(ngx_http_request_t *r, const ngx_table_elt_t *line) {
 
 /* Returns whether there were any. Where it has no cache, this nginx may be the origin of one that needs them. */
 static bool hide_tags(ngx_http_request_t *r) {
-    if (!r->upstream || !r->upstream->conf || r->upstream->conf->cache <= 0)
+    if (!r->upstream || !r->upstream->conf || r->upstream->conf->cache <= 0 || is_stock(r))
         return false;
     bool has_hidden = false;
     ngx_list_part_t rest = r->headers_out.headers.part;

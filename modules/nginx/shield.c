@@ -183,7 +183,7 @@ ngx_int_t ngx_larkspur_init_peer(ngx_http_request_t *r, ngx_http_upstream_srv_co
     ngx_int_t outcome = shield->init_origin(r, origin);
     if (outcome != NGX_OK || !reader || !reader->fetch)
         return outcome;
-    if (!is_for_shield(r)) {
+    if (larkspur_refill_is_stock(reader->fetch->refill) || !is_for_shield(r)) {
         larkspur_pass_over_shield(reader->fetch->refill);
         return NGX_OK;
     }

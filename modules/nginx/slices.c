@@ -55,7 +55,7 @@ static larkspur_text stamp_of(const reader_t *reader) {
 
 larkspur_joint ngx_larkspur_check_joint(ngx_http_request_t *r, slice_t next) {
     const reader_t *first = is_clone(r) && !r->background ? reader_of(r->parent) : NULL;
-    if (!first)
+    if (!first || is_stock(r->parent))
         return LARKSPUR_JOINT_SOUND;
     const ngx_http_upstream_t *u = first->upstream;
     const ngx_table_elt_t *validator = validator_of(u);

@@ -246,9 +246,9 @@ class Site(unittest.TestCase):
         eventually("the intake listens", lambda: is_listening(self.api))
         eventually("it is saved", lambda: send(self.api, "POST", "/v1/purges", headers, body).status == 200)
 
-    def receipt(self, timeout_s: int = 2) -> dict[str, Any]:
+    def receipt(self, timeout_s: int = 2, purge: dict[str, object] | None = None) -> dict[str, Any]:
         path, headers = f"/v1/purges?wait=applied&timeout_s={timeout_s}", {"Authorization": f"Bearer {TOKEN}"}
-        return dict(json.loads(send(self.api, "POST", path, headers, '{"all": true}').body))
+        return dict(json.loads(send(self.api, "POST", path, headers, json.dumps(purge or {"all": True})).body))
 
     def change(self, paths: list[str]) -> None:
         for path in paths:

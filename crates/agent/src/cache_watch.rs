@@ -55,7 +55,7 @@ pub struct CacheWatch {
 }
 
 impl CacheWatch {
-    /// Keeps [`SharedGateOwner::cache`] current from now on, and its record at `path`. The file `knocks` need not
+    /// Keeps [`SharedGateOwner::cache_state`] current from now on, and its record at `path`. The file `knocks` need not
     /// outlast a reboot.
     pub fn start(gate: &Arc<SharedGateOwner>, path: &Path, knocks: PathBuf) -> io::Result<()> {
         let sources_file = ListFile::open(knocks, "that the cache is down")?;
@@ -88,8 +88,7 @@ impl CacheWatch {
         let state = self.look().unwrap_or_else(|error| {
             CacheState::Unguarded(format!("the agent cannot see who listens: {error}"))
         });
-        self.gate.writer.lock().set_unguarded(matches!(state, CacheState::Unguarded(_)));
-        *self.gate.cache.lock() = state;
+        self.gate.set_cache_state(state);
     }
 
     /// One for each of `listeners`.

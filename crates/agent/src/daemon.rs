@@ -8,8 +8,10 @@ use anyhow::{Context, Result, ensure};
 use larkspur_gate::Quota;
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, Seams};
+use larkspur_service::files::{self, FileWatch};
 use larkspur_service::{NodeConfig, RoleSettings};
 use larkspur_shm::{Attendance, GateWriter, Inheritance, Layout, Purger};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
@@ -18,12 +20,14 @@ use crate::cache_state::CacheState;
 use crate::cache_watch::CacheWatch;
 use crate::checkpoints::CheckpointThread;
 use crate::figures::Figures;
+use crate::observer::{NeverEnforced, Observe};
 use crate::quota::default_quota;
 use crate::shared::{SharedGateOwner, digest};
 
 /// A cache that is being stopped along with its agent listens for a moment after it has left the gate.
 const CACHE_STOPS_WITHIN: Duration = Duration::from_secs(5);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
+const REREAD_INTERVAL: Duration = Duration::from_millis(200);
 const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `[agent]` section of a config file.
@@ -43,6 +47,10 @@ pub struct AgentSettings {
     /// The record of where caches listen, which must outlast a reboot even if the gate does not.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub listeners: Option<PathBuf>,
+    /// The hosts whose readers get what the cache would give without its module. It lets an operator try Larkspur on a
+    /// warm cache, and is off because no purge reaches those readers. See `journal/observing.md`.
+    #[serde(skip_serializing_if = "Observe::is_off")]
+    pub observe: Observe,
 }
 
 impl AgentSettings {
@@ -59,6 +67,7 @@ impl Default for AgentSettings {
             ledger_mib: None,
             checkpoint: "/var/lib/larkspur/checkpoint".into(),
             listeners: None,
+            observe: Observe::default(),
         }
     }
 }
@@ -116,11 +125,21 @@ pub fn run(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<AgentExit
 async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<AgentExit> {
     let mut agent = Agent::open(config, seams)?;
     let fingerprinter = agent.guard().fingerprinter;
+    let never_enforced = open_never_enforced(&config.role)?;
     let writer = open_gate(config, &fingerprinter)?;
     let listeners = open_listeners(&config.role)?;
     agent.lasting_file = Some(listeners.into());
     agent.succeed(&config.role.gate.with_added_extension("process"), Some(&config.role.gate));
     let gate = Arc::new(SharedGateOwner::new(writer, fingerprinter));
+    gate.observer.follow(&gate.writer, config.role.observe.0.clone(), &never_enforced)?;
+    if let Some(path) = &config.path {
+        tokio::spawn(follow_config(
+            path.clone(),
+            config.role.observe.clone(),
+            never_enforced,
+            Arc::clone(&gate),
+        ));
+    }
     CacheWatch::start(&gate, listeners, config.role.gate.with_added_extension("knocks"))?;
     let (keyed, name) = (Arc::clone(&gate), agent.guard().name);
     follow_keys(agent.node_keys(), move |keys| {
@@ -176,6 +195,52 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
     Ok(ending)
 }
 
+/// Call it before this agent leaves any file of its own.
+fn open_never_enforced(settings: &AgentSettings) -> Result<NeverEnforced> {
+    let listeners = settings.listeners.as_deref().context("`listeners` is not set")?;
+    let traces = [listeners, &settings.gate, &settings.checkpoint];
+    let is_first_agent = !traces.iter().any(|path| path.try_exists().unwrap_or(true));
+    NeverEnforced::open(listeners.with_added_extension("observed"), &settings.observe.0, is_first_agent)
+}
+
+/// Takes up each edit to `observe`. After a failure, the hosts stay as they are, and it tries again.
+async fn follow_config(
+    path: PathBuf,
+    mut in_force: Observe,
+    file: NeverEnforced,
+    gate: Arc<SharedGateOwner>,
+) {
+    #[derive(Deserialize)]
+    struct AgentSection {
+        agent: AgentSettings,
+    }
+    let (mut watch, file, mut is_due, mut told) =
+        (FileWatch::new(&path), Arc::new(Mutex::new(file)), true, None);
+    loop {
+        tokio::time::sleep(REREAD_INTERVAL).await;
+        if !watch.settled_change().await && !is_due {
+            continue;
+        }
+        let (path, old, file, gate) = (path.clone(), in_force.clone(), Arc::clone(&file), Arc::clone(&gate));
+        let switch = move || {
+            let (wanted, mut file) =
+                (toml::from_str::<AgentSection>(&files::read_text(&path)?)?.agent.observe, file.lock());
+            if wanted != old {
+                file.narrow(&wanted.0)?;
+                gate.observer.follow(&gate.writer, wanted.0.clone(), &file)?;
+                tracing::info!(observe = %serde_json::Value::from(wanted.clone()), "took up the new setting");
+            }
+            anyhow::Ok(wanted)
+        };
+        let Ok(outcome) = tokio::task::spawn_blocking(switch).await else { return };
+        let error = outcome.map(|wanted| in_force = wanted).err().map(|error| format!("{error:#}"));
+        if let Some(error) = error.as_ref().filter(|_| error != told) {
+            tracing::error!(error, "keeping the old value of `observe`");
+        }
+        (is_due, told) = (error.is_some(), error);
+    }
+}
+
 /// With no checkpoint, nothing else would show that the record cannot be kept.
 fn open_listeners(settings: &AgentSettings) -> Result<&Path> {
     let path = settings.listeners.as_deref().context("`listeners` is not set")?;
@@ -210,7 +275,7 @@ async fn deletion(gate: &Path) {
 async fn lasting_fault(gate: &SharedGateOwner) -> Option<String> {
     let began = Instant::now();
     loop {
-        match gate.cache.lock().clone() {
+        match gate.cache_state() {
             CacheState::Unguarded(reason) if began.elapsed() > CACHE_STOPS_WITHIN => return Some(reason),
             CacheState::Unguarded(_) | CacheState::Suspect => {}
             _ => return None,

@@ -7,7 +7,8 @@ use larkspur_runtime::boot_time;
 use larkspur_service::Admin;
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
@@ -33,7 +34,7 @@ impl Figures {
     pub fn admin(self) -> Admin {
         let details = move || {
             let (usage, saving) = (self.gate.writer.lock().usage(), self.saving.lock().clone());
-            let cache_fault = match self.gate.cache.lock().clone() {
+            let cache_fault = match self.gate.cache_state() {
                 CacheState::Unguarded(reason) => Some(reason),
                 state => state.symptom().map(|symptom| symptom.meaning().into()),
             };
@@ -43,6 +44,7 @@ impl Figures {
                 "gate_shortfalls": usage.tables.shortfalls,
                 "unowned_fetches": usage.unowned_fetches,
                 "cache_fault": cache_fault,
+                "observing": self.gate.observer.status(),
                 "gate_serving": usage.is_confirmed,
                 "checkpoint_age_ms": saving.last_saved.map(|saved| (boot_time() - saved).as_millis() as u64),
                 "checkpoint_error": saving.error,
@@ -55,9 +57,30 @@ impl Figures {
 impl Collector for Figures {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let (usage, saving) = (self.gate.writer.lock().usage(), self.saving.lock().clone());
+        let observed = self.gate.writer.lock().observed();
+        let stale = observed.stale.iter().map(|(_, count)| count).sum();
+        let help = "How long after the purge each stale hit on an observed host came";
+        encoder
+            .encode_descriptor("observed_staleness_seconds", help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(observed.late_s, stale, &observed.stale, None)?;
         let mut put = |name, help, metric: &dyn EncodeMetric| {
             metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
         };
+        put(
+            "observed_hits",
+            "Hits on observed hosts",
+            &ConstCounter::new(observed.clean + observed.unstamped + stale),
+        )?;
+        put(
+            "observed_stale_hits",
+            "Of those, the ones that a purge would have stopped",
+            &ConstCounter::new(stale),
+        )?;
+        put(
+            "observed_unstamped_hits",
+            "Of those, the ones on copies with no valid stamp, which enforcing will fetch again",
+            &ConstCounter::new(observed.unstamped),
+        )?;
         put("gate_bytes", "Memory of the index and the ledger", &ConstGauge::new(usage.tables.bytes as u64))?;
         put("gate_keys", "Keys in the index", &ConstGauge::new(usage.tables.indexed_keys as u64))?;
         put(

@@ -37,6 +37,7 @@ mod lineage;
 mod list_file;
 mod listeners;
 mod machine;
+mod observer;
 mod origin_lease;
 mod outline;
 mod place;
@@ -50,4 +51,5 @@ mod vitals;
 
 pub use agent::{Agent, Guard, Running};
 pub use daemon::{AgentExit, AgentSettings, run};
+pub use observer::Observe;
 pub use origin_lease::OriginLease;

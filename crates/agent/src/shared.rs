@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::cache_state::CacheState;
 use crate::holdings::HoldingsOwner;
+use crate::observer::ModeSwitch;
 use crate::sink::Sink;
 
 pub struct SharedGateOwner {
@@ -21,7 +22,8 @@ pub struct SharedGateOwner {
     purger: Purger,
     /// Fires if the gate's file system has no room for a host.
     pub overflow: CancellationToken,
-    pub cache: Mutex<CacheState>,
+    cache: Mutex<CacheState>,
+    pub observer: ModeSwitch,
     fingerprinter: Fingerprinter,
     /// The newest table, for as long as the gate's hosts are the last agent's. A new agent may pass through older
     /// versions than that one had, and following them would cost the copies of every host that has changed since.
@@ -47,8 +49,26 @@ impl SharedGateOwner {
             writer: writer.into(),
             overflow: CancellationToken::new(),
             cache: Mutex::default(),
+            observer: ModeSwitch::default(),
             fingerprinter,
             deferred,
+        }
+    }
+
+    pub fn set_cache_state(&self, state: CacheState) {
+        *self.cache.lock() = state;
+        let is_unguarded = matches!(self.cache_state(), CacheState::Unguarded(_));
+        self.writer.lock().set_unguarded(is_unguarded);
+    }
+
+    /// A cache that has never enforced may lose its module, and holds no receipt for that.
+    pub fn cache_state(&self) -> CacheState {
+        let state = self.cache.lock().clone();
+        match state {
+            CacheState::Unguarded(_) | CacheState::Suspect if self.observer.has_never_enforced() => {
+                CacheState::NeverSeen
+            }
+            state => state,
         }
     }
 
@@ -118,6 +138,7 @@ impl Sink for SharedGateOwner {
         let mut deferred = self.deferred.lock();
         deferred.take().inspect(|table| self.follow_first(table, boot_time()));
         self.writer.lock().confirm(as_of);
+        self.observer.confirm(&self.writer, as_of);
     }
 
     fn withdraw_confirmation(&self) {
@@ -136,8 +157,9 @@ impl Sink for SharedGateOwner {
         self.writer.lock().set_draining(is_draining);
     }
 
-    fn cache_symptom(&self) -> Option<Symptom> {
-        self.cache.lock().symptom()
+    fn cache_symptoms(&self) -> Vec<Symptom> {
+        // In this order, so that no report lacks both an unguarded cache and its excuse.
+        self.observer.symptoms().chain(self.cache_state().symptom()).collect()
     }
 
     fn bookmark(&self) -> Option<Bookmark> {

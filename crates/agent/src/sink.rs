@@ -33,9 +33,9 @@ pub trait Sink: Send + Sync {
     /// Tells a cache in another process what to answer load balancers.
     fn set_draining(&self, _: bool) {}
 
-    /// What is wrong with a cache in another process.
-    fn cache_symptom(&self) -> Option<Symptom> {
-        None
+    /// Those of a cache in another process. Give them to the protocol at once.
+    fn cache_symptoms(&self) -> Vec<Symptom> {
+        Vec::new()
     }
 
     /// Says what a new table means for the copies, before the network hears that it is in force.

@@ -93,7 +93,7 @@ impl Vitals {
             self.shows_shortfall_until = now + SHORTFALL_SHOWN_FOR;
         }
         let short = (now < self.shows_shortfall_until).then_some(Symptom::GateShort);
-        edge.set_symptoms(gate.cache_symptom().into_iter().chain(missed).chain(short));
+        edge.set_symptoms(gate.cache_symptoms().into_iter().chain(missed).chain(short));
         edge.offer_copies(self.has_copies.load(Ordering::Relaxed));
         edge.set_purges_late(self.are_purges_late(now, stopwatch));
     }

@@ -156,7 +156,7 @@ typedef struct {
 
 // One reader's request. It may be copied, and needs no freeing.
 typedef struct {
-  uint64_t opaque[12];
+  uint64_t opaque[14];
 } larkspur_visit;
 
 typedef struct {
@@ -289,6 +289,9 @@ larkspur_refill *larkspur_refill_begin(const larkspur_gate *gate, const larkspur
 // Names the old copy, if any, and returns which of its validators may be sent. `head` holds its stored header lines.
 larkspur_usable larkspur_refill_replaces(larkspur_refill *refill, const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp, larkspur_text head);
 
+// Whether the host is only observed, so that the cache is to fetch by its own rules, and from no shield.
+bool larkspur_refill_is_stock(const larkspur_refill *refill);
+
 // Call it for each reply that is used, before the stamp is made.
 larkspur_fate larkspur_refill_fate(larkspur_refill *refill, uint16_t status, larkspur_sent sent);
 
@@ -336,6 +339,16 @@ larkspur_text larkspur_escapes_purges(const larkspur_gate *gate, larkspur_text s
 
 // Call it once for each request, after that has arrived.
 larkspur_visit larkspur_arrive(void);
+
+// Call it before the cache key is made.
+void larkspur_name_host(larkspur_visit *visit, const larkspur_gate *gate, const larkspur_request *request);
+
+// Whether the host is only observed, so that neither the cache key nor the reply is to be altered. Each copy must still
+// be judged, and each reply stamped.
+bool larkspur_is_stock(larkspur_visit *visit);
+
+// Call it once for each such hit.
+void larkspur_count_hit(larkspur_visit *visit, const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);
 
 // Call it before every use of a copy. A missing or malformed stamp reads as purged.
 larkspur_copy larkspur_judge(larkspur_visit *visit, const larkspur_gate *gate, const larkspur_request *request, larkspur_text stamp);

@@ -21,6 +21,12 @@ pub unsafe extern "C" fn larkspur_refill_replaces(
     unsafe { request.lend(|request| refill.replaces(gate, request, old)) }
 }
 
+/// Whether the host is only observed, so that the cache is to fetch by its own rules, and from no shield.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_refill_is_stock(refill: &Refill) -> bool {
+    refill.is_stock()
+}
+
 /// Call it for each reply that is used, before the stamp is made.
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_refill_fate(refill: &mut Refill, status: u16, sent: Sent) -> Fate {

@@ -8,7 +8,7 @@ use crate::handles::{CRequest, Pool, Text};
 /// One reader's request. It may be copied, and needs no freeing.
 #[repr(C)]
 pub struct CVisit {
-    opaque: [MaybeUninit<u64>; 12],
+    opaque: [MaybeUninit<u64>; 14],
 }
 
 const _: () =
@@ -47,6 +47,30 @@ pub extern "C" fn larkspur_arrive() -> CVisit {
     let mut opaque = [MaybeUninit::<u64>::uninit(); _];
     unsafe { opaque.as_mut_ptr().cast::<Visit>().write(Visit::arrive()) };
     CVisit { opaque }
+}
+
+/// Call it before the cache key is made.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_name_host(visit: &mut CVisit, gate: &SharedGate, request: &CRequest) {
+    unsafe { request.lend(|request| visit.get().name_host(gate, request)) };
+}
+
+/// Whether the host is only observed, so that neither the cache key nor the reply is to be altered. Each copy must still
+/// be judged, and each reply stamped.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_is_stock(visit: &mut CVisit) -> bool {
+    visit.get().is_stock()
+}
+
+/// Call it once for each such hit.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_count_hit(
+    visit: &mut CVisit,
+    gate: &SharedGate,
+    request: &CRequest,
+    stamp: Text,
+) {
+    unsafe { request.lend(|request| visit.get().count_hit(gate, request, || stamp.bytes())) };
 }
 
 /// Call it before every use of a copy. A missing or malformed stamp reads as purged.

@@ -3,11 +3,11 @@
 //!
 //! | Step | Calls |
 //! |---|---|
-//! | Request | [`own_answer`], [`is_purge_method`], [`is_blank_body`], [`sender`], [`Visit::arrive`] |
+//! | Request | [`own_answer`], [`is_purge_method`], [`is_blank_body`], [`sender`], [`Visit::arrive`], [`Visit::name_host`] |
 //! | Lookup | [`Visit::judge`], or [`Visit::choose`] where a lookup meets several copies; [`Visit::stands_in`] |
 //! | Fetch | [`Refill::begin`], [`Refill::replaces`], [`Refill::ask_shield`] |
 //! | Reply | [`Refill::hear_shield`], [`Refill::hear`], [`Refill::fate`], [`Refill::stamp`] |
-//! | Delivery | [`is_tag_header`], [`reader_has_date`], [`Visit::cache_status`], [`Visit::show`] |
+//! | Delivery | [`is_tag_header`], [`reader_has_date`], [`Visit::cache_status`], [`Visit::show`], [`Visit::count_hit`] |
 //!
 //! ```
 //! use larkspur_policy::{SharedGate, HeaderLine, Refill, CacheRequest, Spelling, Visit};
@@ -30,6 +30,7 @@ mod directives;
 mod displace;
 pub mod head;
 pub mod note;
+mod observing;
 mod refill;
 mod request;
 pub mod stacked;

@@ -12,7 +12,7 @@ use larkspur_types::Time;
 use crate::displace::{CopyStanding, displaces};
 use crate::status::is_failure;
 use crate::trailers::TrailerScanner;
-use crate::{head, vary};
+use crate::{head, observing, vary};
 
 /// A config that appends to a header does so again at each 304. A whole fetch begins anew.
 const MOST_GROWTH_BYTES: usize = 512;
@@ -31,6 +31,8 @@ pub struct Refill {
     /// The `Vary` of the shield's reply, before the config could add to it.
     shields_vary: Vec<u8>,
     is_final: bool,
+    /// The stamp is dead, so storing the reply can do enforcement no harm.
+    is_stillborn: bool,
     stamp: String,
     trailers: TrailerScanner,
 }
@@ -84,18 +86,28 @@ pub enum Fate {
 impl Refill {
     /// Call it before the request is sent.
     pub fn begin(gate: &SharedGate, request: &CacheRequest<'_>) -> Self {
+        let (mut fetch, began) = (gate.begin_fetch(request), boot_time());
+        // After the fetch has been dated, so that no reader who comes once the host is enforced can take it for its own.
+        fetch.is_observed = gate.observed_since(request, began).is_some();
         Self {
-            fetch: gate.begin_fetch(request),
-            began: boot_time(),
+            fetch,
+            began,
             old_stamp: Vec::new(),
             old_verdict: None,
             usable: Usable::None,
             confirmed: Sent::Nothing,
             shields_vary: Vec::new(),
             is_final: false,
+            is_stillborn: false,
             stamp: String::new(),
             trailers: TrailerScanner::default(),
         }
+    }
+
+    /// Whether the host is only observed, so that the cache is to fetch by its own rules, and from no shield. Ask after
+    /// [`Self::replaces`].
+    pub fn is_stock(&self) -> bool {
+        self.fetch.is_observed
     }
 
     /// Names a further URL whose purge is to remove the copy, whoever reads it. It voids any demand made before.
@@ -112,7 +124,12 @@ impl Refill {
             || head::holds_cookie(old.head)
             || old.shows_miss && finding.verdict != Verdict::Serve;
         (self.old_stamp, self.old_verdict) = (old.stamp.into(), Some(finding.verdict));
-        self.usable = if needs_body { Usable::None } else { finding.validators };
+        self.fetch.is_observed &= observing::is_left_to_cache(finding);
+        self.usable = match needs_body {
+            _ if self.is_stock() => Usable::Any,
+            true => Usable::None,
+            false => finding.validators,
+        };
         self.usable
     }
 
@@ -188,7 +205,7 @@ impl Refill {
     pub fn fate(&mut self, status: u16, sent: Sent) -> Fate {
         let is_renewal = status == 304 && sent != Sent::Nothing && self.usable != Usable::None;
         self.confirmed = if is_renewal { sent } else { Sent::Nothing };
-        let in_doubt = match self.old_verdict {
+        let in_doubt = match self.old_verdict.filter(|_| !self.is_stock()) {
             Some(Verdict::Revalidate(Doubt::SoftPurged)) => Some(CopyStanding::Purged),
             Some(Verdict::Revalidate(Doubt::Unconfirmed)) => Some(CopyStanding::Unpurged),
             _ => None,
@@ -244,6 +261,7 @@ impl Refill {
     pub fn stamp(&mut self) -> &str {
         let renewal = Renewal { stamp: &self.old_stamp, by_etag: self.confirmed == Sent::Etag };
         self.stamp = self.fetch.stamp((self.confirmed != Sent::Nothing).then_some(renewal));
+        self.is_stillborn = !self.fetch.may_store();
         &self.stamp
     }
 
@@ -254,6 +272,6 @@ impl Refill {
 
     /// Whether the reply may be stored, or given to readers that wait. Ask after the stamp has been made.
     pub fn may_store(&self) -> bool {
-        self.fetch.may_store()
+        self.fetch.may_store() || self.is_stock() && self.is_stillborn
     }
 }

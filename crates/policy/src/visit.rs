@@ -9,6 +9,7 @@ use larkspur_keys::Tag;
 use larkspur_shm::{CacheRequest, GateFinding, HeaderLine, ServedCopy, SharedGate};
 use larkspur_types::Time;
 
+use crate::observing;
 use crate::stale::Occasion;
 use crate::status::{Forward, Reason, is_failure};
 
@@ -19,13 +20,14 @@ const LEAST_PAUSE: Duration = Duration::from_millis(2);
 const MOST_PAUSE: Duration = Duration::from_millis(500);
 
 /// One reader's request to a guarded cache. The invariant is that the reader gets a copy only if the gate allows it, or
-/// if the copy's fetch began after `arrived`.
+/// if the copy's fetch began after `arrived`, or if the cache only observes and the copy is left to it.
 #[derive(Clone, Copy)]
 pub struct Visit {
     arrived: Time,
     /// What the gate found of the copy that is to be served or replaced.
     pub(crate) found: Option<GateFinding>,
     is_refused: bool,
+    is_observed: bool,
     /// Why a refused copy is served all the same.
     stand_in: Option<(Occasion, &'static str)>,
     has_met_any: bool,
@@ -78,11 +80,23 @@ impl Visit {
             arrived: boot_time(),
             found: None,
             is_refused: false,
+            is_observed: false,
             stand_in: None,
             has_met_any: false,
             waits: 0,
             waiting_since: Time::NEVER,
         }
+    }
+
+    /// Call it before the cache key is made. Without it, [`Self::is_stock`] is false.
+    pub fn name_host(&mut self, gate: &SharedGate, request: &CacheRequest<'_>) {
+        self.is_observed = gate.observed_since(request, self.arrived).is_some();
+    }
+
+    /// Whether the host is only observed, so that the module is to alter neither the cache key nor the reply. It must
+    /// still have each copy judged and each reply stamped.
+    pub fn is_stock(&self) -> bool {
+        self.is_observed && !self.is_refused
     }
 
     /// Forgets what an earlier lookup found.
@@ -92,7 +106,9 @@ impl Visit {
     }
 
     fn allows(&self, finding: GateFinding) -> bool {
-        finding.verdict == Verdict::Serve || finding.is_newer_than(self.arrived)
+        finding.verdict == Verdict::Serve
+            || finding.is_newer_than(self.arrived)
+            || observing::is_left_to_cache(finding)
     }
 
     /// Whether this reader may have the copy. Call it before every use of one: a hit, a stale fallback, or another
@@ -143,7 +159,11 @@ impl Visit {
     ) -> Pick {
         let is_newest = !std::mem::replace(&mut self.has_met_any, true);
         if met == Candidate::FailureMarker {
-            return if is_newest { Pick::Hurry } else { Pick::Discard };
+            return match is_newest {
+                _ if self.is_stock() => Pick::Allow,
+                true => Pick::Hurry,
+                false => Pick::Discard,
+            };
         }
         let finding = gate.check(request, stamp);
         let (is_allowed, refused) = (self.allows(finding), self.found.filter(|_| self.is_refused));
@@ -189,7 +209,7 @@ impl Visit {
     pub fn is_reuse(&self, gate: &SharedGate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
         let fetched = gate.check(request, stamp);
         let was_in_doubt = self.found.is_none() || self.is_in_doubt();
-        fetched.is_shared || was_in_doubt && fetched.is_second_hand
+        !self.is_stock() && (fetched.is_shared || was_in_doubt && fetched.is_second_hand)
     }
 
     /// Whether `larkspur explain` is watching for the page. If not, [`Self::show`] does nothing.
@@ -217,8 +237,29 @@ impl Visit {
         }
     }
 
+    /// Call it once for each hit. `stamp` is called only if the host is observed.
+    #[inline]
+    pub fn count_hit<'a>(
+        &self,
+        gate: &SharedGate,
+        request: &CacheRequest<'_>,
+        stamp: impl FnOnce() -> &'a [u8],
+    ) {
+        if let Some(copy) = self.observed_copy() {
+            observing::count_hit(gate, request, stamp(), copy);
+        }
+    }
+
+    fn observed_copy(&self) -> Option<GateFinding> {
+        self.found.filter(|&found| observing::is_left_to_cache(found))
+    }
+
     fn reason(&self) -> Reason {
-        match self.found.map(|found| (found.verdict, found.is_confirmed)) {
+        match self
+            .found
+            .filter(|_| self.observed_copy().is_none())
+            .map(|found| (found.verdict, found.is_confirmed))
+        {
             None | Some((Verdict::Serve, _)) => Reason::Miss,
             Some((Verdict::Revalidate(Doubt::SoftPurged), _)) => Reason::SoftPurged,
             Some((Verdict::Refetch, true)) => Reason::Purged,
@@ -238,7 +279,11 @@ impl Visit {
             Served::Hit if !collapsed && self.found.is_some_and(|found| found.lacks_publisher) => {
                 "larkspur; detail=no-publisher; hit".into()
             }
-            Served::Hit if !collapsed => "larkspur; hit".into(),
+            Served::Hit if !collapsed => match self.observed_copy().map(observing::would_be_stopped) {
+                None => "larkspur; hit".into(),
+                Some(false) => "larkspur; detail=observed; hit".into(),
+                Some(true) => "larkspur; detail=would-miss; hit".into(),
+            },
             _ => {
                 let origin_status =
                     matches!(served, Served::Renewed | Served::RenewedAndStored).then_some(304);

@@ -92,7 +92,14 @@ impl KnownServer {
 
     /// Whether what its gate has applied is what its readers get.
     fn obeys(&self) -> bool {
-        self.about.is_confirmed && !Symptom::all_in(self.about.health).any(Symptom::stops_service)
+        self.about.is_confirmed
+            && !self.observes()
+            && !Symptom::all_in(self.about.health).any(Symptom::stops_service)
+    }
+
+    /// Silence does not end that, since its cache serves on without a lease.
+    fn observes(&self) -> bool {
+        Symptom::Observing.is_in(self.about.health)
     }
 
     fn is_unguarded(&self, now: Time) -> bool {
@@ -111,6 +118,7 @@ impl KnownServer {
             health if Symptom::CacheUnguarded.is_in(health) => ServerState::CacheUnguarded,
             health if Symptom::CacheUnseen.is_in(health) => ServerState::CacheUnseen,
             health if Symptom::all_in(health).any(Symptom::stops_service) => ServerState::CacheDown,
+            _ if self.about.is_confirmed && self.observes() => ServerState::Observing,
             _ if self.about.is_confirmed => ServerState::Serving,
             _ => ServerState::Unconfirmed,
         }
@@ -180,6 +188,8 @@ pub(crate) struct Fleet {
     homes: FxHashMap<EdgeId, String>,
     /// None of them has a home.
     absent: FxHashMap<EdgeId, (Absence, KnownServer)>,
+    /// How many of those were observing, at the last count.
+    absent_observers: u32,
     /// None of them has a home or is absent.
     pub retirements: Retirements,
     /// None of them is merely remembered.
@@ -508,6 +518,7 @@ impl Fleet {
         }
         self.changes += u64::from(std::mem::replace(&mut self.live_servers, live) != live);
         self.review_absent(now);
+        self.count_absent_observers();
     }
 
     pub fn cities_in_touch(&self, now: Time) -> usize {
@@ -521,22 +532,26 @@ impl Fleet {
         // Servers' words travel more slowly than `done`, which proves that every confirmed one has applied it.
         let has_applied = |server: &&KnownServer| {
             let has_said_so = id.is_within(&server.progress.positions) && server.progress.table >= version;
-            let did_obey = server.obeys() || !is_open && server.is_unguarded(now);
+            let did_obey = server.obeys() || !is_open && server.is_unguarded(now) && !server.observes();
             did_obey && (has_said_so || is_done_for_all && server.is_live(now))
         };
         let holds = |server: &&KnownServer| is_open && server.is_unguarded(now);
-        let mut receipt = Receipt { done, ..Receipt::default() };
+        let observes = |server: &&KnownServer| server.observes() && !holds(server);
+        let mut receipt = Receipt { done, observing: self.absent_observers, ..Receipt::default() };
         for (name, city) in &self.cities {
-            let servers = city.servers.len() as u32;
-            let applied = match is_done_for_all && city.is_sound && now - city.heard < SERVER_SILENT_AFTER {
-                true => servers,
-                false => city.servers.values().filter(has_applied).count() as u32,
+            let count = |is_counted: &dyn Fn(&&KnownServer) -> bool| {
+                city.servers.values().filter(is_counted).count() as u32
             };
+            let (applied, observing) =
+                match is_done_for_all && city.is_sound && now - city.heard < SERVER_SILENT_AFTER {
+                    true => (city.servers.len() as u32, 0),
+                    false => (count(&has_applied), count(&observes)),
+                };
+            let servers = city.servers.len() as u32 - observing;
             receipt.applied += applied;
+            receipt.observing += observing;
             if applied < servers {
-                let is_pending = |server: &&KnownServer| !done || holds(server);
-                let pending =
-                    city.servers.values().filter(|it| !has_applied(it)).filter(is_pending).count() as u32;
+                let pending = count(&|it| !has_applied(it) && !observes(it) && (!done || holds(it)));
                 receipt.pending += pending;
                 for holder in city.servers.values().filter(holds) {
                     receipt.unguarded += 1;
@@ -554,7 +569,13 @@ impl Fleet {
         // Until the purge is done, any server that the last process knew may still serve the old copy.
         let remembered =
             (!done && !self.has_settled).then(|| self.absent_for(|why| why == Absence::Remembered));
-        let homes = Vec::from_iter(remembered.into_iter().flatten().map(|(_, it)| &it.about.city.name));
+        let homes = Vec::from_iter(
+            remembered
+                .into_iter()
+                .flatten()
+                .filter(|(_, it)| !it.observes())
+                .map(|(_, it)| &it.about.city.name),
+        );
         *unheard += self.unheard(now).max(homes.len() as u32);
         let others = BTreeSet::from_iter(homes).into_iter().filter(|&city| !receipt.lagging.contains(city));
         let others = Vec::from_iter(others.cloned());

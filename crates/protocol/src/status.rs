@@ -175,6 +175,8 @@ pub struct MissingServer {
 #[serde(rename_all = "snake_case")]
 pub enum ServerState {
     Serving,
+    /// It is confirmed, but enforces no purges for some hosts or all.
+    Observing,
     Unconfirmed,
     CacheDown,
     CacheUnguarded,
@@ -220,7 +222,7 @@ pub struct ServerTraces {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
-    /// No server, present or future, can serve the old copy.
+    /// No server, present or future, can serve the old copy, but for a host that it only observes.
     pub done: bool,
     /// Every server that is in touch has applied it.
     pub connected: bool,
@@ -229,6 +231,8 @@ pub struct Receipt {
     pub applied: u32,
     pub barred: u32,
     pub pending: u32,
+    /// They are in none of the counts above.
+    pub observing: u32,
     /// Those of the pending whose caches ignore purges.
     pub unguarded: u32,
     /// The name of one of them.

@@ -38,6 +38,8 @@ pub struct SharedFetch {
     /// Each variant that another copy can hide carries this, so that its own cache can purge it.
     pub(crate) variant_key: Option<Fingerprint>,
     is_variant: bool,
+    /// The cache revalidates by its own rules, so a 304 may come for a purged copy. That keeps its dates.
+    pub is_observed: bool,
     pub(crate) reply: ReplyLines,
     pub(crate) child: ChildRequest,
 }
@@ -125,6 +127,7 @@ impl SharedFetch {
             replaced: None,
             variant_key: None,
             is_variant: false,
+            is_observed: false,
             reply: ReplyLines::default(),
         }
     }
@@ -293,15 +296,18 @@ impl SharedFetch {
         let (now, at_origin) = (boot_time(), stamp.at_origin);
         // If it is dead, only readers with this very request may still have it.
         (stamp.is_second_hand, stamp.at_origin) = (true, Time::ZERO);
-        let old = StoredStamp::parse(renewal.stamp, Some(region))
-            .filter(|old| old.purges(region, now) != Verdict::Refetch)?;
+        let old = StoredStamp::parse(renewal.stamp, Some(region)).filter(|old| match self.is_observed {
+            true => old.epochs_end(region).is_some(),
+            false => old.purges(region, now) != Verdict::Refetch,
+        })?;
         // The origin answers for every key. A shield answers for those that it knows, and else only with its copy's age.
         let is_vouched_for = self.is_vouched_for(&old, old.keys.iter().copied());
-        let validated = match (renewal.by_etag && old.trust == Trust::Strong, is_vouched_for) {
-            (true, true) => stamp.validated,
-            (true, false) => old.validated.max(at_origin),
-            (false, _) => old.validated,
-        };
+        let validated =
+            match (renewal.by_etag && !self.is_observed && old.trust == Trust::Strong, is_vouched_for) {
+                (true, true) => stamp.validated,
+                (true, false) => old.validated.max(at_origin),
+                (false, _) => old.validated,
+            };
         // It keeps all its keys, since a 304 may drop the very tag that a late purge names.
         let renewed = StoredStamp {
             began: stamp.began,

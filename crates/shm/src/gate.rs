@@ -18,6 +18,7 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use crate::fetch::SharedFetch;
 use crate::file_id::FileId;
 use crate::inbox::Errand;
+use crate::observation::ObservedHit;
 use crate::per_core::PerCore;
 use crate::region::Region;
 use crate::request::{CacheRequest, HeaderLine, RequestKeys, Spelling};
@@ -42,6 +43,12 @@ pub struct GateFinding {
     pub verdict: Verdict,
     /// Whether the cache is confirmed, under the bounds of the copy's publishers and the reader's.
     pub is_confirmed: bool,
+    /// The verdict, were it confirmed.
+    pub purges: Verdict,
+    /// See [`SharedGate::observed_since`].
+    pub observed_since: Option<Time>,
+    /// On the gate's clock, no later than the origin was asked for the body. Zero if that is not known.
+    pub at_origin: Time,
     pub validators: Usable,
     /// No purge can reach the copy.
     pub lacks_publisher: bool,
@@ -166,10 +173,14 @@ impl SharedGate {
         let now = boot_time();
         let region = self.region(now);
         let stamp = StoredStamp::parse(stamp, region.as_deref());
+        let observed_since = region.as_deref().and_then(|region| region.observed_since(request.sent_host()));
         let (Some(region), Some(stamp)) = (region.as_deref(), &stamp) else {
             return GateFinding {
                 verdict: Verdict::Refetch,
                 is_confirmed: region.as_ref().is_some_and(|region| !region.confirmed_for(now).is_zero()),
+                purges: Verdict::Refetch,
+                observed_since,
+                at_origin: Time::ZERO,
                 validators: Usable::None,
                 lacks_publisher: false,
                 is_inherited: false,
@@ -205,6 +216,9 @@ impl SharedGate {
         GateFinding {
             verdict,
             is_confirmed,
+            purges: if fits_reader { purges } else { verdict },
+            observed_since,
+            at_origin: observed_since.and(stamp.epochs_end(region)).map_or(Time::ZERO, |_| stamp.at_origin),
             validators: stamp.trust.usable(verdict, fits_reader && is_confirmed),
             lacks_publisher: stamp.lacks_publisher,
             is_inherited: !stamp.is_current,
@@ -216,6 +230,34 @@ impl SharedGate {
                 .any(|url| region.lookout(url.target).is_some_and(|it| it.wants(url.target, now))),
             began: if fits_reader { stamp.began } else { began_for_another(region, stamp, request) },
         }
+    }
+
+    /// On the gate's clock, since when the cache only observes the host that the reader named. Zero if it has never
+    /// enforced that. `now` need not be exact.
+    pub fn observed_since(&self, request: &CacheRequest<'_>, now: Time) -> Option<Time> {
+        self.region(now).as_deref()?.observed_since(request.sent_host())
+    }
+
+    /// Whether any host has been observed from the first, so that the cache's copies from before the module still count.
+    pub fn has_never_enforced_some(&self) -> bool {
+        self.region(boot_time()).as_deref().is_some_and(|region| region.spells().has_never_enforced_some())
+    }
+
+    /// How long a publisher's purge has stood against this read of the copy. Of each key, only the last purge is known.
+    pub fn since_purge(&self, request: &CacheRequest<'_>, stamp: &[u8]) -> Option<Duration> {
+        let region = self.region(boot_time());
+        let (stamp, region) = (StoredStamp::parse(stamp, region.as_deref())?, region.as_deref()?);
+        stamp.epochs_end(region)?;
+        let is_publishers = |key: &Fingerprint| !stamp.hosts.contains(key) && stamp.variant_key != Some(*key);
+        let keys = stamp.keys.iter().copied().filter(is_publishers).chain(request.keys(region).keys);
+        let doubt_ends = stamp.at_origin.max(region.skipped_until()).max(region.tables.ledger().floor());
+        let first =
+            keys.map(|key| region.clean_from(key, stamp.at_origin)).filter(|&at| at > doubt_ends).min()?;
+        Some(region.now() - first)
+    }
+
+    pub fn count(&self, hit: ObservedHit) {
+        self.region.read().iter().for_each(|region| region.header().observed.count(hit));
     }
 
     /// As `larkspur_gate::Stamp::grace`, for this reader. Every publisher that the copy or the reader has must allow it.
@@ -264,6 +306,13 @@ impl SharedGate {
             });
             is_alike
         })
+    }
+}
+
+impl CacheRequest<'_> {
+    /// Empty if its target is a whole URL, which names a second host.
+    fn sent_host(&self) -> &[u8] {
+        self.urls.first().filter(|url| url.target.starts_with(b"/")).map_or(&[], |url| url.host)
     }
 }
 

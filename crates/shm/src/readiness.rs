@@ -32,7 +32,7 @@ impl SharedGate {
         let readiness = if region.header().fault.is_current() || region.header().unguarded.load(Relaxed) != 0
         {
             Readiness::Unguarded
-        } else if region.confirmed_for(now).is_zero() {
+        } else if region.confirmed_for(now).is_zero() && !region.spells().has_all() {
             unconfirmed
         } else if region.header().draining.load(Relaxed) != 0 {
             Readiness::Draining

@@ -25,6 +25,7 @@ use crate::hosts::{HOST_TABLES, HostEntry, Hosts};
 use crate::inbox::{Errand, ErrandInbox};
 use crate::inherited::FormerIndex;
 use crate::note::ShortText;
+use crate::observation::{MOST_OBSERVED_HOSTS, ObservedCounters, ObservedSpells, Spells};
 use crate::recent::PurgeRing;
 use crate::sightings::{LOOKOUTS, Lookout};
 
@@ -33,6 +34,7 @@ const MAGIC: u64 = u64::from_le_bytes(*b"larkspr4");
 const FIXED_BYTES: usize = CONTENTS_END + size_of::<Fixtures>();
 const FORMER_INDEX_PART: usize = HOST_TABLES.end;
 const LOOKOUTS_PART: usize = FORMER_INDEX_PART + 1;
+const SPELLS_PART: usize = LOOKOUTS_PART + 1;
 const HEADER_BYTES: usize = 4096;
 const _: () = assert!(size_of::<RegionHeader>() <= HEADER_BYTES);
 
@@ -86,6 +88,8 @@ pub struct RegionHeader {
     /// The agent raises it to have each cache list its sockets again.
     pub roll_calls: AtomicU64,
     pub cache_beats: CacheBeats,
+    spells: ObservedSpells,
+    pub observed: ObservedCounters,
 }
 
 impl RegionHeader {
@@ -274,6 +278,19 @@ impl Region {
 
     pub fn open_lookouts(&self) {
         self.arena.open(LOOKOUTS_PART, LOOKOUTS * size_of::<Lookout>() / 8);
+    }
+
+    pub(crate) fn spells(&self) -> Spells<'_> {
+        Spells(&self.header().spells, self.arena.rows(SPELLS_PART))
+    }
+
+    pub fn observed_since(&self, host: &[u8]) -> Option<Time> {
+        self.spells().since(|| Some(self.tenure_key(&Host::parse(host).ok()?).to_bits()))
+    }
+
+    /// No host can be listed before this.
+    pub fn open_spells(&self) {
+        self.arena.open(SPELLS_PART, 2 * MOST_OBSERVED_HOSTS);
     }
 
     /// The gate's time.

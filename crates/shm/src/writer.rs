@@ -1,5 +1,6 @@
 //! The agent's side of the shared gate: it creates or adopts the file, and writes purges, leases and hosts to it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -21,6 +22,7 @@ use crate::attendance::{Attendance, SocketGuard};
 use crate::checkpoint::Checkpoints;
 use crate::chunks::DRAFT;
 use crate::commit::CheckpointCommit;
+use crate::observation::{HostChoice, ObservedTally};
 use crate::purger::Purger;
 use crate::region::{Layout, Region, no_room};
 use crate::restore::SavedGate;
@@ -243,6 +245,33 @@ impl GateWriter {
 
     pub fn set_draining(&self, is_draining: bool) {
         self.region.header().draining.store(is_draining.into(), Relaxed);
+    }
+
+    /// `None` for all hosts.
+    fn spell_keys(&self, hosts: &HostChoice) -> Option<BTreeSet<u64>> {
+        (!hosts.listed.is_empty()).then(|| self.region.open_spells());
+        (!hosts.has_all).then(|| hosts.hosts().map(|host| self.region.tenure_key(&host).to_bits()).collect())
+    }
+
+    /// Returns whether all of these are observed already.
+    pub fn enforce_all_but(&mut self, hosts: &HostChoice) -> io::Result<bool> {
+        let Some(keys) = self.spell_keys(hosts) else { return Ok(self.region.spells().has_all()) };
+        self.region.spells().keep_only(&keys)?;
+        Ok(keys.iter().all(|&key| self.region.spells().since(|| Some(key)).is_some()))
+    }
+
+    /// For hosts that no cache here has ever enforced. All their copies are left to the cache.
+    pub fn observe_from_the_first(&mut self, hosts: &HostChoice) -> io::Result<()> {
+        self.region.spells().begin(self.spell_keys(hosts).as_ref(), Time::ZERO)
+    }
+
+    /// Call it only once the gate has every purge for which a receipt could count this server as applied or barred.
+    pub fn observe_from_now(&mut self, hosts: &HostChoice) -> io::Result<()> {
+        self.region.spells().begin(self.spell_keys(hosts).as_ref(), self.region.now())
+    }
+
+    pub fn observed(&self) -> ObservedTally {
+        self.region.header().observed.tally()
     }
 
     /// For the cache's replies.

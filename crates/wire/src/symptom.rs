@@ -21,21 +21,27 @@ pub enum Symptom {
     CacheUnseen = 16,
     /// The agent cannot yet tell a cache that is stopping or starting from an unguarded one. Its asks claim no purges.
     CacheSuspect = 32,
+    /// The cache enforces no purges for some hosts or all, or is about to stop.
+    Observing = 128,
+    /// It is telling the intakes that, and has yet to stop.
+    ObservingSoon = 256,
 }
 
 impl Symptom {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         Self::CacheDown,
         Self::CacheUnguarded,
         Self::CacheUnseen,
         Self::CacheSuspect,
         Self::BoundMissed,
         Self::GateShort,
+        Self::ObservingSoon,
+        Self::Observing,
     ];
 
     /// Whether the server should be sent no readers.
     pub fn stops_service(self) -> bool {
-        !matches!(self, Self::BoundMissed | Self::GateShort)
+        !matches!(self, Self::BoundMissed | Self::GateShort | Self::Observing | Self::ObservingSoon)
     }
 
     pub fn is_in(self, health: u16) -> bool {
@@ -55,6 +61,8 @@ impl Symptom {
             Self::CacheSuspect => "cache_suspect",
             Self::BoundMissed => "bound_missed",
             Self::GateShort => "gate_short",
+            Self::Observing => "observing",
+            Self::ObservingSoon => "observing_soon",
         }
     }
 
@@ -70,6 +78,12 @@ impl Symptom {
                 "a publisher's own bound was missed in the last 15 s, and its reads went to the origin meanwhile"
             }
             Self::GateShort => "the gate is short of memory, so old copies are fetched again",
+            Self::Observing => {
+                "the cache only observes some hosts or all, so purges do not reach their readers"
+            }
+            Self::ObservingSoon => {
+                "the cache goes on enforcing until the intakes have heard that it is to observe"
+            }
         }
     }
 }

@@ -206,7 +206,7 @@ impl Blueprint {
         let config = |udp| match self.world.nodes()[node].role {
             Role::Intake => self.config(node, udp, shared, self.intake_settings(listen, &paths.data)),
             Role::Edge if self.edges.cache(node).is_some() => {
-                self.config(node, udp, shared, agent_settings())
+                self.config(node, udp, shared, agent_settings(self.edges.observe))
             }
             Role::Edge => {
                 let urls = |addresses: Vec<SocketAddr>| -> Result<_, _> {

@@ -29,13 +29,14 @@ pub struct Site {
 }
 
 /// Small, since a machine holds many.
-pub fn agent_settings() -> larkspur_agent::AgentSettings {
+pub fn agent_settings(observes: bool) -> larkspur_agent::AgentSettings {
     larkspur_agent::AgentSettings {
         gate: GATE_FILE.into(),
         index_mib: None,
         ledger_mib: Some(4),
         checkpoint: "checkpoint".into(),
         listeners: None,
+        observe: if observes { larkspur_agent::Observe::ALL } else { Default::default() },
     }
 }
 

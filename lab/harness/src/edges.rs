@@ -11,6 +11,9 @@ pub struct EdgeArgs {
     /// Makes each edge but a shield this real cache with its agent. Build its module first, with modules/build
     #[arg(long, value_name = "CACHE")]
     pub cache: Option<CacheChoice>,
+    /// Has every agent only observe, so that readers get what the cache would give without its module
+    #[arg(long, requires = "cache")]
+    pub observe: bool,
     /// Makes these edges, or those of these cities or continents, shields, through which all others fetch. Shields are built-in edges
     #[arg(long, value_name = "CITIES", value_delimiter = ',')]
     pub shield: Vec<String>,
@@ -35,6 +38,7 @@ pub enum CacheChoice {
 pub struct Edges {
     /// For each node. `None` for a built-in edge and for an intake.
     caches: Vec<Option<Cache>>,
+    pub observe: bool,
     pub shields: Vec<usize>,
     pub children: Vec<usize>,
     /// What all built-in edges have in common.
@@ -71,7 +75,13 @@ impl Edges {
         let usual = EdgeSettings::default();
         let memory_mib = args.memory_mib.map_or(usual.memory_mib, |mib| mib as usize);
         let settings = EdgeSettings { disk_mib: args.disk_mib, memory_mib, ..usual };
-        Ok(Self { caches, settings, children: if shields.is_empty() { Vec::new() } else { others }, shields })
+        Ok(Self {
+            caches,
+            settings,
+            observe: args.observe,
+            children: if shields.is_empty() { Vec::new() } else { others },
+            shields,
+        })
     }
 
     pub fn cache(&self, node: usize) -> Option<Cache> {

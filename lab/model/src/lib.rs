@@ -9,6 +9,7 @@ mod invariants;
 pub mod leases;
 mod lockstep;
 pub mod networks;
+pub mod observing;
 pub mod origins;
 mod process;
 pub mod publishers;

@@ -85,6 +85,14 @@ pub fn fill_in(reply: &mut MessageHead<'_>, status: &str, edge: &[u8]) {
     if edge.is_empty() { reply.remove(EDGE) } else { reply.change(EDGE, edge) }
 }
 
+/// Gives a reader's reply its tag headers back.
+pub fn show_tags(reply: &mut MessageHead<'_>) {
+    let lines = Vec::from_iter(tag_lines(reply).map(|line| [line.name, line.value].map(<[u8]>::to_vec)));
+    // A copy from before the plugin keeps its own lines through a 304.
+    lines.iter().for_each(|[name, _]| reply.remove(name));
+    lines.iter().for_each(|[name, value]| reply.add(name, value));
+}
+
 pub fn hide_tags(reply: &mut MessageHead<'_>) {
     reply.change(TAGS, "hidden");
 }

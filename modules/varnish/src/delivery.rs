@@ -93,8 +93,9 @@ fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
         return;
     }
     let (is_assembled, mut had_tags) = (object.is_template() && req.disable_esi() == 0, false);
+    let is_stock = task.visit.is_stock();
     reply.retain(|name| {
-        let has_tags = is_tag_header(name);
+        let has_tags = !is_stock && is_tag_header(name);
         had_tags |= has_tags;
         !has_tags && name != b"Larkspur-Stamp" && name != b"Larkspur-Asked"
     });
@@ -104,12 +105,15 @@ fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
     reply.add(c"\x0dCache-Status:", task.visit.cache_status(served).as_bytes());
     let (visit, request) = task.visit();
     if served == Served::Hit {
+        visit.count_hit(gate, &request, || object.stamp());
         visit.show(gate, &request, || (object.stamp(), object.status(), head::whole_lines(object.head())));
     } else if served != Served::Bypass && visit.is_reuse(gate, &request, object.stamp()) {
         turn_into_hit(ctx, task, object.core);
     }
-    limit_conditions(Ptr(req.http), reply, is_assembled);
-    if vcl.settings().may_add_filter {
+    if !is_stock {
+        limit_conditions(Ptr(req.http), reply, is_assembled);
+    }
+    if !is_stock && vcl.settings().may_add_filter {
         broken::watch(ctx, object);
     }
     let mut name = [0; larkspur_policy::NAME_BYTES];

@@ -162,10 +162,11 @@ impl BackendTask {
         let (stamp, head) = (old.stamp(), old.head());
         // `vcl_backend_response` runs on its own output at each 304, so whatever it appends piles up.
         let growth = head.len().saturating_sub(stamp.len() + old.first_size());
-        let needs_body =
-            old.names().any(|name| settings.reading.rewrites_again(name)) || old.may_have_trailer();
+        let (would_grow, may_have_trailer) =
+            (old.names().any(|name| settings.reading.rewrites_again(name)), old.may_have_trailer());
         let old = OldCopy { stamp, head, growth, shows_miss: settings.reading.remembers_misses };
         let usable = self.refill.replaces(&settings.gate, &self.asked.request(), old);
+        let needs_body = may_have_trailer || would_grow && !self.refill.is_stock();
         // VCL has yet to make a `POST` of it. To that, a validator that matches brings a 412.
         let usable = if has_body(self.bo) || needs_body { Usable::None } else { usable };
         if usable != Usable::Any {

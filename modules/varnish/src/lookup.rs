@@ -10,7 +10,7 @@ use crate::reader::{ClientTask, FallbackStage};
 use crate::restart;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr};
-use crate::trailer;
+use crate::{trailer, watch};
 
 type FilterStep = *const [vcf_return; 1];
 
@@ -160,7 +160,17 @@ extern "C" fn vmod_guard_lookup(ctx: Ctx, vcl: Vcl) {
     task.filter = vcf { magic: VCF_MAGIC, func: Some(filter), priv_: task.0.cast() };
     req.vcf = &raw mut task.filter;
     // So a lookup that skips this call cannot find a stamped object.
-    hash(ctx, b"L");
+    if !watch::keeps_stock_hash() {
+        hash(ctx, b"L");
+    }
+    // A request keeps the hash that it had before the module restarted it.
+    if task.resumed.is_none() {
+        let (visit, request) = task.visit();
+        visit.name_host(&vcl.settings().gate, &request);
+    }
+    if task.visit.is_stock() {
+        return;
+    }
     // An origin may answer this header with a template, and no `Vary`.
     let is_capability =
         |line: &&[u8]| line.get(..CAPABILITY.len()).is_some_and(|it| it.eq_ignore_ascii_case(CAPABILITY));
@@ -180,7 +190,7 @@ extern "C" fn vmod_prepare_fetch(ctx: Ctx) -> VCL_BOOL {
         // If the origin refuses this fetch, the reader looks again, and waits for the body after all.
         task.fallback = FallbackStage::Possible;
     }
-    if ctx.method == VCL_MET_HIT && !trailer::outwait(task) {
+    if ctx.method == VCL_MET_HIT && !task.visit.is_stock() && !trailer::outwait(task) {
         // A pass goes straight to the origin, whose trailer would fail the body. A miss goes through the shield.
         let may_miss = task.fallback != FallbackStage::Taken;
         return (may_miss && restart::begin(ctx, task, restart::Purpose::FetchAside)).into();

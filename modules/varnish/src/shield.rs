@@ -45,7 +45,7 @@ extern "C" fn vmod_try_shield(
     let lines = request.whole_lines().filter(|line| reading.goes_by_header(split(line).name));
     let wishes = Wishes { cannot_refuse_304: true, ..Wishes::default() };
     task.refill.ask_shield([&bo.digest[..]].into_iter().chain(lines), wishes);
-    if task.asked.is_forced || !ctx.is_healthy(shield) {
+    if task.asked.is_forced || task.refill.is_stock() || !ctx.is_healthy(shield) {
         return task.refill.pass_over_shield();
     }
     match text(same_as) {

@@ -37,7 +37,10 @@ extern "C" fn vmod_begin_pipe(ctx: Ctx, vcl: Vcl) {
     if settings.reading.changes_front_host_in_pipe {
         sent.front_host = b"";
     }
-    if is_read && (settings.reading.renames_in_pipe || escapes_purges(&settings.gate, task, sent)) {
+    if is_read
+        && !task.visit.is_stock()
+        && (settings.reading.renames_in_pipe || escapes_purges(&settings.gate, task, sent))
+    {
         request.unset(DEMAND);
         if !request.add(DEMAND, b"renamed-and-piped") {
             ctx.fail(c"no room to pipe this request: raise workspace_client or http_max_hdr");

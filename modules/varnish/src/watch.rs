@@ -3,6 +3,9 @@
 //!
 //! A guarded lookup salts its hash, and only its fetch is stamped. So any other lookup can find nothing but a stray: an
 //! object that entered the cache with no stamp. Varnish reports each object that enters.
+//!
+//! A Varnish that begins by observing must find the objects that it had, so it has no salt until it restarts. VCL that
+//! skips the include then gets hits, and shows only once it is the active one or has stored an object.
 
 use std::ffi::c_void;
 use std::ptr::null_mut;
@@ -20,6 +23,19 @@ use crate::task::some;
 
 const FAULT: &[u8] =
     b"Varnish caches pages without the gate: include larkspur.vcl above all other subroutines of each VCL";
+
+/// It is never cleared, since the objects under the salted hash would come back.
+static KEEPS_STOCK_HASH: AtomicBool = AtomicBool::new(false);
+
+pub fn keeps_stock_hash() -> bool {
+    KEEPS_STOCK_HASH.load(Relaxed)
+}
+
+fn choose_hash(gate: &SharedGate) {
+    if !keeps_stock_hash() && gate.has_never_enforced_some() {
+        KEEPS_STOCK_HASH.store(true, Relaxed);
+    }
+}
 
 /// Whether a VCL has guarded a lookup since the last report.
 #[derive(Default)]
@@ -108,6 +124,8 @@ impl Strays {
 
     /// A ban cannot ask for a missing header, so it goes by age.
     fn ban(&mut self) {
+        // With no salt, a guarded lookup meets the strays, and judges them.
+        self.oldest.take_if(|_| keeps_stock_hash());
         let Some(oldest) = self.oldest else { return };
         unsafe {
             let Some(ban) = some(BAN_Build()) else { return };
@@ -134,6 +152,7 @@ impl Strays {
         self.follow_labels();
         let in_force =
             self.warm.iter().find(|vcl| vcl.address == self.active).map(|vcl| Arc::clone(&vcl.gate));
+        in_force.iter().for_each(|gate| choose_hash(gate));
         let fault = self.oldest.map(|_| FAULT);
         self.start_afresh();
         // First, so that the agent sees no gap at a reload.
@@ -178,6 +197,7 @@ pub fn add(vcl: *mut vcl, gate: Arc<SharedGate>, lookups: Arc<Lookups>) {
             }
         });
     });
+    choose_hash(&gate);
     let mut strays = STRAYS.lock();
     strays.culprits.clear();
     strays.warm.push(WarmVcl { address: vcl.addr(), gate, lookups, is_in_use: false });

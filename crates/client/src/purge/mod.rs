@@ -141,8 +141,12 @@ fn wait(sender: &mut ApiClient, ids: &[String], until: &str) -> bool {
             }
         };
         let servers = &progress.servers;
-        let counts =
-            format!("{} applied, {} barred, {} pending", servers.applied, servers.barred, servers.pending);
+        let observing =
+            servers.observing.map_or_else(String::new, |count| format!(", {count} only observing"));
+        let counts = format!(
+            "{} applied, {} barred, {} pending{observing}",
+            servers.applied, servers.barred, servers.pending
+        );
         let lagging = if progress.lagging.is_empty() {
             String::new()
         } else {

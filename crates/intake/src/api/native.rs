@@ -69,6 +69,8 @@ pub struct Servers {
     pub barred: u32,
     pub pending: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub observing: Option<NonZeroU32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub unguarded: Option<NonZeroU32>,
 }
 
@@ -189,10 +191,26 @@ fn progress(
     wait: Option<ReceiptWait>,
 ) -> ApiReply {
     let gave_up = wait.is_some_and(|wait| !wait.is_met(&receipt));
-    let Receipt { done, connected, applied, barred, pending, unguarded, held_by, lagging, is_repeated } =
-        receipt;
+    let Receipt {
+        done,
+        connected,
+        applied,
+        barred,
+        pending,
+        observing,
+        unguarded,
+        held_by,
+        lagging,
+        is_repeated,
+    } = receipt;
     let covers = has_repeat.then_some(if is_repeated { Covers::Both } else { Covers::First });
-    let servers = Servers { applied, barred, pending, unguarded: NonZeroU32::new(unguarded) };
+    let servers = Servers {
+        applied,
+        barred,
+        pending,
+        observing: NonZeroU32::new(observing),
+        unguarded: NonZeroU32::new(unguarded),
+    };
     let message = gave_up.then(|| {
         let state = match connected && lagging.is_empty() {
             true => "an old copy may still be served",

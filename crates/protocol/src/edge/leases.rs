@@ -209,9 +209,11 @@ impl Edge {
             true => FEEDER_ABOUT_INTERVAL,
             false => QUIET_ABOUT_INTERVAL,
         };
-        // An ask without one would end an unguarded cache's hold on receipts.
-        let is_due =
-            self.schedule.take_about(now, longest_gap) || Symptom::CacheUnguarded.is_in(self.remarks.health);
+        // An ask without one would end an unguarded cache's hold on receipts, or get a lease that the agent takes for
+        // proof that an intake knows it to be observing.
+        let is_urgent =
+            [Symptom::CacheUnguarded, Symptom::ObservingSoon].iter().any(|it| it.is_in(self.remarks.health));
+        let is_due = self.schedule.take_about(now, longest_gap) || is_urgent;
         is_due.then(|| self.about(now))
     }
 

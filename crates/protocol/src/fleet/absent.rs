@@ -32,8 +32,13 @@ impl Fleet {
         let may_have_readers =
             |it: &KnownServer| !it.about.asks_origins && !is_without_cache(it.about.health);
         if let Some(server) = self.take(edge).filter(may_have_readers) {
+            self.absent_observers += u32::from(server.observes());
             self.absent.insert(edge, (Absence::AgentStopped, server));
         }
+    }
+
+    pub(super) fn count_absent_observers(&mut self) {
+        self.absent_observers = self.absent.values().filter(|(_, it)| it.observes()).count() as u32;
     }
 
     /// Takes another intake's word of such a goodbye. Its own word of a server comes first, unless only its file has that.

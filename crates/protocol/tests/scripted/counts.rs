@@ -338,3 +338,26 @@ fn a_receipt_names_the_city_of_a_dead_intake_while_it_waits_for_that_ones_leases
         assert!(done && lagging.is_empty(), "{lagging:?}");
     }
 }
+
+#[test]
+fn an_observing_server_is_counted_apart_until_it_enforces_even_with_its_agent_dead() {
+    let mut net = Net::new(3);
+    let [_, observer, dying] = net.add_city("north");
+    let counts = |net: &mut Net, wait| {
+        let id = purge(net, 0);
+        net.run(wait);
+        [0, 1, 2].map(|intake| {
+            let Receipt { done, applied, barred, pending, observing, lagging, .. } = receipt(net, intake, id);
+            assert!(done && barred + pending == 0 && lagging.is_empty());
+            (applied, observing)
+        })
+    };
+    for edge in [observer, dying] {
+        net[edge].edge_mut().unwrap().set_symptoms([Symptom::Observing, Symptom::ObservingSoon]);
+    }
+    assert_eq!(counts(&mut net, secs(1)), [(1, 2); 3]);
+    net.crash(dying);
+    assert_eq!(counts(&mut net, secs(12)), [(1, 2); 3]);
+    net[observer].edge_mut().unwrap().set_symptoms([]);
+    assert_eq!(counts(&mut net, secs(1)), [(2, 1); 3]);
+}

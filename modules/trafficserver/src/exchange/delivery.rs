@@ -48,7 +48,11 @@ impl Exchange {
             );
         }
         let is_joined = is_transformed && self.is_joined(transaction, &reply);
-        if is_transformed && self.may_have_parts(&reply) || reply.is_assembled() && is_head(transaction) {
+        if self.visit.is_stock() {
+            stored::show_tags(&mut reply);
+        } else if is_transformed && self.may_have_parts(&reply)
+            || reply.is_assembled() && is_head(transaction)
+        {
             // They are those of one part, and stay the same when another changes.
             ["ETag", "Last-Modified"].iter().for_each(|name| reply.remove(name));
         }

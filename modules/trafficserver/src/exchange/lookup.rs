@@ -42,16 +42,21 @@ impl Exchange {
         self.has_met_copy |= self.found.is_some();
         let is_allowed = transaction.copy().is_some_and(|copy| {
             let stamp = stored::stamp(&copy);
-            if arriving::contains(stamp) {
+            if !self.visit.is_stock() && arriving::contains(stamp) {
                 self.found.iter_mut().for_each(|found| found.is_unwanted = true);
             }
             stored::targets(&copy).for_each(|target| self.names.note_target(target));
             is_template = copy.is_assembled();
-            conditions::limit_validators(transaction, &copy);
+            if !self.visit.is_stock() {
+                conditions::limit_validators(transaction, &copy);
+            }
             self.names.lend(|request| {
                 let is_allowed = self.visit.judge(gate, request, stamp);
                 if is_allowed {
                     self.visit.show(gate, request, || (stamp, copy.status(), stored::lines(&copy)));
+                }
+                if status == TS_CACHE_LOOKUP_HIT_FRESH {
+                    self.visit.count_hit(gate, request, || stamp);
                 }
                 is_allowed
             })
@@ -123,7 +128,8 @@ impl Exchange {
             return None;
         }
         if self.route.is_none() {
-            let shields = self.shields.as_ref().filter(|_| suits_shield(transaction))?;
+            let shields =
+                self.shields.as_ref().filter(|_| !self.visit.is_stock() && suits_shield(transaction))?;
             let cache_key = transaction.cache_key().filter(|key| !unkept::contains(route::hash(key)))?;
             self.silent_shield = shields.choose(&cache_key);
             self.route = ShieldRoute::through(transaction, shields, self.silent_shield?).map(Box::new);

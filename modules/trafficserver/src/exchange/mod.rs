@@ -13,7 +13,7 @@ mod upstream;
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use larkspur_policy::{self as policy, Served, Visit};
+use larkspur_policy::{self as policy, CacheRequest, Served, Visit};
 
 use self::body::ChunkedBody;
 use crate::background::BackgroundRequest;
@@ -175,6 +175,8 @@ impl Exchange {
         let is_internal = transaction.is_internal();
         self.part_of = self.names.begin(&mut request, is_internal);
         self.is_for_same_page = self.names.is_for_same_page();
+        self.visit
+            .name_host(gate, &CacheRequest { urls: &[self.names.as_sent()], ..CacheRequest::default() });
         self.relay = Relay::of(gate, &mut request, is_internal);
         if let Some(relay) = &mut self.relay {
             relay.has_other_pages = is_internal && !self.is_for_same_page;
@@ -184,7 +186,8 @@ impl Exchange {
             return self.answer(transaction, answer.status, answer.body);
         }
         if intakes.is_empty() || !policy::is_purge_method(method) {
-            let changes_lookup = self.relay.is_some() || request.get("Surrogate-Capability").is_some();
+            let changes_lookup = self.relay.is_some()
+                || request.get("Surrogate-Capability").is_some() && !self.visit.is_stock();
             return changes_lookup.then_some(NextHook::ComeLast(TS_HTTP_POST_REMAP_HOOK));
         }
         // Without its body, a request that an intake would refuse could purge more than it meant.

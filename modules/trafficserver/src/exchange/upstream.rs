@@ -65,7 +65,8 @@ impl Exchange {
     }
 
     fn mark_for_relay(&self, transaction: &Transaction) -> Option<()> {
-        let is_first_cache = self.was_looked_up || !self.asks_as_reader(transaction);
+        let is_first_cache =
+            !self.visit.is_stock() && (self.was_looked_up || !self.asks_as_reader(transaction));
         let (gate, mut request) = (&self.settings.gate, transaction.upstream_request()?);
         match &self.relay {
             Some(relay) => relay.ask(gate, &mut request),
@@ -209,10 +210,10 @@ impl Exchange {
         }
         self.begin_body(transaction);
         let mut reply = transaction.upstream_reply()?;
-        if reply.status() == 200 {
-            conditions::limit_validators(transaction, &reply);
+        if !self.visit.is_stock() {
+            (reply.status() == 200).then(|| conditions::limit_validators(transaction, &reply));
+            conditions::limit_range(transaction, &reply, self.has_met_copy);
         }
-        conditions::limit_range(transaction, &reply, self.has_met_copy);
         if self.stand_in.take_if(|_| !policy::is_failure(reply.status())).is_some() {
             self.hidden.iter().for_each(|copy| copy.note_answer());
         }

@@ -28,7 +28,7 @@ pub struct ServerFilter {
     /// Only the servers of this city
     #[arg(long)]
     city: Option<String>,
-    /// Only those that are serving, unconfirmed, cache_down, cache_unguarded, cache_unseen or down
+    /// Only those that are serving, observing, unconfirmed, cache_down, cache_unguarded, cache_unseen or down
     #[arg(long, value_parser = parse::<ServerState>)]
     state: Option<ServerState>,
     /// Only those that lack the newest intake key

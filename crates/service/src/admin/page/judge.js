@@ -59,6 +59,16 @@ const SYMPTOMS = {
     tone: "warn",
     effect: "The gate has no room for enough purges, so old copies are fetched again though nobody purged them",
   },
+  observing_soon: {
+    state: "about to observe",
+    tone: "warn",
+    effect: "The cache goes on enforcing until the intakes have heard",
+  },
+  observing: {
+    state: "observing",
+    tone: "warn",
+    effect: "Purges do not reach the readers of the observed hosts, and no receipt speaks for them",
+  },
 };
 
 const capital = (text) => text[0].toUpperCase() + text.slice(1);

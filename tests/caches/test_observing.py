@@ -1,0 +1,272 @@
+"""A pilot: from a warm stock cache through observing and enforcing, back, and out again."""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import traffic_server
+from machine import CONFIGS, HOSTS, Site
+from rig import LARKSPUR, MODULES, PAGES, Reply, eventually, is_listening
+
+# The module's own, and those that differ between any two reads.
+UNCOMPARED = {"cache-status", "larkspur-edge", "larkspur-tags", "age", "date", "x-varnish", "via"}
+
+
+class Pilot(Site):
+    def setUp(self) -> None:
+        self.is_new = True
+        super().setUp()
+        self.config = self.folder / CONFIGS[self.cache][0]
+        revalidating = "proxy_cache pages; proxy_cache_revalidate on;"
+        self.with_module = self.config.read_text().replace("proxy_cache pages;", revalidating)
+        self.config.write_text(self.with_module)
+        self.drop_module()
+        self.loads = 0
+        self.start_cache()
+
+    def boot(self) -> None:
+        """The first has an agent that observes, and no cache yet."""
+        if self.is_new:
+            self.is_new = False
+            self.write_setting("true")
+            self.boot_without_cache()
+        else:
+            super().boot()
+
+    def write_setting(self, value: str) -> None:
+        file = self.folder / "agent.toml"
+        file.write_text(re.sub(r"\nobserve = .*", "", file.read_text()) + f"\nobserve = {value}")
+
+    def observe(self, hosts: bool | list[str]) -> None:
+        self.write_setting(str(hosts).lower())
+        wanted = {"hosts": hosts, "is_in_force": True}
+        eventually("the agent has switched", lambda: wanted.items() <= self.details()["observing"].items())
+
+    def reload(self) -> None:
+        raise NotImplementedError
+
+    def load_module(self) -> None:
+        self.config.write_text(self.with_module)
+        self.reload()
+        eventually("the module is in use", self.passes_health_check)
+        eventually("the agent has seen it", lambda: not self.details()["cache_fault"])
+
+    def count(self, name: str) -> int:
+        (line,) = (line for line in self.metrics() if line.startswith(f"larkspur_observed_{name} "))
+        return int(float(line.split()[1]))
+
+    def warm(self, name: str, host: str = HOSTS[0], **headers: str) -> list[str]:
+        paths = [f"/{self.id()}/{name}/{number}" for number in range(3)]
+        for path in paths:
+            PAGES[path].headers |= {"Surrogate-Key": path} | {k.replace("_", "-"): v for k, v in headers.items()}
+        eventually(f"the {name} pages are stored", lambda: not self.fetches(paths, host))
+        return paths
+
+    def fetches(self, paths: list[str], host: str = HOSTS[0]) -> int:
+        """Of one read each. Only the origin can say that of a stock cache."""
+        before = sum(len(PAGES[path].requests) for path in paths)
+        self.read(paths, host)
+        return sum(len(PAGES[path].requests) for path in paths) - before
+
+    def seen(self, paths: list[str]) -> list[object]:
+        def shown(reply: Reply) -> object:
+            lines = [(name.lower(), value) for name, value in reply.headers.items()]
+            return reply.status, reply.body, sorted(it for it in lines if it[0] not in UNCOMPARED)
+
+        return [shown(reply) for reply in self.read(paths)]
+
+    def change_and_wait(self, paths: list[str], **more: object) -> dict[str, int]:
+        for path in paths:
+            PAGES[path].version += 1
+        return self.purge_and_wait(paths, **more)
+
+    def purge_and_wait(self, paths: list[str], **more: object) -> dict[str, int]:
+        receipt = self.receipt(60, {"tags": paths} | more)
+        self.assertTrue(receipt["done"], receipt)
+        return dict(receipt["servers"])
+
+    def await_counts(self, **counts: int) -> None:
+        wanted = {"applied": 0, "barred": 0, "pending": 0} | counts
+        eventually(f"receipts count {counts}", lambda: self.purge_and_wait(["unused"]) == wanted)
+
+    def renewed_by_the_cache(self, name: str, purge: dict[str, object] | None) -> str:
+        """A page that the cache has revalidated by its own rules. Any change is one that its ETag missed."""
+        path = f"/{self.id()}/{name}"
+        page = PAGES[path]
+        page.text, page.headers = "old", {"Surrogate-Key": path, "Cache-Control": "max-age=2"}
+        self.read([path])
+        if purge is not None:
+            page.text = "new"
+            self.purge_and_wait([path], **purge)
+        page.headers = {"Surrogate-Key": f"{path} {path}/gained"}
+        eventually("it is revalidated", lambda: self.read([path]) and page.requests[-1]["If-None-Match"])
+        eventually("it is a hit again", lambda: not self.fetches([path]))
+        self.assertEqual(self.read([path])[0].body, b"old")
+        return path
+
+    def test_a_warm_cache_observes_enforces_goes_back_and_leaves(self) -> None:
+        stock, unread = self.warm("stock"), self.warm("unread")
+        personal = self.warm("personal", CDN_Cache_Control="private")
+        before = self.seen(stock + personal)
+        self.load_module()
+        self.await_counts(observing=1)
+
+        # Observing: every hit stays one, purged or not, and the purged ones are counted.
+        self.assertEqual(self.fetches(stock + personal), 0)
+        self.assertEqual(self.seen(stock + personal), before)
+        self.assertEqual(self.count("unstamped_hits_total"), 12)
+        kept, purged, hidden = self.warm("kept"), self.warm("purged"), self.warm("hidden")
+        personal += self.warm("later", CDN_Cache_Control="private")
+        self.assertEqual([it.headers["Surrogate-Key"] for it in self.read(kept)], kept)
+        before = self.seen(stock + purged)
+        self.assertEqual(self.change_and_wait(stock + purged), {"applied": 0, "barred": 0, "pending": 0, "observing": 1})
+        self.assertEqual(self.count("stale_hits_total"), 0)
+        self.assertEqual(self.seen(stock + purged), before)
+        self.assertEqual((self.count("stale_hits_total"), self.count("staleness_seconds_count")), (3, 3))
+        renewed = self.renewed_by_the_cache("renewed", None)
+        retagged = self.renewed_by_the_cache("retagged", None)
+        missed = self.renewed_by_the_cache("missed", {})
+
+        self.stop("agent", signal.SIGTERM)
+        self.await_counts(observing=1)
+        self.assertEqual(self.fetches(stock + purged + kept), 0)
+        self.assertTrue(self.passes_health_check())
+        kept += self.warm("with-no-agent")
+        self.start_agent()
+        self.await_agent()
+
+        # Enforcing: stamped copies stay, and no old page is served.
+        self.observe(False)
+        self.assertEqual(self.fetches([*kept, renewed]), 0)
+        self.assertEqual(self.stale(stock + purged), [])
+        self.assertEqual(self.read([missed])[0].body, b"new")
+        self.assertEqual(self.fetches(personal), len(personal))
+        self.assertEqual({it.headers["Surrogate-Key"] for it in self.read(kept)}, {None})
+        PAGES[retagged].text = "new"
+        self.purge_and_wait([f"{retagged}/gained"])
+        self.assertEqual(self.read([retagged])[0].body, b"new")
+        self.await_counts(applied=1)
+        self.change_and_wait(hidden + unread)
+
+        # Going back: what was hidden stays so, and newer copies are the cache's own again.
+        self.observe(True)
+        self.assertEqual(self.purge_and_wait(["unused"]).get("observing"), 1)
+        self.assertEqual(self.stale(hidden + unread), [])
+        self.assertEqual(self.fetches(kept), 0)
+        newer = self.warm("newer")
+        self.change_and_wait(newer)
+        self.assertEqual(self.stale(newer), newer)
+
+        # Leaving, as the manual says.
+        self.observe(False)
+        self.change_and_wait(kept)
+        self.stop("cache", signal.SIGTERM)
+        eventually("the agent finds the cache down", lambda: "down" in (self.details()["cache_fault"] or ""))
+        self.stop("agent", signal.SIGTERM)
+        self.empty_cache()
+        self.drop_module()
+        self.start_cache()
+        self.await_counts()
+        self.assertEqual(self.stale(kept + newer), [])
+
+    def empty_cache(self) -> None:
+        """It is stopped."""
+
+    def test_a_pilot_that_never_enforced_ends_warm_and_holds_no_receipt(self) -> None:
+        stock = self.warm("stock")
+        self.load_module()
+        stamped = self.warm("stamped")
+        self.drop_module()
+        self.reload()
+        eventually("the agent knows", lambda: "no cache" in (self.details()["cache_fault"] or ""))
+        self.await_counts(observing=1)
+        self.stop("agent", signal.SIGTERM)
+        self.await_counts()
+        self.assertEqual(self.fetches(stock + stamped), 0)
+
+    def test_only_the_listed_hosts_are_observed(self) -> None:
+        stock = self.warm("stock")
+        self.load_module()
+        watched, enforced = self.warm("watched"), self.warm("enforced", HOSTS[1])
+        self.observe([HOSTS[0]])
+        self.assertEqual(self.fetches(enforced, HOSTS[1]), 0)
+        self.assertEqual(self.change_and_wait(watched + enforced).get("observing"), 1)
+        self.assertEqual(self.fetches(stock + watched), 0)
+        self.assertEqual({it.body for it in self.read(enforced, HOSTS[1])}, {b"2"})
+        self.write_setting('["*.example"]')
+        eventually("it is refused", lambda: "give each in full" in (self.folder / "agent.log").read_text())
+        self.assertEqual(self.fetches(stock + watched), 0)
+
+
+class Varnish(Pilot):
+    cache = "varnish"
+
+    def start_cache(self) -> None:
+        options = f"-F -j none -T 127.0.0.1:0 -s malloc,64m -a 127.0.0.1:{self.port} -p default_keep=60".split()
+        paths = ["-p", f"vmod_path={LARKSPUR.parent}", "-p", f"vcl_path={MODULES / 'varnish'}"]
+        self.start_on_machine("cache", "varnishd", *options, *paths, "-n", self.folder / "run/varnish", "-f", self.config)
+        eventually("the cache listens", lambda: is_listening(self.port))
+
+    def reload(self) -> None:
+        self.loads += 1
+        for command in f"vcl.load v{self.loads} {self.config}", f"vcl.use v{self.loads}":
+            subprocess.check_output(["varnishadm", "-t", "60", "-n", self.folder / "run/varnish", command])
+
+
+class Nginx(Pilot):
+    cache = "nginx"
+
+    def reload(self) -> None:
+        def workers() -> set[int]:
+            titles = {pid: Path(f"/proc/{pid}/cmdline") for pid in self.processes_of_cache()}
+            return {pid for pid, title in titles.items() if title.exists() and b"worker" in title.read_bytes()}
+
+        old = workers()
+        os.kill(self.processes_of_cache()[0], signal.SIGHUP)
+        eventually("new workers take over", lambda: not old & set(self.processes_of_cache()))
+
+    def empty_cache(self) -> None:
+        shutil.rmtree(self.folder / "cache")
+
+    def test_a_reboot_keeps_a_pilot_warm_and_revives_nothing_that_was_hidden(self) -> None:
+        stock, hidden = self.warm("stock"), self.warm("hidden")
+        self.load_module()
+        self.shut_down(signal.SIGKILL)
+        self.boot()
+        self.assertEqual(self.fetches(stock), 0)
+        self.observe(False)
+        self.change_and_wait(hidden)
+        self.shut_down(signal.SIGKILL)
+        self.checkpoint.unlink(missing_ok=True)
+        self.write_setting("true")
+        self.boot()
+        self.observe(True)
+        self.assertEqual(self.stale(hidden), [])
+
+    def test_a_cache_that_is_cut_off_goes_on_enforcing(self) -> None:
+        self.load_module()
+        self.observe(False)
+        pages = self.warm("pages")
+        self.stop("intake", signal.SIGKILL)
+        self.write_setting("true")
+        eventually("it is to observe", lambda: self.details()["observing"]["hosts"])
+        eventually("its lease has ended", lambda: not self.details()["gate_serving"])
+        self.assertFalse(self.details()["observing"]["is_in_force"])
+        self.assertEqual(self.fetches(pages), len(pages))
+
+
+class TrafficServer(Pilot):
+    cache = "trafficserver"
+
+    def reload(self) -> None:
+        self.await_disk()
+        self.stop("cache", signal.SIGTERM)
+        self.start_cache()
+
+    def empty_cache(self) -> None:
+        subprocess.run([*traffic_server.command(self.folder / "cache"), "-Cclear"], capture_output=True, check=True)
+
+
