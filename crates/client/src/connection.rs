@@ -18,7 +18,7 @@ const TOKEN_FILE_VARIABLE: &str = "LARKSPUR_TOKEN_FILE";
 #[derive(clap::Args)]
 pub struct Access {
     /// An intake's base URL. Give several, nearest first, to fail over
-    #[arg(long = "intake", value_name = "URL", global = true, env = INTAKES_VARIABLE, hide_env_values = true, value_delimiter = ',', value_parser = intake_url)]
+    #[arg(long = "intake", value_name = "URL", global = true, env = INTAKES_VARIABLE, hide_env_values = true, value_delimiter = ',', value_parser = web_url)]
     pub intakes: Vec<Url>,
     /// A file that holds the token. Without it, that is read from LARKSPUR_TOKEN
     #[arg(long, global = true, value_name = "FILE", env = TOKEN_FILE_VARIABLE)]
@@ -50,7 +50,7 @@ impl Access {
 
     pub fn is_on_command_line(&self) -> bool {
         let set = std::env::var(INTAKES_VARIABLE).unwrap_or_default();
-        self.is_given() && !set.split(',').flat_map(intake_url).eq(self.intakes.iter().cloned())
+        self.is_given() && !set.split(',').flat_map(web_url).eq(self.intakes.iter().cloned())
     }
 
     pub fn sender(&self, timeout_s: u32) -> Result<ApiClient> {
@@ -66,13 +66,13 @@ impl Access {
         Intakes::at(self.client()?, self.intakes.iter().map(Url::to_string), &self.token()?)
     }
 
-    fn client(&self) -> Result<ClientBuilder> {
+    pub(crate) fn client(&self) -> Result<ClientBuilder> {
         ensure!(self.is_given(), "there is no intake: give --intake, or set {INTAKES_VARIABLE}");
         Ok(ClientBuilder::new().tls_backend_preconfigured(tls::client_config(self.ca.as_deref())?))
     }
 
     /// There is no option for the token itself, since other users can read a command line.
-    fn token(&self) -> Result<String> {
+    pub(crate) fn token(&self) -> Result<String> {
         let text = match &self.token_file {
             Some(path) => files::read_text(path)?,
             None => std::env::var(TOKEN_VARIABLE).unwrap_or_default(),
@@ -92,7 +92,7 @@ impl Access {
     }
 }
 
-fn intake_url(text: &str) -> Result<Url, &'static str> {
+pub(crate) fn web_url(text: &str) -> Result<Url, &'static str> {
     let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
     url.ok_or("write it as https://host:port or http://host:port")
 }

@@ -1,6 +1,7 @@
-//! The clients of an intake: one for purges, and one for the operators' API.
+//! The clients of an intake: one for purges, one for their feed, and one for the operators' API.
 
 mod connection;
+pub mod follow;
 pub mod publishers;
 pub mod purge;
 mod sender;

@@ -1,7 +1,9 @@
 //! A request's keys as text, each in its one spelling.
 
+use std::borrow::Cow;
+
 use larkspur_keys::{Host, Prefix, Tag, Url};
-use percent_encoding::percent_encode_byte;
+use percent_encoding::{AsciiSet, CONTROLS, percent_encode, percent_encode_byte};
 use serde::{Deserialize, Serialize};
 
 /// Replies, receipts and searches list so many bytes of a request's keys.
@@ -18,6 +20,8 @@ const AGAIN: u8 = b'a';
 const UNACKNOWLEDGED: u8 = b'd';
 /// Each is put before the last.
 const LABELS: [u8; 4] = [UNACKNOWLEDGED, TENURE, REASON, AGAIN];
+/// In place of a [`KeyKind`], it begins the URL before it as its sender spelt it. That is no key, and is not counted.
+const SPELLING: u8 = b's';
 
 /// The values are part of the format on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -63,6 +67,23 @@ impl KeyList {
 
     pub fn push_url(&mut self, url: &Url) {
         self.push(KeyKind::Url, [url.host().as_bytes(), url.target()]);
+    }
+
+    /// Call it after [`Self::push_url`], with the text that the URL was read from.
+    pub fn push_spelling(&mut self, url: &Url, written: &[u8]) {
+        if !written.ends_with(url.target())
+            && let Ok((.., target @ [b'/' | b'?', ..])) = Url::split(written)
+        {
+            let target = &target[..memchr::memchr(b'#', target).unwrap_or(target.len())];
+            let slash = if target[0] == b'/' { "" } else { "/" };
+            self.add_spelling([url.host().as_str(), slash, &as_requested(target)].concat().as_bytes());
+        }
+    }
+
+    fn add_spelling(&mut self, text: &[u8]) {
+        if self.packed.len() < MAX_LIST_BYTES {
+            self.packed.extend([&[SPELLING], text, &[END]].into_iter().flatten());
+        }
     }
 
     pub fn push_queries(&mut self, url: &Url) {
@@ -167,7 +188,15 @@ impl KeyList {
 
     /// The other's labels are left out.
     pub fn extend(&mut self, other: &Self) {
-        other.iter().for_each(|(kind, text)| self.push(kind, [text]));
+        for ((kind, text), spelling) in other.with_spellings() {
+            self.push(kind, [text]);
+            spelling.inspect(|text| self.add_spelling(text));
+        }
+    }
+
+    /// One for each of the request's purges, even if its text is not kept.
+    pub fn count(&self) -> usize {
+        self.count as usize
     }
 
     pub fn bytes(&self) -> usize {
@@ -181,13 +210,18 @@ impl KeyList {
 
     /// Kinds from a later release are passed over.
     pub(crate) fn iter(&self) -> impl Iterator<Item = (KeyKind, &[u8])> {
+        self.with_spellings().map(|(key, _)| key)
+    }
+
+    pub(crate) fn with_spellings(&self) -> impl Iterator<Item = ((KeyKind, &[u8]), Option<&[u8]>)> {
         use KeyKind::{Everything, Host, Prefix, Queries, Tag, Url};
         let mut start = 0;
         memchr::memchr_iter(END, &self.packed).filter_map(move |end| {
             let (&byte, text) = self.packed[std::mem::replace(&mut start, end + 1)..end].split_first()?;
             let kind =
                 [Url, Tag, Prefix, Queries, Host, Everything].into_iter().find(|&kind| kind as u8 == byte)?;
-            Some((kind, text))
+            let next = self.packed[start..].strip_prefix(&[SPELLING]);
+            Some(((kind, text), next.and_then(|rest| rest.split(|&byte| byte == END).next())))
         })
     }
 
@@ -252,6 +286,15 @@ impl KeyKind {
             Self::Host => "host",
             Self::Everything => "all",
         }
+    }
+}
+
+/// Escapes only what a request cannot carry, and a last `*`, which would be read as a wildcard.
+pub(crate) fn as_requested(text: &[u8]) -> Cow<'_, str> {
+    const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'#');
+    match text.strip_suffix(b"*") {
+        Some(rest) => format!("{}%2A", percent_encode(rest, ESCAPED)).into(),
+        None => percent_encode(text, ESCAPED).into(),
     }
 }
 

@@ -10,6 +10,7 @@ mod clock;
 mod doubt;
 mod eviction;
 mod expiry;
+pub mod feed;
 mod holdings;
 mod keys;
 mod ledger;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use crate::keys::{KeyKind, KeyList, show};
 
 /// The keys that a token with a scope may purge. They are also the only ones that it is shown.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Purview {
     pub scope: Scope,
     /// A host and its twin are then one site, and a purge that reached only one of them would leave the page stale.

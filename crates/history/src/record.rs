@@ -7,6 +7,7 @@ use larkspur_protocol::{InNetwork, NetworkId, Position, PurgeId};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::KeyList;
+use crate::row::Items;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PurgeRecord {
@@ -79,6 +80,16 @@ pub enum Api {
 }
 
 impl PurgeRecord {
+    /// Those in a row's data, or a batch's, up to any damage.
+    pub fn all_in(data: &[u8]) -> impl Iterator<Item = Self> + use<> {
+        Items::of(data).into_iter().flatten().flatten()
+    }
+
+    /// About what it takes in a collection.
+    pub fn memory_bytes(&self) -> usize {
+        2 * size_of::<Self>() + self.request.keys.bytes()
+    }
+
     /// A witness's record of a request cannot say that its intake went on to refuse it.
     pub(crate) fn supersedes(&self, other: &Self) -> bool {
         self.spot == other.spot

@@ -6,12 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Thread;
 
 use anyhow::{Context, Result};
-use larkspur_protocol::{MAX_INTAKES, NetworkId, Position, PurgeId};
+use larkspur_protocol::{MAX_INTAKES, NetworkId, Position, PurgeId, Span};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use crate::clock::Moment;
+use crate::feed::RecordPage;
 use crate::holdings::HistoryHoldings;
 use crate::keys::BRIEF_KEY_BYTES;
 use crate::ledger::Claim;
@@ -265,6 +266,17 @@ impl Recorder {
         self.flush().await?;
         let is_wanted = move |network| before.is_none_or(|before| network < before);
         self.read(move |store| store.find(&publisher, id, is_wanted, usize::MAX)).await
+    }
+
+    /// The records that end within the span. A file that cannot be written still gives what it has.
+    pub async fn records_within(&self, network: NetworkId, stream: u8, span: Span) -> Result<RecordPage> {
+        _ = self.flush().await;
+        self.read(move |store| store.records_within(network, stream, span)).await
+    }
+
+    /// It keeps no record from before this.
+    pub fn expired_ms(&self) -> u64 {
+        self.shared.expired_ms.load(Relaxed)
     }
 
     /// As [`Self::brief`], if this run has recorded it lately.

@@ -39,6 +39,7 @@ const ADDITIONS: &str = "
         first_epoch INTEGER, next_epoch INTEGER, opens_era INTEGER, outlived_ms INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS checksums (
         source INTEGER, number INTEGER, crc INTEGER NOT NULL, PRIMARY KEY (source, number)) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS by_place ON rows (stream, last_position, first_position);
     CREATE TRIGGER IF NOT EXISTS drop_checksum AFTER DELETE ON rows
         BEGIN DELETE FROM checksums WHERE source = old.source AND number = old.number; END;";
 

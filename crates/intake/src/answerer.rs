@@ -11,7 +11,7 @@ use crate::disk::DiskFailure;
 use crate::history::Witnessing;
 use crate::peers::{OtherIntakes, PeerQuestion};
 
-/// Searches take turns, and so do look-ups of single purges. Questions thus take at most two cores from purging.
+/// Searches take turns, and so do look-ups of single purges, and reads for feeds. Questions thus take at most three cores from purging.
 struct Answerer {
     recorder: Recorder,
     witnessing: Arc<Witnessing>,
@@ -19,6 +19,7 @@ struct Answerer {
     peers: OtherIntakes,
     searching: Mutex<()>,
     finding: Mutex<()>,
+    feeding: Mutex<()>,
 }
 
 pub fn start(
@@ -34,6 +35,7 @@ pub fn start(
         peers: peers.clone(),
         searching: ().into(),
         finding: ().into(),
+        feeding: ().into(),
     });
     peers.questions.answer_with(move |question| {
         let answerer = Arc::clone(&answerer);
@@ -65,6 +67,12 @@ impl Answerer {
                 self.witnessing.adopt_orphans().await?;
                 let before = id.network.is_named().then_some(id.network);
                 to_stdvec(&self.recorder.find(publisher, id.id(), before).await?)?
+            }
+            PeerQuestion::Records { network, stream, span } => {
+                // An intake whose disk fails adopts nothing, and must not keep a feed waiting.
+                _ = self.witnessing.adopt_orphans().await;
+                let _turn = self.feeding.lock().await;
+                to_stdvec(&self.recorder.records_within(network, stream, span).await?)?
             }
             PeerQuestion::Brief { publisher, id } => match self.recorder.recent(&publisher, id.id()) {
                 None => {

@@ -23,6 +23,7 @@ use tokio::task::JoinHandle;
 use crate::admission::Admission;
 use crate::desk::OperatorDesk;
 use crate::disk::DiskFailure;
+use crate::feed::{FeedParts, PurgeFeed};
 use crate::health::drains;
 use crate::health::fleet_file::FleetFile;
 use crate::health::record::HealthRecord;
@@ -203,6 +204,15 @@ impl Daemon {
         }
         let (service, shutdown) = (&services[0], node.shutdown.clone());
         let reader = log.reader();
+        let feed = FeedParts {
+            log: reader.clone(),
+            peers: peers.clone(),
+            recorder: recorder.clone(),
+            ids: IdKey::derive(&node.fingerprint_key),
+            clock: node.clock.clone(),
+            overheard: witness_queues.overheard.clone(),
+        };
+        let feed = PurgeFeed::start(feed, shutdown.clone())?;
         let results = protocol.clone();
         let (origin_file, origin_leases) =
             OriginFile::open(settings.data.join(HISTORY_FOLDER).join(ORIGIN_LEASES_FILE), move || {
@@ -297,7 +307,9 @@ impl Daemon {
         let (limits, mut serving) = (crate::http::limits(&limits), Vec::new());
         for (listeners, tls) in ports {
             for ((worker, listener), service) in listeners.into_iter().zip(services.clone()) {
-                let serve = move |connection| crate::http::serve(Arc::clone(&service), connection);
+                let feed = Arc::clone(&feed);
+                let serve =
+                    move |connection| crate::http::serve(Arc::clone(&service), Arc::clone(&feed), connection);
                 let (capacity, shutdown) = (Arc::clone(&capacity), shutdown.clone());
                 serving.push(worker.spawn(http::accept(
                     listener,

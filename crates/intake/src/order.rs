@@ -230,7 +230,7 @@ impl<'a> PurgeOrder<'a> {
             if outside.is_some() && *kind == LiteralKind::File {
                 continue;
             }
-            let before = purges.len();
+            let (before, written) = (purges.len(), key);
             let mut push = |key: &Parsed| {
                 if let Some(host) = key.host()
                     && owned.as_ref() != Some(host)
@@ -240,6 +240,9 @@ impl<'a> PurgeOrder<'a> {
                 if key.host().is_none() || owned.is_some() {
                     purges.push(Purge::new(key.fingerprint(&keys), self.manner.soft));
                     key.write(&mut text);
+                    if let Parsed::Url(url) = key {
+                        text.push_spelling(url, written);
+                    }
                     if *is_widened {
                         widened_to.add(key);
                     }

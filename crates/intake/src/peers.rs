@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkspur_history::{Query, Spot, Wanted};
-use larkspur_protocol::{PeerStatus, Roster};
+use larkspur_protocol::{NetworkId, PeerStatus, Roster, Span};
 use larkspur_runtime::Protocol;
 use larkspur_service::Questions;
 use serde::de::DeserializeOwned;
@@ -39,6 +39,12 @@ pub enum PeerQuestion {
     Holdings,
     /// Has the intake add the silent servers of the one at this index to its list.
     RecallServers(u8),
+    /// For a feed.
+    Records {
+        network: NetworkId,
+        stream: u8,
+        span: Span,
+    },
 }
 
 #[derive(Clone)]

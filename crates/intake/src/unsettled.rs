@@ -4,11 +4,13 @@
 
 use std::sync::mpsc;
 
+use bytes::Bytes;
 use larkspur_history::witness::{RecordBatch, WitnessMessage, WitnessSender};
 use larkspur_history::{Recorder, Spot};
 use larkspur_protocol::{Intake, Network, PurgeId, Refusal};
 use larkspur_types::Time;
 use rustc_hash::FxHashMap;
+use tokio::sync::broadcast;
 
 use crate::outcomes::SaveTicket;
 use crate::receipt_times::ReceiptTimes;
@@ -22,6 +24,15 @@ pub struct WitnessQueues {
     /// The requests that wait for them bound its length.
     pub batches: mpsc::Sender<RecordBatch>,
     pub pieces: mpsc::SyncSender<Vec<u8>>,
+    pub overheard: broadcast::Sender<Overheard>,
+}
+
+/// Records on their way to witnesses. They go to the feed too, if that has followers.
+#[derive(Clone)]
+pub enum Overheard {
+    Piece(Bytes),
+    /// In the form of a row's data.
+    Batch(Bytes),
 }
 
 struct Request {
@@ -83,6 +94,9 @@ impl Unsettled {
     pub fn hear(&mut self, now: Time, message: &[u8]) {
         match WitnessMessage::decode(message) {
             Some(WitnessMessage::Piece { .. }) => _ = self.queues.pieces.try_send(message.into()),
+            Some(WitnessMessage::ForListener(piece)) => {
+                _ = self.queues.overheard.send(Overheard::Piece(Bytes::copy_from_slice(piece)))
+            }
             Some(answer) => self.sender.handle_answer(now, &answer),
             None => {}
         }

@@ -19,6 +19,8 @@ enum Command {
     Daemon(commands::daemon::DaemonCommand),
     /// Purge URLs, tags, prefixes, hosts or everything
     Purge(larkspur_client::purge::PurgeArgs),
+    /// Print every purge as it comes, or send it on to caches that have no agent
+    Follow(larkspur_client::follow::FollowArgs),
     #[command(flatten)]
     Operate(commands::operate::OperateCommand),
     #[cfg(feature = "lab")]
@@ -42,6 +44,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Daemon(command) => command.run(),
         Command::Purge(args) => larkspur_client::purge::run(args),
+        Command::Follow(args) => larkspur_client::follow::run(args),
         Command::Operate(command) => command.run(),
         #[cfg(feature = "lab")]
         Command::Cluster(command) => command.run(),

@@ -82,8 +82,8 @@ pub use larkspur_frame::trailer::{Link, Tip};
 pub use larkspur_frame::{Frame, FrameRef, MAX_FRAME_PURGES, MAX_STORED_FRAME_PURGES, Payload};
 pub use larkspur_lease::{ClockDisagreement, StoredHolds, StoredOriginLeases, Succession, Terms};
 pub use larkspur_replication::{
-    Batch, MAX_REQUEST_PURGES, Marks, Mileages, NetworkMarks, PeerStatus, PurgeId, Read, Refusal, Stored,
-    VoteRecord,
+    Batch, LogProgress, MAX_REQUEST_PURGES, Marks, Mileages, NetworkMarks, PeerStatus, PurgeId, Read,
+    Refusal, RepeatMemo, Stored, VoteRecord,
 };
 pub use larkspur_streams::{Bookmark, Dates, Holding, LinkedRun, MAX_LINKED_RUNS, PayloadPool};
 pub use larkspur_table::{

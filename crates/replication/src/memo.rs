@@ -115,6 +115,44 @@ impl Memo {
     }
 }
 
+/// A request for a repeat, or word that it has been sent, for a reader of the log who must account for each purge.
+pub struct RepeatMemo {
+    /// One of the request's [`PurgeId::parts`].
+    pub part: PurgeId,
+    pub is_repeat: bool,
+    /// Only a request has them.
+    pub purges: Vec<Purge>,
+}
+
+impl RepeatMemo {
+    pub fn all_in(frame: &Frame) -> Vec<Self> {
+        let read = |(place, memo)| match memo {
+            Memo::Again { branch, purges, .. } => {
+                let purges = purges.into_iter().map(Purge::from_bytes).collect();
+                Some(Self { part: RequestId { branch, memo: place }.into(), is_repeat: false, purges })
+            }
+            Memo::Repeated { request, .. } if !request.is_of_sweep() => {
+                Some(Self { part: request.into(), is_repeat: true, purges: Vec::new() })
+            }
+            _ => None,
+        };
+        Memo::all_in(frame).filter_map(read).collect()
+    }
+}
+
+impl From<RequestId> for PurgeId {
+    fn from(RequestId { branch, memo: MemoId { stream, position, index } }: RequestId) -> Self {
+        Self { stream, position, frames: 1 | Self::TWICE, index, branch }
+    }
+}
+
+impl PurgeId {
+    /// For a request with a repeat: the ID that each of its memos would have alone.
+    pub fn parts(self) -> impl Iterator<Item = Self> {
+        RequestId::all_of(self).map(Self::from)
+    }
+}
+
 /// The payloads of frames of memos that have yet to be sealed.
 #[derive(Default)]
 pub(super) struct Memos {

@@ -47,6 +47,10 @@ pub enum WitnessMessage<'a> {
     },
     /// The witness has synced that process's batch, or cannot write to its disk.
     Answer { witness: u8, process: u64, number: u64, is_synced: bool },
+    /// That intake has followers of its feed, and wants each batch for a moment more. It saves none, and gives no answer.
+    Listen { listener: u8 },
+    /// A [`Self::Piece`] for a listener.
+    ForListener(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 impl<'a> WitnessMessage<'a> {

@@ -26,6 +26,9 @@ const LONGEST_RETRY_WAIT: Duration = Duration::from_millis(400);
 /// An intake that has left a batch unanswered for a time in this range is chosen last. After that it gets another try.
 const SHUNNED: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
 
+/// A listener asks again four times as often.
+const LISTENING: Duration = Duration::from_secs(1);
+
 /// To each witness. The most is about 350 Mbit/s, or over a million URLs a second, and the least 4 Mbit/s.
 const MOST_PIECES_PER_S: u64 = 40_000;
 const LEAST_PIECES_PER_S: u64 = 500;
@@ -101,6 +104,8 @@ pub struct WitnessSender {
     /// The candidates at the last look, and since when each intake has owed an answer.
     in_touch: Vec<WitnessPeer>,
     owes_since: BTreeMap<u8, Time>,
+    /// When each last asked.
+    listeners: BTreeMap<u8, Time>,
     answer_time: Duration,
     pace: TokenBucket,
     pieces_per_s: u64,
@@ -130,6 +135,7 @@ impl WitnessSender {
             outcomes,
             in_touch,
             owes_since,
+            listeners: BTreeMap::new(),
             answer_time,
             pace: TokenBucket::new(MOST_PIECES_PER_S, PACE_BURST),
             pieces_per_s: MOST_PIECES_PER_S,
@@ -192,6 +198,9 @@ impl WitnessSender {
     }
 
     pub fn handle_answer(&mut self, now: Time, answer: &WitnessMessage) {
+        if let &WitnessMessage::Listen { listener } = answer {
+            self.listeners.insert(listener, now);
+        }
         let &WitnessMessage::Answer { witness, process, number, is_synced } = answer else { return };
         if is_synced {
             self.owes_since.remove(&witness);
@@ -244,6 +253,7 @@ impl WitnessSender {
             now,
             in_touch.into_iter().map(|(index, round_trip)| WitnessPeer { index, round_trip }).collect(),
         );
+        self.listeners.retain(|_, asked| now - *asked < LISTENING);
         self.begin_attempts(now);
         self.send_pieces(now, send);
         let due = |flight: &BatchInFlight| match flight.unsent {
@@ -297,6 +307,11 @@ impl WitnessSender {
                 for witness in &flight.witnesses {
                     train.iter().for_each(|piece| send(witness.index, piece));
                     self.owes_since.entry(witness.index).or_insert(now);
+                }
+                for &listener in self.listeners.keys().filter(|_| flight.attempts == 1) {
+                    if flight.witnesses.iter().all(|witness| witness.index != listener) {
+                        train.iter().for_each(|it| send(listener, &WitnessMessage::ForListener(it).encode()));
+                    }
                 }
                 self.pace.spend(now, train.len());
                 flight.unsent -= train.len();

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{BatchName, Series};
 use crate::record::PurgeRecord;
-use crate::row::Items;
 
 /// Before compression, since a file's records are in memory while they are adopted.
 const FILE_BYTES: usize = 16 << 20;
@@ -216,5 +215,5 @@ fn read(mut bytes: &[u8], mut is_wanted: impl FnMut(&BatchName) -> bool) -> Vec<
         (crc32fast::hash(&encoded[..encoded.len() - bytes.len()]).to_le_bytes() == *crc).then_some(batch)
     });
     let wanted = batches.filter(|batch| is_wanted(&batch.name));
-    wanted.flat_map(|batch| Items::of(&batch.data)).flatten().flatten().collect()
+    wanted.flat_map(|batch| PurgeRecord::all_in(&batch.data)).collect()
 }

@@ -5,6 +5,7 @@ mod cloudflare_lookups;
 mod common;
 mod fastly;
 mod fastly_lookups;
+pub mod feed;
 mod headers;
 mod json;
 pub mod lines;
@@ -53,6 +54,12 @@ pub async fn answer(service: &Service, head: &RequestHead, body: &mut RequestBod
         service.metrics.count_refusal(&failure);
         refusal(&failure, &word(&failure))
     })
+}
+
+/// For a request to Larkspur's own API that [`answer`] does not take.
+pub fn native_refusal(service: &Service, failure: &ApiError) -> ApiReply {
+    service.metrics.count_refusal(failure);
+    refusal(failure, &native::word(failure))
 }
 
 fn refusal(failure: &ApiError, body: &serde_json::Value) -> ApiReply {

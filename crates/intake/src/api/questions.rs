@@ -69,7 +69,7 @@ pub fn leased_reply(json: Vec<u8>, lease: Option<CallerShare>) -> ApiReply {
     json_bytes_reply(StatusCode::OK, Bytes::from_owner(Leased(json.into(), lease)))
 }
 
-fn parameters<T: DeserializeOwned>(query: &[u8]) -> Result<T, ApiError> {
+pub(super) fn parameters<T: DeserializeOwned>(query: &[u8]) -> Result<T, ApiError> {
     serde_urlencoded::from_bytes(query).map_err(|error| {
         let cause: String = error.to_string().chars().take(MAX_MESSAGE_CHARS).collect();
         ApiError::BadRequest(format!(

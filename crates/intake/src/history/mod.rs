@@ -14,7 +14,7 @@ mod witnessing;
 
 pub(crate) use asking::History;
 pub(crate) use listing::timestamp;
-pub(crate) use witnessing::Witnessing;
+pub(crate) use witnessing::{RECORDS_PURPOSE, Witnessing};
 
 impl History {
     pub fn peers(&self) -> &crate::peers::OtherIntakes {

@@ -13,15 +13,16 @@ use larkspur_history::witness::{
 use larkspur_history::{PurgeRecord, Recorder};
 use larkspur_protocol::PurgeId;
 use parking_lot::Mutex;
+use tokio::sync::broadcast;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::keeping::HistoryKeeper;
 use crate::machine::IntakeCommand;
 use crate::peers::OtherIntakes;
-use crate::unsettled::WitnessQueues;
+use crate::unsettled::{Overheard, WitnessQueues};
 
-const PURPOSE: &str = "records";
+pub const RECORDS_PURPOSE: &str = "records";
 const INTERVAL: Duration = Duration::from_millis(500);
 /// About 16 MiB. Pieces beyond it are dropped, as the network might drop them.
 const MAX_QUEUED_PIECES: usize = 16 << 10;
@@ -36,6 +37,7 @@ pub struct Witnessing {
     peers: OtherIntakes,
     spool: Mutex<RecordSpool>,
     adopting: tokio::sync::Mutex<()>,
+    overheard: broadcast::Sender<Overheard>,
 }
 
 impl Witnessing {
@@ -46,7 +48,8 @@ impl Witnessing {
         peers: OtherIntakes,
     ) -> Result<(Arc<Self>, WitnessQueues)> {
         let (spool, adopting) = (RecordSpool::new(folder).into(), ().into());
-        let this = Arc::new(Self { recorder, keeping, peers, spool, adopting });
+        let overheard = broadcast::Sender::new(MAX_QUEUED_PIECES);
+        let this = Arc::new(Self { recorder, keeping, peers, spool, adopting, overheard: overheard.clone() });
         let ((batches, to_cut), (pieces, to_spool)) =
             (mpsc::channel(), mpsc::sync_channel(MAX_QUEUED_PIECES));
         let (cutter, spooler) = (Arc::clone(&this), Arc::clone(&this));
@@ -55,14 +58,16 @@ impl Witnessing {
         let (stopped, tasks) = (this.peers.protocol.stopped(), Arc::clone(&this));
         let work = async move { tokio::join!(tasks.keep_releasing(), tasks.keep_adopting()) };
         tokio::spawn(stopped.run_until_cancelled_owned(work));
-        Ok((this, WitnessQueues { batches, pieces }))
+        Ok((this, WitnessQueues { batches, pieces, overheard }))
     }
 
     fn cut_batches(&self, batches: mpsc::Receiver<RecordBatch>) {
         for batch in batches {
             let cipher = self.peers.questions.intake_cipher().expect("an intake has the intake key");
-            let pieces = Pieces::cut(batch.name, cipher.seal(PURPOSE, &batch.compressed()));
+            let data = batch.compressed();
+            let pieces = Pieces::cut(batch.name, cipher.seal(RECORDS_PURPOSE, &data));
             self.peers.protocol.send(IntakeCommand::SendRecords(pieces));
+            _ = self.overheard.send(Overheard::Batch(data.into()));
         }
     }
 
@@ -74,7 +79,7 @@ impl Witnessing {
             for piece in [first].into_iter().chain(pieces.try_iter().take(MAX_QUEUED_PIECES)) {
                 let whole = WitnessMessage::decode(&piece).and_then(|piece| assembler.add(now, &piece));
                 batches.extend(whole.and_then(|(name, sealed)| {
-                    let data = self.peers.questions.intake_cipher()?.open(PURPOSE, &sealed)?;
+                    let data = self.peers.questions.intake_cipher()?.open(RECORDS_PURPOSE, &sealed)?;
                     Some(SpooledBatch { name, data })
                 }));
             }
@@ -90,6 +95,7 @@ impl Witnessing {
             if !answers.is_empty() {
                 self.peers.protocol.send(IntakeCommand::AnswerForRecords(answers));
             }
+            batches.into_iter().for_each(|it| _ = self.overheard.send(Overheard::Batch(it.data.into())));
         }
     }
 

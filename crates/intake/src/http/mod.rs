@@ -5,18 +5,23 @@ mod tap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures_util::FutureExt;
 use http::header::{CONNECTION, CONTENT_ENCODING, HOST};
 use http::request::Parts;
 use http::uri::PathAndQuery;
-use http::{HeaderValue, Request, StatusCode};
+use http::{HeaderValue, Request, Response, StatusCode};
+use http_body_util::{Either, Full};
 use hyper::body::{Body as _, Incoming};
 use larkspur_service::http::{self as server, AcceptedConnection, ConnectionBudget};
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
 use self::tap::{MAX_HEAD_BYTES, Scanner, Tap, TappedRequest};
+use crate::api::feed::FeedBody;
 use crate::api::{self, ApiReply};
 use crate::body::RequestBody;
+use crate::feed::PurgeFeed;
 use crate::head::RequestHead;
 use crate::service::Service;
 use crate::{ARRIVAL_HEADER, IntakeLimits};
@@ -47,6 +52,7 @@ pub fn capacity(limits: &IntakeLimits) -> Arc<ConnectionBudget> {
 
 pub async fn serve(
     service: Arc<Service>,
+    feed: Arc<PurgeFeed>,
     AcceptedConnection { mut stream, peer, is_tls, session, .. }: AcceptedConnection,
 ) {
     let _counted = service.metrics.count_connection();
@@ -60,7 +66,11 @@ pub async fn serve(
         };
         let head =
             RequestHead { method: parts.method, target, headers: parts.headers, peer: peer.ip(), is_tls };
-        answer(Arc::clone(&service), scanner.clone(), head, incoming, arrived)
+        if api::feed::is_for_feed(&head) {
+            return Box::pin(follow(Arc::clone(&service), Arc::clone(&feed), head, arrived)).left_future();
+        }
+        let reply = answer(Arc::clone(&service), scanner.clone(), head, incoming, arrived);
+        reply.map(|reply| reply.map(Either::Left)).right_future()
     };
     let ending = match scanner.clone() {
         Some(scanner) => session.serve(Tap::new(&mut stream, || service.clock.now(), scanner), handler).await,
@@ -75,6 +85,21 @@ fn as_http1(request: &mut Parts) -> Vec<u8> {
         request.headers.append(HOST, host);
     }
     request.uri.path_and_query().map_or("", PathAndQuery::as_str).into()
+}
+
+/// The connection ends with the feed, so no other request need be found on it.
+async fn follow(
+    service: Arc<Service>,
+    feed: Arc<PurgeFeed>,
+    head: RequestHead,
+    arrived: Time,
+) -> Response<Either<Full<Bytes>, FeedBody>> {
+    let mut reply = match api::feed::answer(Arc::clone(&service), feed, head, arrived).await {
+        Ok(reply) => reply.map(Either::Right),
+        Err(failure) => api::native_refusal(&service, &failure).map(Either::Left),
+    };
+    reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    reply
 }
 
 fn answer(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use larkspur_base::{Network, NetworkId};
 use larkspur_delivery::send_to_intake;
-use larkspur_replication::PurgeId;
+use larkspur_replication::{LogProgress, PurgeId};
 use larkspur_types::Time;
 use larkspur_wire::Body;
 
@@ -62,6 +62,10 @@ impl Intake {
                 network,
             );
         }
+    }
+
+    pub fn log_progress(&self, now: Time) -> LogProgress {
+        self.replication.log_progress(now)
     }
 
     /// For each of these requests whose outcome is final, whether a majority has saved it.

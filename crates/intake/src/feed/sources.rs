@@ -1,0 +1,216 @@
+//! What the feed is made from: the log, how far that is saved, and the records.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use larkspur_history::feed::{LoggedFrame, RecordPage, RecordSet, StreamPlace};
+use larkspur_history::witness::{Assembler, WitnessMessage};
+use larkspur_history::{PurgeRecord, Recorder};
+use larkspur_log::LogReader;
+use larkspur_protocol::{
+    Frame, LogProgress, PeerStatus, Position, Positions, Read, RepeatMemo, Span, Standing,
+};
+use larkspur_runtime::Clock;
+use larkspur_types::Time;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{broadcast, watch};
+use tokio::time::sleep;
+
+use crate::history::RECORDS_PURPOSE;
+use crate::id::IdKey;
+use crate::machine::IntakeCommand;
+use crate::peers::{OtherIntakes, PeerQuestion};
+use crate::unsettled::Overheard;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// A minute of looks, which is longer than the feed waits for any record.
+const KEPT_LOOKS: usize = 3000;
+const LISTEN_INTERVAL: Duration = Duration::from_millis(250);
+/// An intake that no majority has confirmed for this long ends its feeds, so that followers turn to another.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
+/// A record is needed a fraction of a second after it comes.
+const RECORD_BYTES: usize = 64 << 20;
+const FRAMES_IN_A_READ: u64 = 1024;
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// The parts of the intake that the feed uses.
+pub struct FeedParts {
+    pub log: LogReader,
+    pub peers: OtherIntakes,
+    pub recorder: Recorder,
+    pub ids: IdKey,
+    pub clock: Clock,
+    pub overheard: broadcast::Sender<Overheard>,
+}
+
+/// It exists only while the intake has followers.
+pub struct FeedSources {
+    pub parts: Arc<FeedParts>,
+    pub progress: watch::Sender<LogProgress>,
+    /// Oldest first, each with its time.
+    looks: Mutex<VecDeque<(Time, LogProgress)>>,
+    pub records: Mutex<RecordSet>,
+}
+
+/// The log no longer has the frames that follow a place.
+#[derive(Debug)]
+pub struct FramesGone;
+
+/// Who gave all that they have of what was asked. The first is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Turnout {
+    Everyone,
+    AllInTouch,
+    Fewer,
+}
+
+impl FeedSources {
+    pub fn new(parts: Arc<FeedParts>, progress: LogProgress) -> Self {
+        let looks = VecDeque::from([(parts.clock.now(), progress.clone())]).into();
+        let records = RecordSet::new(RECORD_BYTES).into();
+        Self { parts, progress: watch::Sender::new(progress), looks, records }
+    }
+
+    /// Ends if the intake joins another network.
+    pub async fn keep_current(&self) {
+        tokio::select! {
+            () = self.keep_looking() => {}
+            () = self.keep_listening() => {}
+            () = self.take_overheard() => {}
+        }
+    }
+
+    async fn keep_looking(&self) {
+        loop {
+            sleep(LOOK_INTERVAL).await;
+            let look = self.parts.peers.protocol.call(|it, now| (now, it.core().log_progress(now)));
+            let Some((now, mut progress)) = look.await else { continue };
+            if progress.network != self.progress.borrow().network {
+                return;
+            }
+            // A vote that is voided unsaves nothing.
+            progress.saved.raise_to(&self.progress.borrow().saved);
+            let mut looks = self.looks.lock();
+            if looks.len() == KEPT_LOOKS {
+                looks.pop_front();
+            }
+            looks.push_back((now, progress.clone()));
+            self.progress.send_replace(progress);
+        }
+    }
+
+    async fn keep_listening(&self) {
+        let OtherIntakes { protocol, own, .. } = &self.parts.peers;
+        let message = WitnessMessage::Listen { listener: *own }.encode();
+        loop {
+            let others = (0..self.progress.borrow().saved.len() as u8).filter(|index| index != own);
+            protocol.send(IntakeCommand::AnswerForRecords(others.map(|to| (to, message.clone())).collect()));
+            sleep(LISTEN_INTERVAL).await;
+        }
+    }
+
+    async fn take_overheard(&self) {
+        let (mut overheard, mut assembler) = (self.parts.overheard.subscribe(), Assembler::default());
+        let mut assemble = |piece: &[u8]| {
+            let (_, sealed) = assembler.add(std::time::Instant::now(), &WitnessMessage::decode(piece)?)?;
+            self.parts.peers.questions.intake_cipher()?.open(RECORDS_PURPOSE, &sealed)
+        };
+        loop {
+            // What overflows the queue is fetched later, like what the network loses.
+            let data = match overheard.recv().await {
+                Ok(Overheard::Piece(piece)) => assemble(&piece).map(Into::into),
+                Ok(Overheard::Batch(data)) => Some(data),
+                Err(_) => None,
+            };
+            let mut records = self.records.lock();
+            data.iter().flat_map(|data| PurgeRecord::all_in(data)).for_each(|it| records.insert(it.into()));
+        }
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.progress.borrow().confirmed_as_of.is_none_or(|at| self.parts.clock.now() - at > CUT_OFF_AFTER)
+    }
+
+    /// A time by which the frame was saved.
+    pub fn saved_by(&self, stream: u8, position: Position) -> Time {
+        let looks = self.looks.lock();
+        let first = looks.partition_point(|(_, it)| it.saved[usize::from(stream)] < position);
+        looks.get(first).map_or_else(|| self.parts.clock.now(), |&(at, _)| at)
+    }
+
+    /// Every purge that was acknowledged before this time lies within `sent`.
+    pub fn complete_as_of(&self, sent: &Positions) -> Option<Time> {
+        let looks = self.looks.lock();
+        let covered = looks.partition_point(|(_, it)| sent.covers(&it.synced));
+        looks.get(covered.checked_sub(1)?)?.1.confirmed_as_of
+    }
+
+    /// The next of the saved frames after `place`, if any. It waits for the disk.
+    pub fn read_after(&self, stream: u8, mut place: StreamPlace) -> Result<Vec<LoggedFrame>, FramesGone> {
+        let (after, saved) = (place.position(), self.progress.borrow().saved[usize::from(stream)]);
+        let through = saved.min(Position(after.0.saturating_add(FRAMES_IN_A_READ)));
+        let mut stored = self.parts.log.read(Read { stream, span: Span { after, through } });
+        // A frame that covers others comes before them, and replaces them.
+        stored.sort_by_key(|frame| (frame.span().after, std::cmp::Reverse(frame.position)));
+        let is_being_covered = stored.iter().any(|frame| frame.position > saved);
+        let (mut frames, mut requests) = (Vec::new(), FxHashMap::default());
+        for frame in stored {
+            if frame.position <= saved && place.leads_to(&frame) {
+                place = StreamPlace::of(&frame);
+                frames.push(LoggedFrame { memos: self.memos_in(&frame, &mut requests), frame });
+            }
+        }
+        if frames.is_empty() && after < saved && !is_being_covered { Err(FramesGone) } else { Ok(frames) }
+    }
+
+    /// The memo of a repeat lacks the purges, which are in that of its request. `requests` has the frames read so far.
+    fn memos_in(
+        &self,
+        frame: &Frame,
+        requests: &mut FxHashMap<(u8, Position), Vec<RepeatMemo>>,
+    ) -> Vec<RepeatMemo> {
+        let mut memos = RepeatMemo::all_in(frame);
+        for RepeatMemo { part, purges, .. } in memos.iter_mut().filter(|memo| memo.is_repeat) {
+            let beside = requests.entry((part.stream, part.position)).or_insert_with(|| {
+                let read = Read { stream: part.stream, span: Span::at(part.position) };
+                self.parts.log.read(read).iter().flat_map(RepeatMemo::all_in).collect()
+            });
+            purges.extend(beside.iter().filter(|it| it.part == *part).flat_map(|it| &it.purges));
+        }
+        memos
+    }
+
+    /// Asks the stream's own intake for the records of a span. With `widely`, or if that is down, it asks all.
+    pub async fn fetch(&self, read: Read, widely: bool) -> (Vec<Arc<PurgeRecord>>, Turnout) {
+        let peers = &self.parts.peers;
+        let Ok(intakes) = peers.statuses().await else { return (Vec::new(), Turnout::Fewer) };
+        let present = || (0..).zip(&intakes).filter(|(_, it)| it.standing != Standing::Removed);
+        let widely = widely || !present().any(|(index, it)| index == read.stream && peers.is_up(index, it));
+        let ask = async |(index, intake): (u8, &PeerStatus)| match peers.is_up(index, intake) {
+            false => (Vec::new(), Turnout::AllInTouch),
+            true if widely || index == read.stream => self.fetch_from(intake, read).await,
+            true => (Vec::new(), Turnout::Fewer),
+        };
+        let (records, turnouts): (Vec<_>, Vec<_>) = join_all(present().map(ask)).await.into_iter().unzip();
+        (records.concat(), turnouts.into_iter().max().unwrap_or(Turnout::Fewer))
+    }
+
+    async fn fetch_from(&self, intake: &PeerStatus, read: Read) -> (Vec<Arc<PurgeRecord>>, Turnout) {
+        let (Read { stream, mut span }, network, mut records) =
+            (read, self.progress.borrow().network, Vec::new());
+        while !span.is_empty() {
+            let question = PeerQuestion::Records { network, stream, span };
+            let Some(RecordPage { through, data }) =
+                self.parts.peers.ask(intake.address, &question, PATIENCE).await
+            else {
+                return (records, Turnout::Fewer);
+            };
+            records.extend(PurgeRecord::all_in(&data).map(Arc::new));
+            span.after = through;
+        }
+        (records, Turnout::Everyone)
+    }
+}
