@@ -170,10 +170,16 @@ groups:
           summary: "{{ $labels.instance }} found damage in its log; check the disk"
           runbook: docs/operators/alerts.md#intakes
       - alert: LarkspurRetentionShort
-        expr: delta(larkspur_intake_log_dropped_early[1h]) > 0
+        expr: larkspur_intake_log_reach_seconds and larkspur_intake_log_short > 0
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} drops its log early; raise max_disk_mib"
+          summary: "{{ $labels.instance }} lacks room for its log, which reaches back only {{ $value | humanizeDuration }}"
+          runbook: docs/operators/alerts.md#intakes
+      - alert: LarkspurHistoryShort
+        expr: larkspur_intake_history_reach_seconds and larkspur_intake_history_short > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} lacks room for the history, which for some publishers reaches back only {{ $value | humanizeDuration }}"
           runbook: docs/operators/alerts.md#intakes
       - alert: LarkspurFileNotReloaded
         expr: larkspur_broken_files > 0 and larkspur_draining == 0

@@ -16,6 +16,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [acknowledgements](acknowledgements.md) | Commit once in each beat, which gains 5 ms. | |
 | [log-format](log-format.md) | Append plainly, and keep a checkpoint that shows what a disk has lost. | |
 | [full-disk](full-disk.md) | Put the discard mark in the checkpoint, so that a full log can make room. | |
+| [sizing-retention](sizing-retention.md) | Give the log and the history shares of the room on their disk, and report how far each reaches. | |
 | [missing-intakes](missing-intakes.md) | Let any majority recover by founding an era, at the cost of every cache. | **Wholly**, by [coming-back-without-a-wipe](coming-back-without-a-wipe.md). |
 | [claims-and-homes](claims-and-homes.md) | Decide when a second machine for an index may claim it, or help to found an era. | |
 | [sound-disks](sound-disks.md) | Let no empty or provably old disk found an era, since nothing stands in for a lost revocation. | **Mostly**, by [coming-back-without-a-wipe](coming-back-without-a-wipe.md), except for mileages. |

@@ -17,7 +17,27 @@ const DONE_SHARE: u64 = 4;
 #[derive(Default)]
 pub(crate) struct Eviction(Vec<(String, u64)>);
 
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct HistoryReach {
+    pub cap_bytes: u64,
+    /// How far back the file has every publisher's records.
+    pub reach_s: u64,
+    /// Whether some that the retention covers are gone, for lack of room.
+    pub is_short: bool,
+}
+
 impl HistoryStore {
+    /// Call it after [`Self::expire`].
+    pub fn reach(&self, now_ms: u64, cap_bytes: u64) -> Result<HistoryReach> {
+        let (evicted_ms, oldest_ms): (Option<u64>, Option<u64>) = self.0.query_row(
+            "SELECT (SELECT max(last_ms) FROM gaps WHERE owner NOT LIKE '/%'), (SELECT min(last_ms) FROM rows)",
+            [],
+            |row| row.try_into(),
+        )?;
+        let reach_s = evicted_ms.or(oldest_ms).map_or(0, |since_ms| now_ms.saturating_sub(since_ms) / 1000);
+        Ok(HistoryReach { cap_bytes, reach_s, is_short: evicted_ms.is_some() })
+    }
+
     /// The bytes in use, and the size of the file.
     pub fn size(&self) -> Result<(u64, u64)> {
         let value = |name| self.0.pragma_query_value(None, name, |row| row.get::<_, u64>(0));

@@ -32,6 +32,7 @@ mod writer;
 
 pub use clock::{TOKENS_TOLERANCE_MS, agreed_ms, time_bounds_ms};
 pub use doubt::Incompleteness;
+pub use eviction::HistoryReach;
 pub use holdings::HistoryHoldings;
 pub use keys::{BRIEF_KEY_BYTES, KeyKind, KeyList, Understood};
 pub use ledger::Claim;

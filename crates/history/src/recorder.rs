@@ -245,6 +245,10 @@ impl Recorder {
         (self.shared.disk_bytes.load(Relaxed), self.shared.failures.load(Relaxed))
     }
 
+    pub fn reach(&self) -> crate::HistoryReach {
+        *self.shared.reach.lock()
+    }
+
     /// Sees all that was recorded before the call.
     pub async fn search(&self, mut query: Query) -> Result<Findings> {
         // A file that cannot be written lacks records, so it gives no answer.

@@ -15,7 +15,7 @@ use rusqlite::ErrorCode;
 use tokio::sync::{oneshot, watch};
 
 use crate::clock::{AgreedClock, Moment};
-use crate::eviction::Eviction;
+use crate::eviction::{Eviction, HistoryReach};
 use crate::expiry::ExpiryClock;
 use crate::ledger::{Claim, RunLedger};
 use crate::marks::Mark;
@@ -36,8 +36,9 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MEMORY_BYTES: usize = 64 << 20;
 /// For those that wait to be filed. Less would write a row for each publisher more often.
 const UNFILED_BYTES: usize = 8 << 20;
-/// Of the room that the disk would have without the history, it leaves all but one part in this many.
-const DISK_SHARE: u64 = 8;
+/// The history's part of the room that the disk would have without it. The log's is three quarters of its own. So if both
+/// want more, the log has half of the disk, the history a third, and a sixth stays free.
+const DISK_SHARE: f64 = 2.0 / 3.0;
 const LEAST_CAP_BYTES: u64 = 1 << 20;
 
 pub struct HistoryOptions {
@@ -72,6 +73,7 @@ pub(crate) struct WriterShared {
     pub disk_bytes: AtomicU64,
     /// The most that the file may take, for the room on its disk.
     pub cap: AtomicU64,
+    pub reach: Mutex<HistoryReach>,
     pub failures: AtomicU64,
     /// How often records of its own have been dropped before they had a copy.
     pub losses: AtomicU64,
@@ -137,10 +139,11 @@ struct HistoryWriter {
 pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Thread)> {
     let packer = Packer::new(wall_ms(), options.random, options.stream);
     let (queue, done, readers, written, copied, expired_ms, disk_bytes, failures) = Default::default();
-    let (run, clock, ledger, claim, is_failing, losses) = Default::default();
+    let (run, clock, ledger, claim, is_failing, losses, reach) = Default::default();
     let shared = Arc::new(WriterShared {
         cap: options.max_disk_bytes.into(),
         losses,
+        reach,
         options,
         run,
         clock,
@@ -269,10 +272,12 @@ impl HistoryWriter {
         if is_upkeep_due {
             self.next_upkeep = Instant::now() + UPKEEP_INTERVAL;
             let (disk, (_, file)) = (rustix::fs::statvfs(folder)?, store.size()?);
-            let share = (disk.f_bavail * disk.f_frsize + file) / DISK_SHARE;
+            let share = ((disk.f_bavail * disk.f_frsize + file) as f64 * DISK_SHARE) as u64;
             self.shared.cap.store(share.min(*max_disk_bytes).max(LEAST_CAP_BYTES), Relaxed);
             self.shared.disk_bytes.store(file, Relaxed);
             store.expire(self.shared.expired_ms.load(Relaxed))?;
+            let reach = store.reach(self.shared.now_ms(), self.shared.cap.load(Relaxed))?;
+            *self.shared.reach.lock() = reach;
         }
         let changed = {
             let mut ledger = self.shared.ledger.lock();

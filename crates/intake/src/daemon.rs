@@ -254,7 +254,7 @@ impl Daemon {
         tokio::spawn(sample_metrics(Arc::clone(service), reader.clone()));
         let (roster, live_roster) = tokio::sync::watch::channel(intake.roster().clone());
         let details = Box::new(
-            move || json!({"log": reader.stats(), "disk_failure": failure.get(), ROWS_TO_REFILL: history.keeping.rows_to_refill(&live_roster.borrow())}),
+            move || json!({"log": reader.stats(), "history": history.recorder.reach(), "disk_failure": failure.get(), ROWS_TO_REFILL: history.keeping.rows_to_refill(&live_roster.borrow())}),
         );
         let results = protocol.clone();
         let installed = move |snapshot| results.send(IntakeCommand::TableInstalled { snapshot });
@@ -350,7 +350,7 @@ fn start_recorder(settings: &IntakeSettings, stream: u8, node: &BoundNode) -> Re
         city: node.protocol.city.name.clone(),
         random: node.protocol.incarnation,
         retention: Duration::from_secs(settings.history.retention_s.into()),
-        max_disk_bytes: u64::from(settings.history.max_disk_mib) << 20,
+        max_disk_bytes: settings.history.max_disk_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20),
     };
     Recorder::start(options)
 }
@@ -389,10 +389,11 @@ fn open_log(
 ) -> Result<(Log, Stored)> {
     let options = LogOptions {
         retention: Duration::from_secs(settings.retention_s.into()),
-        max_disk_bytes: u64::from(settings.max_disk_mib) << 20,
         may_be_more: node.protocol.roster.is_unknown(),
         ..LogOptions::new(intake_config.index, node.protocol.intakes.len(), node.protocol.incarnation)
     };
+    let capped = |mib| LogOptions { max_disk_bytes: u64::from(mib) << 20, ..options };
+    let options = settings.max_disk_mib.map_or(options.sized_by_disk(), capped);
     let (log, stored) = Log::open(storage, options, node.clock.now())
         .with_context(|| format!("cannot open the log in {}", settings.data.display()))?;
     let damage = log.damage();
@@ -406,7 +407,7 @@ fn open_log(
 
 async fn sample_metrics(service: Arc<Service>, log: LogReader) {
     while service.shutdown.run_until_cancelled(tokio::time::sleep(Duration::from_secs(1))).await.is_some() {
-        service.metrics.sample_history(service.history.recorder.usage());
+        service.metrics.sample_history(service.history.recorder.usage(), service.history.recorder.reach());
         service.metrics.sample(service.waiters.count(), &service.admission, &log.stats());
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use larkspur_history::HistoryReach;
 use larkspur_log::Stats;
 use larkspur_service::PerPublisher;
 use prometheus_client::metrics::counter::Counter;
@@ -26,9 +27,43 @@ pub struct IntakeMetrics {
     log_bytes: Gauge,
     log_damage: Gauge,
     log_dropped_early: Gauge,
+    log_reach: ReachGauges,
+    history_reach: ReachGauges,
     history_bytes: Gauge,
     history_failures: Gauge,
     publishers: PerPublisher<3>,
+}
+
+/// How far back the log or the history goes.
+#[derive(Default)]
+struct ReachGauges {
+    seconds: Gauge,
+    is_short: Gauge,
+    cap_bytes: Gauge,
+}
+
+impl ReachGauges {
+    fn register(registry: &mut Registry, name: &str) -> Self {
+        let (registry, gauges) = (registry.sub_registry_with_prefix(name), Self::default());
+        registry.register("reach_seconds", "How far back it has every purge", gauges.seconds.clone());
+        registry.register(
+            "short",
+            "1 if it lacks room to reach as far as its retention",
+            gauges.is_short.clone(),
+        );
+        registry.register(
+            "cap_bytes",
+            "The most that it may take, by its setting and its disk",
+            gauges.cap_bytes.clone(),
+        );
+        gauges
+    }
+
+    fn set(&self, seconds: u64, is_short: bool, cap_bytes: u64) {
+        self.seconds.set(seconds as i64);
+        self.is_short.set(is_short.into());
+        self.cap_bytes.set(cap_bytes as i64);
+    }
 }
 
 /// Counts one purge request for its publisher, however it ends.
@@ -69,6 +104,8 @@ impl IntakeMetrics {
         publishers.register(registry);
         Self {
             publishers,
+            log_reach: ReachGauges::register(registry, "log"),
+            history_reach: ReachGauges::register(registry, "history"),
             history_bytes: add!("history_bytes", "The size of the history on disk", Gauge::default()),
             history_failures: add!(
                 "history_failures",
@@ -127,7 +164,8 @@ impl IntakeMetrics {
         RequestTally { counters: &self.publishers, publisher, saved: 0 }
     }
 
-    pub fn sample_history(&self, (bytes, failures): (u64, u64)) {
+    pub fn sample_history(&self, (bytes, failures): (u64, u64), reach: HistoryReach) {
+        self.history_reach.set(reach.reach_s, reach.is_short, reach.cap_bytes);
         self.history_bytes.set(bytes as i64);
         self.history_failures.set(failures as i64);
     }
@@ -145,6 +183,7 @@ impl IntakeMetrics {
         self.waiters.set(waiters as i64);
         self.fair_share.set(admission.fair_share_per_s().into());
         self.allowance.set(admission.allowance.per_s().into());
+        self.log_reach.set(log.reach_s, log.is_short, log.cap_bytes);
         self.log_bytes.set(log.disk_bytes as i64);
         self.log_damage.set((log.damage.places() + log.damaged_reads) as i64);
         self.log_dropped_early.set(log.segments_dropped_early as i64);

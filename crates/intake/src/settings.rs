@@ -35,8 +35,9 @@ pub struct IntakeSettings {
     pub data: PathBuf,
     /// How long a cut-off edge can be away and still catch up exactly.
     pub retention_s: u32,
-    /// Past this, the log drops its oldest frames early.
-    pub max_disk_mib: u32,
+    /// Past this, the log drops its oldest frames early. By default its disk sets it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_disk_mib: Option<u32>,
     /// How long a built-in edge that is cut off goes on asking origins. A change of origin waits a third longer for it.
     #[serde(skip_serializing_if = "is_usual_origin_lease")]
     pub origin_lease_s: u32,
@@ -54,14 +55,14 @@ pub struct IntakeSettings {
 #[serde(default, deny_unknown_fields)]
 pub struct HistorySettings {
     pub retention_s: u32,
-    /// Near this, the publishers with the most history lose their oldest.
-    pub max_disk_mib: u32,
+    /// Near this, the publishers with the most history lose their oldest. Its disk limits it too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_disk_mib: Option<u32>,
 }
 
 impl Default for HistorySettings {
     fn default() -> Self {
-        // A week at 3,000 purges a second takes 45 GB on the busiest intake, and eviction begins at seven eighths.
-        Self { retention_s: 7 * 86_400, max_disk_mib: 64 << 10 }
+        Self { retention_s: 7 * 86_400, max_disk_mib: None }
     }
 }
 
@@ -99,7 +100,7 @@ impl IntakeSettings {
             names: Vec::new(),
             data: data.into(),
             retention_s: LogOptions::DEFAULT_RETENTION.as_secs() as u32,
-            max_disk_mib: (LogOptions::DEFAULT_MAX_DISK_BYTES >> 20) as u32,
+            max_disk_mib: None,
             origin_lease_s: USUAL_ORIGIN_LEASE_S,
             one_disk_trial: false,
             tls: None,
@@ -165,9 +166,9 @@ impl RoleSettings for IntakeSettings {
         for (name, value, least, most) in [
             ("retention_s", self.retention_s as usize, 1, 30 * 86_400),
             ("origin_lease_s", self.origin_lease_s as usize, 10, 7 * 86_400),
-            ("max_disk_mib", self.max_disk_mib as usize, 1, 1 << 24),
+            ("max_disk_mib", self.max_disk_mib.unwrap_or(1) as usize, 1, 1 << 24),
             ("history.retention_s", self.history.retention_s as usize, 1, 366 * 86_400),
-            ("history.max_disk_mib", self.history.max_disk_mib as usize, 1, 1 << 24),
+            ("history.max_disk_mib", self.history.max_disk_mib.unwrap_or(1) as usize, 1, 1 << 24),
             ("limits.publisher_purges_per_s", limits.publisher_purges_per_s as usize, 1, 1_000_000_000),
             ("limits.total_purges_per_s", limits.total_purges_per_s as usize, 1, 1_000_000_000),
             ("limits.longest_delay_ms", limits.longest_delay_ms as usize, 0, 60_000),

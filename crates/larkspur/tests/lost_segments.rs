@@ -69,7 +69,7 @@ impl Site {
         for intake in site.cluster().intakes() {
             let path = site.path(intake, "config.toml");
             let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-            config["intake"]["max_disk_mib"] = 2.into();
+            config["intake"].as_table_mut().unwrap().insert("max_disk_mib".into(), 2.into());
             fs::write(path, config.to_string()).unwrap();
         }
         site.restart("all");

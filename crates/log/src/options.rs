@@ -24,6 +24,8 @@ pub struct LogOptions {
     pub retention: Duration,
     /// The cap. Past it the oldest frames are dropped, however young.
     pub max_disk_bytes: u64,
+    /// The cap falls as far as this, to keep the log to three quarters of the room that its disk would have without it.
+    pub least_disk_bytes: u64,
 }
 
 impl LogOptions {
@@ -33,7 +35,32 @@ impl LogOptions {
 
     pub fn new(index: u8, intakes: usize, seed: u64) -> Self {
         let (retention, max_disk_bytes) = (Self::DEFAULT_RETENTION, Self::DEFAULT_MAX_DISK_BYTES);
-        Self { index, intakes, may_be_more: false, seed, retention, max_disk_bytes }
+        Self {
+            index,
+            intakes,
+            may_be_more: false,
+            seed,
+            retention,
+            max_disk_bytes,
+            least_disk_bytes: u64::MAX,
+        }
+    }
+
+    /// Lets the disk set the cap. The most is 26 hours at about 150,000 purges a second. It bounds the index, which is
+    /// in memory.
+    pub fn sized_by_disk(self) -> Self {
+        Self {
+            max_disk_bytes: 128 << 30,
+            least_disk_bytes: u64::from(MIN_SEGMENTS) * MAX_SEGMENT_BYTES,
+            ..self
+        }
+    }
+
+    /// For a log of this weight, beside so much free space. Deleting delays a commit, so the cap falls step by step.
+    pub(crate) fn cap(&self, weight: u64, free_bytes: u64) -> u64 {
+        let share = weight.saturating_add(free_bytes) / 4 * 3;
+        let step = (weight / u64::from(MIN_SEGMENTS)).min(2 * MAX_SEGMENT_BYTES);
+        share.max(weight - step).max(self.least_disk_bytes).min(self.max_disk_bytes)
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {
@@ -41,7 +68,7 @@ impl LogOptions {
             "there are too many intakes"
         } else if usize::from(self.index) >= self.intakes {
             "the intake's index is not below the number of intakes"
-        } else if self.max_disk_bytes < MIN_DISK_BYTES {
+        } else if self.max_disk_bytes.min(self.least_disk_bytes) < MIN_DISK_BYTES {
             "the disk cap is under 64 KiB"
         } else if self.retention < Duration::from_secs(1) {
             "the retention is under a second"

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use larkspur_protocol::{Frame, Read};
 use parking_lot::RwLock;
@@ -21,6 +22,9 @@ pub struct LogShared {
     pub damage: Damage,
     pub damaged_reads: AtomicU64,
     pub segments_dropped_early: AtomicU64,
+    pub retention: Duration,
+    pub uptime_ms: AtomicU64,
+    pub cap_bytes: AtomicU64,
 }
 
 /// Reads synced frames without delaying the writer. It keeps the folder locked while it lives.
@@ -38,6 +42,11 @@ pub struct Stats {
     pub damaged_reads: u64,
     /// Segments that the disk cap or a full disk removed before their retention was up.
     pub segments_dropped_early: u64,
+    pub cap_bytes: u64,
+    /// How much of the intake's running time it holds.
+    pub reach_s: u64,
+    /// Whether that is less than the retention, for lack of room.
+    pub is_short: bool,
 }
 
 impl LogReader {
@@ -57,6 +66,9 @@ impl LogReader {
 
     pub fn stats(&self) -> Stats {
         let segments = self.0.segments.read();
+        let reach =
+            Duration::from_millis(self.0.uptime_ms.load(Ordering::Relaxed)).saturating_sub(segments[0].began);
+        let segments_dropped_early = self.0.segments_dropped_early.load(Ordering::Relaxed);
         Stats {
             segments: segments.len() as u64,
             disk_bytes: segments.iter().map(|segment| segment.file_bytes).sum::<u64>()
@@ -64,7 +76,10 @@ impl LogReader {
             index_bytes: segments.iter().map(|segment| segment.index.memory_bytes()).sum(),
             damage: self.0.damage,
             damaged_reads: self.0.damaged_reads.load(Ordering::Relaxed),
-            segments_dropped_early: self.0.segments_dropped_early.load(Ordering::Relaxed),
+            segments_dropped_early,
+            cap_bytes: self.0.cap_bytes.load(Ordering::Relaxed),
+            reach_s: reach.as_secs(),
+            is_short: segments_dropped_early > 0 && reach + Duration::from_millis(1) < self.0.retention,
         }
     }
 }

@@ -34,10 +34,21 @@ pub fn weight(segment: &Segment) -> u64 {
     segment.file_bytes.max(segment.index.memory_bytes() * INDEX_WEIGHT)
 }
 
+/// Of all but the newest.
+pub fn sealed_weight(segments: &VecDeque<Segment>) -> u64 {
+    segments[segments.len() - 1].weight_before - segments[0].weight_before
+}
+
+/// The newest must not be written again.
+pub fn add_segment(segments: &mut VecDeque<Segment>, next: Segment) {
+    let weight_before = segments.back().map_or(0, |newest| newest.weight_before + weight(newest));
+    segments.push_back(Segment { weight_before, ..next });
+}
+
 /// The weight at which the newest segment ends. A small log has small segments, so that one on a small disk
 /// can make room by deleting a part of itself.
 pub fn full_weight(segments: &VecDeque<Segment>, options: &LogOptions) -> u64 {
-    let share = segments.iter().map(weight).sum::<u64>() / u64::from(MIN_SEGMENTS);
+    let share = (sealed_weight(segments) + weight(&segments[segments.len() - 1])) / u64::from(MIN_SEGMENTS);
     share.max(SMALL_SEGMENT_BYTES).min(options.segment_bytes())
 }
 
@@ -50,8 +61,7 @@ pub fn due(
 ) -> Expiry {
     // The newest segment counts as full, so that it has room to grow.
     let sealed = segments.range(..segments.len() - 1);
-    let mut total =
-        sealed.clone().map(weight).sum::<u64>() + options.segment_bytes() + checkpoint::FILE_BYTES as u64;
+    let mut total = sealed_weight(segments) + options.segment_bytes() + checkpoint::FILE_BYTES as u64;
     let mut expiry = Expiry::default();
     for (segment, next) in sealed.take_while(|it| may_go(it)).zip(segments.range(1..)) {
         if uptime.saturating_sub(next.began) < options.retention {
@@ -69,8 +79,9 @@ pub fn due(
 /// Whether either limit could have removed the segment before the oldest of these.
 pub fn explains_start(segments: &VecDeque<Segment>, uptime: Duration, options: &LogOptions) -> bool {
     let is_old = |oldest: &Segment| uptime.saturating_sub(oldest.began) >= options.retention;
-    segments.front().is_some_and(is_old)
-        || segments.iter().map(weight).sum::<u64>() > options.max_disk_bytes / 2
+    // Nothing tells what the disk allowed at the time, so such a log goes by the cap that all once had.
+    let cap = options.max_disk_bytes.min(options.least_disk_bytes.max(LogOptions::DEFAULT_MAX_DISK_BYTES));
+    segments.front().is_some_and(is_old) || segments.iter().map(weight).sum::<u64>() > cap / 2
 }
 
 /// Raises `discarded` over the expiring segments, and returns the frames that must be written again.

@@ -59,10 +59,12 @@ pub struct Segment {
     pub end: u64,
     pub file_bytes: u64,
     pub index: LogIndex,
+    /// A running sum of earlier segments' [weights](crate::retention::weight), so that no commit adds up thousands.
+    pub weight_before: u64,
 }
 
 impl Segment {
     pub fn empty(name: SegmentName, began: Duration) -> Self {
-        Self { name, began, end: 0, file_bytes: 0, index: LogIndex::default() }
+        Self { name, began, end: 0, file_bytes: 0, index: LogIndex::default(), weight_before: 0 }
     }
 }

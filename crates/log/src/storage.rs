@@ -25,6 +25,9 @@ pub trait Storage: Send + Sync {
     /// Makes creations and removals durable.
     fn sync_names(&self) -> io::Result<()>;
 
+    /// What the file system has left, for all its users.
+    fn free_bytes(&self) -> io::Result<u64>;
+
     /// The machine's wall clock, which is the only one that runs on through a reboot.
     fn wall_time(&self) -> SystemTime;
 }

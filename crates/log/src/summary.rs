@@ -45,7 +45,8 @@ pub fn read(storage: &dyn Storage, name: SegmentName, file_bytes: u64) -> Option
     let is_intact = xxh3_64_with_seed(body, name.salt) == u64::from_le_bytes(checksum);
     let Summary { began, end, previous_segment_end, index } =
         is_intact.then(|| postcard::from_bytes(body))?.ok()?;
-    (end == file_bytes).then_some((Segment { name, began, end, file_bytes, index }, previous_segment_end))
+    (end == file_bytes)
+        .then_some((Segment { name, began, end, file_bytes, index, weight_before: 0 }, previous_segment_end))
 }
 
 /// Deletes a segment. Its summary goes first, so that none is left behind. An earlier try may have deleted either.

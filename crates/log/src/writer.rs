@@ -39,7 +39,9 @@ const NEXT_TO_GO: usize = 2;
 /// On a full disk the log deletes its oldest segments, if they are spare. After any other failed write or sync it
 /// refuses all further ones.
 pub struct Log {
+    /// With the cap that is now in force.
     options: LogOptions,
+    given_options: LogOptions,
     shared: Arc<LogShared>,
     /// The newest segment.
     file: Box<dyn StorageFile>,
@@ -107,14 +109,20 @@ impl Log {
         storage.sync_names()?;
 
         let marks = stored.marks.clone();
+        let mut weighed = VecDeque::new();
+        segments.into_iter().for_each(|segment| retention::add_segment(&mut weighed, segment));
         let mut log = Self {
             options,
+            given_options: options,
             shared: Arc::new(LogShared {
                 storage: Box::new(storage),
-                segments: segments.into(),
+                segments: weighed.into(),
                 damage,
                 damaged_reads: 0.into(),
                 segments_dropped_early: 0.into(),
+                retention: options.retention,
+                uptime_ms: (uptime.as_millis() as u64).into(),
+                cap_bytes: options.max_disk_bytes.into(),
             }),
             file,
             checkpoint_file,
@@ -129,6 +137,7 @@ impl Log {
             spare: None,
             undeleted: VecDeque::new(),
         };
+        log.set_cap();
         if let Some((name, records)) = unsettled {
             let file = log.shared.storage.open_to_write(&name.to_string())?;
             log.with_room(|_| Ok(records.write_to(&*file).and_then(|()| file.sync())?))?;
@@ -207,6 +216,7 @@ impl Log {
             self.opened = (now, self.state.uptime);
         }
         let uptime = self.opened.1.saturating_add(now - self.opened.0).max(self.state.uptime);
+        self.shared.uptime_ms.store(uptime.as_millis() as u64, Ordering::Relaxed);
         let began_segment = self.with_room(|log| log.roll_if_due(uptime))?;
 
         if let Some(marks) = &batch.marks {
@@ -397,9 +407,19 @@ impl Log {
             summary::write(&*self.shared.storage, sealed, self.state.previous_segment_end);
         }
         self.with_newest(|sealed| sealed.index.forget_held());
-        self.shared.segments.write().push_back(Segment::empty(name, uptime));
+        retention::add_segment(&mut self.shared.segments.write(), Segment::empty(name, uptime));
+        self.set_cap();
         (self.state.segment_began, self.state.previous_segment_end) = (uptime, end);
         Ok(true)
+    }
+
+    /// If the file system does not say how full it is, the cap stays as it was.
+    fn set_cap(&mut self) {
+        if let Ok(free_bytes) = self.shared.storage.free_bytes() {
+            let weight = retention::sealed_weight(&self.shared.segments.read());
+            self.options.max_disk_bytes = self.given_options.cap(weight, free_bytes);
+            self.shared.cap_bytes.store(self.options.max_disk_bytes, Ordering::Relaxed);
+        }
     }
 
     fn encode(&self, frames: Vec<Frame>, with_state: bool, expiry: &Expiry) -> PendingCommit {

@@ -49,6 +49,38 @@ fn the_cap_holds_to_within_one_commit() {
 }
 
 #[test]
+fn a_log_that_its_disk_sizes_grows_with_the_room_gives_way_to_others_and_says_how_far_it_reaches() {
+    let (disk, retention) = (MemoryDisk::default(), Duration::from_secs(3000));
+    let (mut log, _) =
+        open(&disk, LogOptions { least_disk_bytes: 64 << 10, retention, ..options().sized_by_disk() });
+    let mut seconds = 1..;
+    for (capacity, is_short) in [(1 << 20, true), (4 << 20, true), (3100 << 10, true), (64 << 20, false)] {
+        disk.set_capacity(Some(capacity));
+        let mut kept_s = 0;
+        for second in seconds.by_ref().take(4000) {
+            let discarded = log.commit(at(second), &batch(0, second * 20 - 19..=second * 20)).unwrap()[0].0;
+            kept_s = second - discarded / 20;
+        }
+        let (stats, percent) = (log.reader().stats(), disk.used_bytes() * 100 / capacity);
+        assert_eq!((stats.is_short, stats.reach_s < 3000), (is_short, is_short), "{stats:?}");
+        assert!(stats.reach_s.abs_diff(kept_s) <= 1, "{stats:?} with {kept_s} s");
+        assert!(!is_short || (55..=76).contains(&percent), "{percent}% of {capacity} bytes");
+    }
+}
+
+#[test]
+fn a_cap_that_is_set_holds_however_little_room_it_leaves() {
+    let (disk, max_disk_bytes) = (MemoryDisk::default(), 1 << 20);
+    disk.set_capacity(Some(max_disk_bytes + (8 << 10)));
+    let (mut log, _) = open(&disk, LogOptions { max_disk_bytes, ..options() });
+    for commit in 1..2000 {
+        let discarded = log.commit(at(0), &batch(0, commit * 10 - 9..=commit * 10)).unwrap()[0].0;
+        assert!(discarded == 0 || disk.used_bytes() > max_disk_bytes / 4 * 3);
+    }
+    assert!(log.reader().stats().is_short);
+}
+
+#[test]
 fn a_dead_intakes_last_gap_is_never_claimed_as_held() {
     let disk = MemoryDisk::default();
     let (mut log, _) = open(&disk, small());

@@ -21,6 +21,7 @@ mod publishers;
 mod recovery;
 mod reroutes;
 mod restore;
+mod retention;
 mod revocation;
 mod servers;
 mod site;

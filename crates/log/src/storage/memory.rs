@@ -115,6 +115,10 @@ impl MemoryDiskState {
         self.files.get_mut(name).ok_or(ErrorKind::NotFound.into())
     }
 
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.map_or(u64::MAX, |most| most.saturating_sub(self.used_bytes()))
+    }
+
     fn used_bytes(&self) -> u64 {
         self.files.values().map(|file| file.size() as u64).sum()
     }
@@ -127,6 +131,10 @@ fn failed_sync() -> io::Error {
 impl Storage for MemoryDisk {
     fn wall_time(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + self.0.lock().wall_time
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.lock().free_bytes())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -190,7 +198,7 @@ impl StorageFile for MemoryFileHandle {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut disk = self.disk.step()?;
-        let free_bytes = disk.capacity_bytes.map_or(u64::MAX, |most| most.saturating_sub(disk.used_bytes()));
+        let free_bytes = disk.free_bytes();
         let file = disk.file(&self.name)?;
         let room = free_bytes.saturating_add(file.size() as u64).saturating_sub(offset);
         let written = &bytes[..room.min(bytes.len() as u64) as usize];

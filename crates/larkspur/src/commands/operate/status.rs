@@ -131,6 +131,22 @@ fn refilling(status: &Status) -> Option<String> {
     Some(format!("history_refilling: {left}; replace no other intake meanwhile"))
 }
 
+/// Of an intake's log or history.
+fn reach(name: &str, details: &serde_json::Value) -> Option<String> {
+    let (seconds, gib) = (details["reach_s"].as_f64()?, details["cap_bytes"].as_f64()? / f64::from(1 << 30));
+    let span = match seconds {
+        ..7200.0 => format!("{:.0} min", seconds / 60.0),
+        ..172_800.0 => format!("{:.1} h", seconds / 3600.0),
+        _ => format!("{:.1} days", seconds / 86_400.0),
+    };
+    Some(match details["is_short"] == true {
+        true => format!(
+            "retention_short: the {name} reaches back only {span}, since it may take only {gib:.1} GiB"
+        ),
+        false => format!("the {name} reaches back {span}, and may take {gib:.1} GiB"),
+    })
+}
+
 fn admin_client() -> Result<reqwest::blocking::Client> {
     // Admin ports have no TLS, and a minimal machine has no authorities to load.
     Ok(reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy().timeout(PATIENCE).build()?)
@@ -170,6 +186,9 @@ fn print_node(status: &Status) {
         CoreReport::Edge(_) => String::new(),
     };
     println!("publishers {publishers}, at version {}{spread}", node.table_version);
+    for line in ["log", "history"].into_iter().filter_map(|name| reach(name, &status.details[name])) {
+        println!("{line}");
+    }
     if let Some(age_ms) = node.confirmation_age_ms {
         println!("confirmed as of {}{}", ago(age_ms), if node.catching_up { ", catching up" } else { "" });
     }
