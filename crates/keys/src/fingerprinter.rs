@@ -41,7 +41,6 @@ enum HashDomain {
     Queries = 5,
     Digest = 7,
     Group = 8,
-    Stem = 9,
 }
 
 impl PublisherKeys {
@@ -90,33 +89,7 @@ impl PublisherKeys {
     pub fn implicit(&self, url: &Url) -> impl Iterator<Item = Fingerprint> {
         let fixed = [self.url(url), self.everything(), self.host(url.host())];
         let (queries, bare) = (url.has_query().then(|| self.queries(url)), url.with_bare_question_marks());
-        fixed
-            .into_iter()
-            .chain(self.prefixes(url))
-            .chain(queries)
-            .chain(bare.map(|bare| self.url(&bare)))
-            .chain(self.stems(url))
-    }
-
-    /// A trial of two designs: keys for some beginnings of each name in the path. The path's second name picks the design,
-    /// so that one cache can be timed with each in turn.
-    fn stems(&self, url: &Url) -> Vec<Fingerprint> {
-        let is_keyed: fn(&[u8]) -> bool = match url.segments().nth(1) {
-            Some(b"ladder") => is_on_ladder,
-            Some(b"single") => |stem| (8..=32).contains(&stem.len()),
-            _ => return Vec::new(),
-        };
-        let (mut hasher, mut stems) = (self.start(HashDomain::Stem, url.host().as_bytes()), Vec::new());
-        for (depth, name) in url.segments().take(MAX_PREFIX_DEPTH).enumerate() {
-            hasher.write(b"/");
-            for length in 1..=name.len() {
-                hasher.write(&name[length - 1..length]);
-                stems.extend(
-                    (depth == 0 && length == 4 || is_keyed(&name[..length])).then(|| finish(&hasher)),
-                );
-            }
-        }
-        stems
+        fixed.into_iter().chain(self.prefixes(url)).chain(queries).chain(bare.map(|bare| self.url(&bare)))
     }
 
     /// Tells one list of texts from another, byte for byte. No purge names it.
@@ -154,13 +127,6 @@ impl PublisherKeys {
         hasher.write(bytes);
         hasher
     }
-}
-
-/// 8 and 16 bytes, and the first two digits past the eighth byte, since numbered names differ only there.
-fn is_on_ladder(stem: &[u8]) -> bool {
-    let late_digits = || stem.iter().skip(8).filter(|byte| byte.is_ascii_digit()).count();
-    matches!(stem.len(), 8 | 16)
-        || stem.last().is_some_and(u8::is_ascii_digit) && matches!(late_digits(), 1 | 2)
 }
 
 fn finish(hasher: &SipHasher13) -> Fingerprint {
