@@ -28,9 +28,20 @@ const apis = {
     const { Cloudflare } = require("cloudflare");
     return new Cloudflare({ apiToken: TOKEN, baseURL: `${INTAKE}/client/v4` }).cache;
   },
+  cloudfront() {
+    const sdk = require("@aws-sdk/client-cloudfront");
+    const credentials = { accessKeyId: "any", secretAccessKey: "any", sessionToken: TOKEN };
+    const client = new sdk.CloudFront({ endpoint: INTAKE, region: "us-east-1", credentials });
+    const waiter = { client, minDelay: 0.05, maxDelay: 0.2, maxWaitTime: 60 };
+    client.wait = (input) => sdk.waitUntilInvalidationCompleted(waiter, input).then(() => ({}));
+    return client;
+  },
 };
 
 apis[sdk]()[method](JSON.parse(options)).then(
   (result) => console.log(JSON.stringify(result)),
-  (error) => console.log(JSON.stringify({ refused: error.status ?? error.statusCode ?? String(error.error ?? error) })),
+  (error) => {
+    const refused = error.$metadata ? error.name : (error.status ?? error.statusCode ?? String(error.error ?? error));
+    console.log(JSON.stringify({ refused }));
+  },
 );

@@ -53,6 +53,7 @@ class Cluster:
         self.intakes: list[str] = [node["http"] for node in manifest["nodes"] if node["role"] == "intake"]
         self.intake: str = self.intakes[0]
         self.edges = [urlsplit(node["http"]).netloc for node in manifest["nodes"] if node["role"] == "edge"]
+        self.edge_pids: list[int] = [node["pid"] for node in manifest["nodes"] if node["role"] == "edge"]
 
     def stop(self) -> None:
         self.up.terminate()

@@ -1,8 +1,10 @@
 """Each client purges with only its base URL and token changed, and every edge must then show it."""
 
 import io
+import itertools
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -13,6 +15,7 @@ from functools import partial
 from importlib import import_module
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from cluster import Cluster, Origin, eventually
 
@@ -23,6 +26,11 @@ cluster: Cluster
 def setUpModule() -> None:
     global cluster
     sys.addaudithook(stay_on_loopback)
+    # No AWS client may find the machine's own credentials or endpoints.
+    aws = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
+    aws |= dict.fromkeys(["AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE", "BOTO_CONFIG"], os.devnull)
+    aws |= {"AWS_EC2_METADATA_DISABLED": "true", "AWS_DEFAULT_REGION": "us-east-1", "no_proxy": "127.0.0.1"}
+    unittest.enterModuleContext(mock.patch.dict(os.environ, aws, clear=True))
     cluster = Cluster()
     unittest.addModuleCleanup(cluster.stop)
 
@@ -287,7 +295,159 @@ class Generated(unittest.TestCase):
         self.assertEqual((refused.code, saved.understood.again_after_s), ("bad_key", 5))
 
 
+def invalidation(reference: str, *paths: str) -> dict[str, Any]:
+    return {"Paths": {"Quantity": len(paths), "Items": list(paths)}, "CallerReference": reference}
+
+
+class Boto3(unittest.TestCase):
+    def client(self, intake: int = 0) -> Any:
+        keys = {
+            "aws_access_key_id": "any",
+            "aws_secret_access_key": "any",
+            "aws_session_token": cluster.token,
+        }
+        return import_module("boto3").client("cloudfront", endpoint_url=cluster.intakes[intake], **keys)
+
+    def call(self, method: str, **arguments: Any) -> Any:
+        client = self.client()
+        if method == "wait":
+            waiter = client.get_waiter("invalidation_completed")
+            return waiter.wait(WaiterConfig={"Delay": 0.05, "MaxAttempts": 1200}, **arguments) or {}
+        try:
+            return getattr(client, method)(**arguments)
+        except client.exceptions.ClientError as error:
+            return {"refused": error.response["Error"]["Code"]}
+
+    def create(self, batch: dict[str, Any], distribution: str = "p0") -> Any:
+        reply = self.call("create_invalidation", DistributionId=distribution, InvalidationBatch=batch)
+        return reply.get("Invalidation", reply)
+
+    def test_paths_wildcards_and_tags_are_purged_once_the_waiter_returns(self) -> None:
+        paths = ["/menu/café&<b>.html", "/img/hero.jpg*", "/docs/*", "#sport"]
+        pages = [
+            "/menu/caf%C3%A9&%3Cb%3E.html",
+            "/img/hero.jpg",
+            "/img/hero.jpg?w=9",
+            "/docs/a/b",
+            "/sport/1",
+        ]
+        batch = invalidation(self.id(), *paths)
+        with purging(*pages):
+            created = self.create(batch)
+            self.assertEqual(created["InvalidationBatch"], batch)
+            self.assertEqual(self.call("wait", DistributionId="p0", Id=created["Id"]), {})
+            self.assertEqual(
+                [cluster.versions(HOST, page) for page in pages], [{Origin.version}] * len(pages)
+            )
+        found = self.call("get_invalidation", DistributionId="p0", Id=created["Id"])["Invalidation"]
+        self.assertEqual(found.keys(), {"Id", "Status", "CreateTime", "InvalidationBatch"})
+        self.assertEqual((found["Status"], found["InvalidationBatch"]), ("Completed", batch))
+        listed = self.call("list_invalidations", DistributionId="p0")["InvalidationList"]["Items"]
+        self.assertEqual(listed[0], {name: found[name] for name in ["Id", "Status", "CreateTime"]})
+
+    def test_errors(self) -> None:
+        batch = invalidation(self.id(), "/a")
+        self.assertEqual(self.create(batch, "p1"), {"refused": "NoSuchDistribution"})
+        self.assertEqual(self.create(invalidation(self.id(), "a")), {"refused": "InvalidArgument"})
+        reply = self.call("get_invalidation", DistributionId="p0", Id="I1")
+        self.assertEqual(reply, {"refused": "NoSuchInvalidation"})
+        with mock.patch.object(cluster, "token", "wrong"):
+            self.assertEqual(self.create(batch), {"refused": "AccessDenied"})
+
+
+class JavaScriptCloudFront(Boto3):
+    def call(self, method: str, **arguments: Any) -> Any:
+        return javascript("cloudfront", method, arguments)
+
+
+class AwsCli(Boto3):
+    """With the profile that the manual shows."""
+
+    def call(self, method: str, **arguments: Any) -> Any:
+        command = ["wait", "invalidation-completed"] if method == "wait" else [method.replace("_", "-")]
+        with tempfile.NamedTemporaryFile("w") as config:
+            config.write(f"[profile larkspur]\nendpoint_url = {cluster.intake}\naws_access_key_id = any\n")
+            config.write(f"aws_secret_access_key = any\naws_session_token = {cluster.token}\n")
+            config.flush()
+            aws = [sys.executable, "-m", "awscli", "--profile", "larkspur", "cloudfront", *command]
+            result = subprocess.run(
+                [*aws, "--cli-input-json", json.dumps(arguments)],
+                env=os.environ | {"AWS_CONFIG_FILE": config.name},
+                capture_output=True,
+                text=True,
+                check=False,
+            )
+        if result.returncode:
+            return {"refused": result.stderr.partition("(")[2].partition(")")[0] or result.stderr}
+        return json.loads(result.stdout or "{}")
+
+
+class CloudFrontAcrossIntakes(unittest.TestCase):
+    client = Boto3.client
+
+    def create(self, intake: int, batch: dict[str, Any]) -> str:
+        reply = self.client(intake).create_invalidation(DistributionId="p0", InvalidationBatch=batch)
+        return str(reply["Invalidation"]["Id"])
+
+    def test_a_repeated_reference_names_the_first_invalidation(self) -> None:
+        """An intake that is too slow to tell purges again, so each try has a reference of its own."""
+        references = (f"repeat-{number}" for number in itertools.count())
+
+        def is_recognised(path: str) -> bool:
+            reference = next(references)
+            first = self.create(0, invalidation(reference, "/once"))
+            try:
+                is_same = self.create(1, invalidation(reference, path)) == first
+            except import_module("botocore.exceptions").ClientError as error:
+                self.assertEqual(
+                    (path, error.response["Error"]["Code"]), ("/b", "InvalidationBatchAlreadyExists")
+                )
+                return True
+            self.assertFalse(is_same and path == "/b")
+            return is_same
+
+        eventually("a repeat gets the first ID", lambda: is_recognised("/once"))
+        eventually("a repeat with another path is refused", lambda: is_recognised("/b"))
+
+    def test_pages_list_each_invalidation_once_and_newest_first(self) -> None:
+        made = [self.create(number % 3, invalidation(f"page-{number}", "/a")) for number in range(5)]
+        javascript("cloudflare", "purge", {"zone_id": "p0", "tags": ["another-api"]})
+        paginator = self.client(1).get_paginator("list_invalidations")
+
+        def listed() -> list[list[str]]:
+            pages = paginator.paginate(DistributionId="p0", PaginationConfig={"PageSize": 2, "MaxItems": 5})
+            return [[item["Id"] for item in page["InvalidationList"]["Items"]] for page in pages]
+
+        eventually("all are listed", lambda: listed() == [made[:2:-1], made[2:0:-1], made[:1]])
+
+    def test_it_is_in_progress_while_a_server_may_still_serve_the_old_page(self) -> None:
+        client = self.client()
+        os.kill(cluster.edge_pids[0], signal.SIGSTOP)
+        try:
+            made = self.create(0, invalidation("paused", "/paused"))
+            status = client.get_invalidation(DistributionId="p0", Id=made)["Invalidation"]["Status"]
+            bearer = {"Authorization": f"Bearer {cluster.token}"}
+            receipt = import_module("httpx").get(f"{cluster.intake}/v1/purges/{made}", headers=bearer).json()
+        finally:
+            os.kill(cluster.edge_pids[0], signal.SIGCONT)
+        # On a slow host, the server's lease may have run out by then.
+        self.assertTrue(status == "InProgress" or receipt["done"], receipt)
+
+
 class Wagtail(unittest.TestCase):
+    def test_its_cloudfront_backend_needs_only_the_environment(self) -> None:
+        keys = {
+            "AWS_ACCESS_KEY_ID": "any",
+            "AWS_SECRET_ACCESS_KEY": "any",
+            "AWS_SESSION_TOKEN": cluster.token,
+        }
+        backend = import_module("wagtail.contrib.frontend_cache.backends").CloudfrontBackend
+        with (
+            mock.patch.dict(os.environ, AWS_ENDPOINT_URL_CLOUDFRONT=cluster.intake),
+            purging("/post/?page=2"),
+        ):
+            backend({"DISTRIBUTION_ID": "p0", **keys}).purge("https://p0.example/post/?page=2")
+
     def test_purge_once_the_publisher_allows_it(self) -> None:
         backend = {
             "BACKEND": "wagtail.contrib.frontend_cache.backends.HTTPBackend",

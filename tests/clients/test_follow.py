@@ -49,7 +49,9 @@ class StockSquid(unittest.TestCase):
         self.squid, self.admin = free_address(), free_address()
         config = self.folder / "squid.conf"
         config.write_text(SQUID.format(address=self.squid, origin=self.cluster.origin.server_port))
-        self.squid_process = self.start("/usr/sbin/squid", "-N", "-n", f"test{os.getpid()}", "-f", str(config))
+        self.squid_process = self.start(
+            "/usr/sbin/squid", "-N", "-n", f"test{os.getpid()}", "-f", str(config)
+        )
         eventually("Squid answers", lambda: status(self.squid, "/up") == 200)
 
     def start(self, *command: str) -> subprocess.Popen[bytes]:

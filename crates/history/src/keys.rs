@@ -18,6 +18,8 @@ const REASON: u8 = b'r';
 const AGAIN: u8 = b'a';
 /// Release 0.5.0 reads no label past this one, so it must lie next to the keys.
 const UNACKNOWLEDGED: u8 = b'd';
+/// Begins the text of [`KeyList::with_sent`], which follows the keys.
+const AS_SENT: u8 = b'w';
 /// Each is put before the last.
 const LABELS: [u8; 4] = [UNACKNOWLEDGED, TENURE, REASON, AGAIN];
 /// In place of a [`KeyKind`], it begins the URL before it as its sender spelt it. That is no key, and is not counted.
@@ -132,6 +134,18 @@ impl KeyList {
         self.with_label(REASON, reason)
     }
 
+    /// Keeps the keys as they were sent, if there is room, for an API that shows them again. Shorter lists leave it out.
+    pub fn with_sent(mut self, text: Option<&str>) -> Self {
+        if let Some(text) = text.filter(|text| self.bytes() + text.len() < MAX_LIST_BYTES) {
+            self.packed.extend([&[AS_SENT], text.as_bytes(), &[END]].concat());
+        }
+        self
+    }
+
+    pub fn as_sent(&self) -> Option<&str> {
+        str::from_utf8(self.packed.rsplit(|&byte| byte == END).nth(1)?.strip_prefix(&[AS_SENT])?).ok()
+    }
+
     pub fn again_after(self, seconds: Option<u16>) -> Self {
         self.with_label(AGAIN, seconds)
     }
@@ -231,6 +245,7 @@ impl KeyList {
         self.first(bytes).for_each(|(kind, text)| short.push(kind, [text]));
         Self { count: self.count, omitted: self.count.saturating_sub(short.count), ..short }
             .with_labels_of(self, &LABELS)
+            .with_sent((self.bytes() <= bytes).then(|| self.as_sent()).flatten())
     }
 
     /// With no sign of any other keys, and so without the reason, which might name them. `None` if it has only those.

@@ -77,6 +77,8 @@ pub enum Api {
     Cloudflare,
     /// `PURGE`, `BAN` and their kin.
     Varnish,
+    #[serde(rename = "cloudfront")]
+    CloudFront,
 }
 
 impl PurgeRecord {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::RunLedger;
 use crate::marks;
 use crate::purview::Purview;
-use crate::record::{PurgeRecord, RecordedRequest, Spot};
+use crate::record::{Api, PurgeRecord, RecordedRequest, Spot};
 use crate::relation::{Match, Matcher, Relation, SearchSubject};
 use crate::row::{Gap, Items, MAX_SPAN_MS, Range, RowSource, SourceCursor, owner};
 use crate::store::{DATA, HistoryStore, checked_data};
@@ -26,7 +26,7 @@ const DONE_AHEAD_MS: u64 = 500;
 /// Other tags are the weakest of near misses, and must not crowd out the rest.
 const MAX_OTHER_TAGS: usize = 3;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Query {
     /// `None` is every publisher.
     pub publisher: Option<String>,
@@ -42,6 +42,8 @@ pub struct Query {
     pub tenure: u64,
     /// Other keys are left out, unless they cover the subject's URL.
     pub purview: Option<Purview>,
+    pub api: Option<Api>,
+    pub reason: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +75,8 @@ impl Query {
     fn admits(&self, request: &RecordedRequest) -> bool {
         self.publisher.as_ref().is_none_or(|wanted| *wanted == request.publisher)
             && request.keys.tenure() >= self.tenure
+            && self.api.is_none_or(|api| api == request.api)
+            && self.reason.as_deref().is_none_or(|reason| request.keys.reason() == Some(reason))
     }
 
     pub(crate) fn times_ms(&self, floor: Option<Spot>) -> Range {

@@ -26,6 +26,8 @@ pub struct Manner {
     pub soft: bool,
     pub again_after_s: Option<u16>,
     pub reason: Option<String>,
+    /// See [`KeyList::with_sent`].
+    pub as_sent: Option<String>,
 }
 
 /// An order's fingerprints, which are saved and pushed, and its text, which the history keeps.
@@ -268,7 +270,10 @@ impl<'a> PurgeOrder<'a> {
         if manner.again_after_s.is_some() && purges.len() > MAX_REQUEST_PURGES {
             return Err(ApiError::TooManyToRepeat);
         }
-        let text = text.again_after(manner.again_after_s).with_reason(manner.reason.as_deref());
+        let text = text
+            .again_after(manner.again_after_s)
+            .with_reason(manner.reason.as_deref())
+            .with_sent(manner.as_sent.as_deref());
         Ok(Purges { fingerprints: purges, text, manner, widened_to })
     }
 }

@@ -70,7 +70,7 @@ fn query(publisher: Option<&str>) -> Query {
         limit: 1000,
         key_bytes: 100,
         tenure: 0,
-        purview: None,
+        ..Query::default()
     }
 }
 

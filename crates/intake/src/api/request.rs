@@ -39,7 +39,8 @@ pub fn translate(json: &[u8]) -> Result<PurgeOrder<'_>, ApiError> {
         )));
     }
     let again_after_s = (seconds > 0.0).then_some(seconds.ceil() as u16);
-    let mut order = PurgeOrder::in_manner(Manner { soft: soft == Some(true), again_after_s, reason });
+    let mut order =
+        PurgeOrder::in_manner(Manner { soft: soft == Some(true), again_after_s, reason, as_sent: None });
     let mut has_list = false;
     for (kind, list) in [
         (LiteralKind::Url, urls),

@@ -146,28 +146,12 @@ pub fn read(
     if names_target && is_regex {
         paths.extend(pattern::paths(if is_root { b"/" } else { target }).map_err(unclear(target))?);
     }
-    // A refusal is charged as one purge, so it must not take a pass over a list that is too long anyway.
-    let is_too_long = is_every_host && hosts.len() > MAX_REQUEST_PURGES;
-    let wildcard = if is_too_long { None } else { hosts.iter().find(|host| host.starts_with('*')) };
-    if (is_too_long || wildcard.is_some()) && paths.contains(&(LiteralKind::Prefix, b"/".to_vec())) {
-        return Ok(order.with_everything(true));
-    }
-    if let Some(wildcard) = wildcard {
-        let message =
-            format!("cannot purge a path on every host of {wildcard}; name the hosts, or use a tag");
-        return Err(ApiError::BadRequest(message));
-    }
-    // A short request can name thousands of hosts, so the product is checked before it is built.
     let plain_target = (names_target && !is_regex).then_some(target);
-    let texts = || paths.iter().map(|(_, path)| &path[..]).chain(plain_target);
-    if is_too_long || hosts.len() * texts().count() > MAX_REQUEST_PURGES {
-        return Err(ApiError::TooManyKeys { limit: MAX_REQUEST_PURGES });
-    }
-    if hosts.len() * texts().map(<[u8]>::len).sum::<usize>() > MAX_BODY_BYTES {
-        let message = format!(
-            "these paths on all of these hosts come to over {MAX_BODY_BYTES} bytes; split the request"
-        );
-        return Err(ApiError::BadRequest(message));
+    let texts = Vec::from_iter(paths.iter().map(|(_, path)| &path[..]).chain(plain_target));
+    // A long list of hosts that the request names need not be all of them.
+    let may_widen = is_every_host || hosts.len() <= MAX_REQUEST_PURGES;
+    if needs_everything(&hosts, &texts, may_widen && paths.contains(&(LiteralKind::Prefix, b"/".to_vec())))? {
+        return Ok(order.with_everything(true));
     }
     for host in &*hosts {
         let on_host = |path: &[u8]| [host.as_bytes(), path].concat();
@@ -180,6 +164,32 @@ pub fn read(
         order = order.with(LiteralKind::Url, url.map_err(refusal)?);
     }
     Ok(order)
+}
+
+/// Whether only a purge of everything reaches these paths on all these hosts. That is refused unless `has_root`.
+pub fn needs_everything(hosts: &[String], paths: &[&[u8]], has_root: bool) -> Result<bool, ApiError> {
+    // A refusal is charged as one purge, so it must not take a pass over a list that is too long anyway.
+    let is_too_long = hosts.len() > MAX_REQUEST_PURGES;
+    let wildcard = if is_too_long { None } else { hosts.iter().find(|host| host.starts_with('*')) };
+    if (is_too_long || wildcard.is_some()) && has_root {
+        return Ok(true);
+    }
+    if let Some(wildcard) = wildcard {
+        let message =
+            format!("cannot purge a path on every host of {wildcard}; name the hosts, or use a tag");
+        return Err(ApiError::BadRequest(message));
+    }
+    // A short request can name thousands of hosts, so the product is checked before it is built.
+    if is_too_long || hosts.len() * paths.len() > MAX_REQUEST_PURGES {
+        return Err(ApiError::TooManyKeys { limit: MAX_REQUEST_PURGES });
+    }
+    if hosts.len() * paths.iter().map(|path| path.len()).sum::<usize>() > MAX_BODY_BYTES {
+        let message = format!(
+            "these paths on all of these hosts come to over {MAX_BODY_BYTES} bytes; split the request"
+        );
+        return Err(ApiError::BadRequest(message));
+    }
+    Ok(false)
 }
 
 pub fn refuse_anothers(publisher: &Publisher, publishers: &Publishers, host: &Host) -> Result<(), ApiError> {

@@ -95,13 +95,11 @@ impl History {
         let subject = tags.iter().fold(SearchSubject::page(&url), SearchSubject::with_tag);
         let query = Query {
             publisher: Some(publisher.clone()),
-            subject: None,
-            since_ms: 0,
-            before: None,
             limit: MAX_PURGES,
             key_bytes: BRIEF_KEY_BYTES,
             tenure: asker.map_or(0, |asker| asker.tenure),
             purview,
+            ..Query::default()
         };
         let mut history = self.search_for_covers(query, subject, &copies, &progress).await?;
         if !has_all_tags {

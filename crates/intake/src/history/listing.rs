@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use larkspur_history::{
-    BRIEF_KEY_BYTES, FoundRecord, Incompleteness, MergedResults, PurgeRecord, Query, SearchSubject,
+    BRIEF_KEY_BYTES, FoundRecord, Incompleteness, MergedResults, PurgeRecord, Query, SearchSubject, Spot,
 };
 use larkspur_keys::{Tag, Url};
 use larkspur_protocol::{Positions, Roster};
@@ -40,24 +40,20 @@ impl History {
         if !(1..=MAX_PAGE).contains(&limit) {
             return Err(ApiError::BadRequest(format!("limit must be from 1 to {MAX_PAGE}")));
         }
-        let cursor = |text: &str| {
-            let spot = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
-            spot.ok_or_else(|| ApiError::BadRequest("cursor must be the `next` of an earlier page".into()))
-        };
         let mut query = Query {
             publisher: search.publisher,
-            subject: None,
             since_ms: search
                 .since
                 .as_deref()
                 .map(|text| parse_time(text, self.recorder.now_ms()))
                 .transpose()?
                 .unwrap_or(0),
-            before: search.cursor.as_deref().map(cursor).transpose()?,
+            before: search.cursor.as_deref().map(parse_cursor).transpose()?,
             limit,
             key_bytes: BRIEF_KEY_BYTES,
             tenure: asker.map_or(0, |asker| asker.tenure),
             purview: asker.and_then(Caller::purview),
+            ..Query::default()
         };
         if let Some(text) = &search.id {
             return self.list_one(query.publisher, asker, text).await;
@@ -286,6 +282,11 @@ fn word(roster: &Roster, doubt: Incompleteness, city_at: impl Fn(u8, u64) -> Str
 
 pub(crate) fn timestamp(ms: u64) -> Timestamp {
     Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX)
+}
+
+pub(super) fn parse_cursor(text: &str) -> Result<Spot, ApiError> {
+    let spot = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+    spot.ok_or_else(|| ApiError::BadRequest("cursor must be the `next` of an earlier page".into()))
 }
 
 pub(super) fn parse_url(text: &str) -> Result<Url, ApiError> {

@@ -6,6 +6,7 @@
 mod asking;
 mod diagnosis;
 mod explain;
+mod invalidations;
 mod keeping;
 mod listing;
 pub mod messages;

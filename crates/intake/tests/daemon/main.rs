@@ -2,6 +2,7 @@
 
 mod admission;
 mod bad_input;
+mod cloudfront;
 mod fixture;
 mod frozen;
 mod http2;
