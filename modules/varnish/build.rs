@@ -1,19 +1,25 @@
 //! Varnish's inner structs differ by release, so their bindings are made from the installed headers.
 
 fn main() {
-    println!("cargo::rustc-check-cfg=cfg(names_successor, fails_at_trailers, has_two_filter_lists)");
+    println!(
+        "cargo::rustc-check-cfg=cfg(names_successor, fails_at_trailers, reads_ahead, has_two_filter_lists)"
+    );
     #[cfg(feature = "module")]
     {
         let varnish = pkg_config::Config::new().cargo_metadata(false).probe("varnishapi").unwrap();
         let version = Vec::from_iter(varnish.version.split('.').flat_map(str::parse::<u32>));
-        if (vec![7]..vec![8, 1]).contains(&version) {
+        let reads_ahead = version >= vec![9, 1];
+        if reads_ahead {
+            println!("cargo::rustc-cfg=reads_ahead");
+        }
+        if [vec![7]..vec![8, 1], vec![9, 1]..vec![9, 2]].iter().any(|tested| tested.contains(&version)) {
             println!("cargo::rustc-cfg=fails_at_trailers");
         }
         if version >= vec![7, 5] {
             println!("cargo::rustc-cfg=names_successor");
         }
         let headers = [
-            "cache/cache_varnishd.h",
+            if version >= vec![9, 1] { "cache/cache_int.h" } else { "cache/cache_varnishd.h" },
             "cache/cache_backend.h",
             "cache/cache_director.h",
             "cache/cache_filter.h",

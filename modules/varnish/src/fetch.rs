@@ -42,6 +42,14 @@ pub struct BackendTask {
     /// The old object, while Varnish is not to know that the reply would replace it.
     pub spared: Option<StoredObject>,
     owed_error: Option<OwedError>,
+    pub before_try: FetchUsage,
+}
+
+/// What a fetch has used of its workspace, and read of replies' heads.
+#[derive(Default)]
+pub struct FetchUsage {
+    pub workspace_bytes: usize,
+    pub head_bytes: u64,
 }
 
 /// Varnish notes the old object before `vcl_backend_error`, and kills it if VCL gives the error a ttl. So the module
@@ -64,6 +72,7 @@ extern "C" fn end(ctx: *const vrt_ctx, state: *mut c_void) {
     let Some(task) = &mut *state else { return };
     task.return_spared();
     if Ptr(ctx.cast_mut()).method != 0 {
+        task.before_try.workspace_bytes = 0;
         return ROLLED_BACK.set(Some(state));
     }
     // After a 304 nothing runs sooner than this.
@@ -118,6 +127,7 @@ impl BackendTask {
             held_s: 0.0,
             spared: None,
             owed_error: None,
+            before_try: FetchUsage::default(),
         })
     }
 
@@ -193,6 +203,8 @@ extern "C" fn vmod_begin_fetch(ctx: Ctx, vcl: Vcl) {
         task.refill.pass_over_shield();
     }
     (task.leg, task.held_s) = (Leg::AtOrigin, 0.0);
+    let (workspace, head_bytes) = (task.bo.ws[0], task.bo.acct.beresp_hdrbytes);
+    task.before_try = FetchUsage { workspace_bytes: workspace.f.addr() - workspace.s.addr(), head_bytes };
     task.return_spared();
     if let Some(old) = task.old() {
         task.limit_validators(&vcl.settings(), old);

@@ -1,5 +1,7 @@
 //! Stamps the object that a fetch makes.
 
+use std::ffi::c_char;
+
 use larkspur_policy::{Fate, Sent, vary};
 
 use crate::fetch::{BackendTask, Leg};
@@ -18,6 +20,23 @@ static mut STAMPER: vfp = vfp {
 };
 
 impl BackendTask {
+    /// The reply's head as it came.
+    fn received_head<'a>(&self) -> Option<&'a [u8]> {
+        let (htc, workspace) = (some(self.bo.htc)?, self.bo.ws[0]);
+        let between = |start: *mut c_char, end: *mut c_char| unsafe {
+            std::slice::from_raw_parts(start.cast::<u8>(), end.addr() - start.addr())
+        };
+        if !htc.rxbuf_b.is_null() {
+            return Some(between(htc.rxbuf_b, htc.rxbuf_e));
+        }
+        // Varnish 9.1 forgets where that is. It lies in the part of the workspace that this try has used.
+        let used = between(workspace.s, workspace.f).get(self.before_try.workspace_bytes..)?;
+        let is_start =
+            |text: &[u8]| matches!(text, [b'H', b'T', b'T', b'P', b'/', b'1', b'.', _, 0, b'2'..=b'9', ..]);
+        let rest = &used[used.windows(10).position(is_start)?..];
+        Some(&rest[..rest.len().min((self.bo.acct.beresp_hdrbytes - self.before_try.head_bytes) as usize)])
+    }
+
     /// An object that can be no hit becomes a hit-for-miss marker, so that its readers neither share it nor queue.
     fn write_stamp(&mut self, ctx: Ctx, renewed: Option<StoredObject>) {
         let reply = Ptr(self.bo.beresp);
@@ -102,11 +121,7 @@ extern "C" fn vmod_stamp(ctx: Ctx) {
     }
     let Some(task) = task else { return };
     // A subroutine above the include may have removed tags. Varnish has ended each line in its buffer with a zero.
-    if let Some(htc) =
-        some(bo.htc).filter(|it| ctx.method == VCL_MET_BACKEND_RESPONSE && !it.rxbuf_b.is_null())
-    {
-        let length = htc.rxbuf_e.addr() - htc.rxbuf_b.addr();
-        let received: &[u8] = unsafe { std::slice::from_raw_parts(htc.rxbuf_b.cast(), length) };
+    if let Some(received) = task.received_head().filter(|_| ctx.method == VCL_MET_BACKEND_RESPONSE) {
         task.refill.hear(received.split(|&byte| byte == 0).map(|line| split(line.trim_ascii_start())));
     }
     task.refill.hear(reply.lines());

@@ -78,8 +78,10 @@ impl BackendTask {
 
 /// Whether Varnish has failed at the first byte of the trailer. If the rest is yet to come, the body stays broken.
 fn has_verdict(connection: Ptr<http_conn>) -> bool {
-    let mut rest = [0u8; VERDICT.len() - 1];
-    let buffered = (connection.pipeline_e.addr() - connection.pipeline_b.addr()).min(rest.len());
+    // A release that reads ahead leaves that byte in its buffer, and leaves the buffer no end after a failed read.
+    const TAKEN: usize = if cfg!(reads_ahead) { 0 } else { 1 };
+    let mut rest = [0u8; VERDICT.len() - TAKEN];
+    let buffered = connection.pipeline_e.addr().saturating_sub(connection.pipeline_b.addr()).min(rest.len());
     unsafe {
         if buffered > 0 {
             rest.as_mut_ptr().copy_from(connection.pipeline_b.cast(), buffered);
@@ -87,7 +89,7 @@ fn has_verdict(connection: Ptr<http_conn>) -> bool {
         let unread = &mut rest[buffered..];
         libc::recv(*connection.rfd, unread.as_mut_ptr().cast(), unread.len(), libc::MSG_DONTWAIT);
     }
-    rest.eq_ignore_ascii_case(&VERDICT[1..])
+    rest.eq_ignore_ascii_case(&VERDICT[TAKEN..])
 }
 
 /// The filter just above Varnish's own reader of chunks.
@@ -106,7 +108,8 @@ pub extern "C" fn pull(
         if task.bo.uncacheable() == 0 {
             unsafe { HSH_Kill(object.0) };
         }
-        (Ptr(filters).failed, *Ptr(length)) = (0, 0);
+        // The same call may have brought the body's last bytes.
+        Ptr(filters).failed = 0;
         Ptr(task.bo.htc).doclose = (&raw const SC_RESP_CLOSE).cast();
         return VFP_END;
     }
