@@ -179,6 +179,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [policy-out-of-c](policy-out-of-c.md) | Move decisions from C to Rust. | |
 | [shields](shields.md) | A child demands its own highest positions of its shield, which waits up to 100 ms. | **Partly**, by [a-config-runs-once](a-config-runs-once.md): who may be a shield, and what it shares. |
 | [traffic-server](traffic-server.md) | What Traffic Server's hooks promise, and why a header costs more there than the gate. | |
+| [observing](observing.md) | Let a cache stamp and judge copies without enforcing, and switch both ways. | |
 | [a-guarded-hit](a-guarded-hit.md) | Where a guarded cache's hits go. | |
 | [seeing-a-guarded-copy](seeing-a-guarded-copy.md) | Let `explain` see a guarded cache's copy. | |
 

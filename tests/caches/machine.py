@@ -248,7 +248,9 @@ class Site(unittest.TestCase):
 
     def receipt(self, timeout_s: int = 2, purge: dict[str, object] | None = None) -> dict[str, Any]:
         path, headers = f"/v1/purges?wait=applied&timeout_s={timeout_s}", {"Authorization": f"Bearer {TOKEN}"}
-        return dict(json.loads(send(self.api, "POST", path, headers, json.dumps(purge or {"all": True})).body))
+        return dict(
+            json.loads(send(self.api, "POST", path, headers, json.dumps(purge or {"all": True})).body)
+        )
 
     def change(self, paths: list[str]) -> None:
         for path in paths:

@@ -1,16 +1,23 @@
 """A pilot: from a warm stock cache through observing and enforcing, back, and out again."""
 
+import contextlib
+import json
 import os
 import re
 import shutil
 import signal
 import subprocess
+import unittest
 from pathlib import Path
+from typing import Any, ClassVar
+from urllib.parse import urlsplit
 
+import sites
 import traffic_server
-from machine import CONFIGS, HOSTS, Site
-from rig import LARKSPUR, MODULES, PAGES, Reply, eventually, is_listening
+from machine import CONFIGS, HOSTS, TOKEN, Site
+from rig import LARKSPUR, MODULES, PAGES, SMALL_WORLD, Cluster, Reply, eventually, is_listening, port_of, send
 
+WORLD = SMALL_WORLD.replace("--servers 6", "--servers 8 --observe")
 # The module's own, and those that differ between any two reads.
 UNCOMPARED = {"cache-status", "larkspur-edge", "larkspur-tags", "age", "date", "x-varnish", "via"}
 
@@ -61,7 +68,9 @@ class Pilot(Site):
     def warm(self, name: str, host: str = HOSTS[0], **headers: str) -> list[str]:
         paths = [f"/{self.id()}/{name}/{number}" for number in range(3)]
         for path in paths:
-            PAGES[path].headers |= {"Surrogate-Key": path} | {k.replace("_", "-"): v for k, v in headers.items()}
+            PAGES[path].headers |= {"Surrogate-Key": path} | {
+                k.replace("_", "-"): v for k, v in headers.items()
+            }
         eventually(f"the {name} pages are stored", lambda: not self.fetches(paths, host))
         return paths
 
@@ -122,10 +131,16 @@ class Pilot(Site):
         personal += self.warm("later", CDN_Cache_Control="private")
         self.assertEqual([it.headers["Surrogate-Key"] for it in self.read(kept)], kept)
         before = self.seen(stock + purged)
-        self.assertEqual(self.change_and_wait(stock + purged), {"applied": 0, "barred": 0, "pending": 0, "observing": 1})
+        self.assertEqual(
+            self.change_and_wait(stock + purged), {"applied": 0, "barred": 0, "pending": 0, "observing": 1}
+        )
         self.assertEqual(self.count("stale_hits_total"), 0)
         self.assertEqual(self.seen(stock + purged), before)
         self.assertEqual((self.count("stale_hits_total"), self.count("staleness_seconds_count")), (3, 3))
+        asked = f"/v1/explain?url=https://{HOSTS[0]}{purged[0]}"
+        self.assertIn(
+            b"only observes", send(self.api, "GET", asked, {"Authorization": f"Bearer {TOKEN}"}).body
+        )
         renewed = self.renewed_by_the_cache("renewed", None)
         retagged = self.renewed_by_the_cache("retagged", None)
         missed = self.renewed_by_the_cache("missed", {})
@@ -205,9 +220,13 @@ class Varnish(Pilot):
     cache = "varnish"
 
     def start_cache(self) -> None:
-        options = f"-F -j none -T 127.0.0.1:0 -s malloc,64m -a 127.0.0.1:{self.port} -p default_keep=60".split()
+        options = (
+            f"-F -j none -T 127.0.0.1:0 -s malloc,64m -a 127.0.0.1:{self.port} -p default_keep=60".split()
+        )
         paths = ["-p", f"vmod_path={LARKSPUR.parent}", "-p", f"vcl_path={MODULES / 'varnish'}"]
-        self.start_on_machine("cache", "varnishd", *options, *paths, "-n", self.folder / "run/varnish", "-f", self.config)
+        self.start_on_machine(
+            "cache", "varnishd", *options, *paths, "-n", self.folder / "run/varnish", "-f", self.config
+        )
         eventually("the cache listens", lambda: is_listening(self.port))
 
     def reload(self) -> None:
@@ -222,7 +241,9 @@ class Nginx(Pilot):
     def reload(self) -> None:
         def workers() -> set[int]:
             titles = {pid: Path(f"/proc/{pid}/cmdline") for pid in self.processes_of_cache()}
-            return {pid for pid, title in titles.items() if title.exists() and b"worker" in title.read_bytes()}
+            return {
+                pid for pid, title in titles.items() if title.exists() and b"worker" in title.read_bytes()
+            }
 
         old = workers()
         os.kill(self.processes_of_cache()[0], signal.SIGHUP)
@@ -267,6 +288,77 @@ class TrafficServer(Pilot):
         self.start_cache()
 
     def empty_cache(self) -> None:
-        subprocess.run([*traffic_server.command(self.folder / "cache"), "-Cclear"], capture_output=True, check=True)
+        subprocess.run(
+            [*traffic_server.command(self.folder / "cache"), "-Cclear"], capture_output=True, check=True
+        )
 
 
+def is_fronts_hit(site: sites.Site, path: str) -> bool:
+    return site.get(path).headers.get_all("Cache-Status", [""])[-1].endswith("; hit")
+
+
+class Tiers(unittest.TestCase):
+    """A cluster in which every agent begins by observing."""
+
+    cluster: ClassVar[Cluster]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        stack = cls.enterClassContext(contextlib.ExitStack())
+        cls.cluster = Cluster(stack, "mixed", WORLD)
+
+    def caches(self) -> list[dict[str, Any]]:
+        return [edge for edge in self.cluster.edges if edge.get("cache")]
+
+    def enforce(self, edge: dict[str, Any]) -> None:
+        file = self.cluster.gate_of(edge).with_name("config.toml")
+        file.write_text(file.read_text().replace("observe = true", ""))
+
+        def hosts() -> object:
+            status = send(urlsplit(edge["admin"]).port or 0, "GET", "/status", {})
+            return json.loads(status.body)["details"]["observing"]["hosts"]
+
+        eventually("it enforces", lambda: not hosts())
+
+    def test_a_cache_in_front_keeps_no_page_of_an_observing_one_once_it_enforces(self) -> None:
+        cluster = self.cluster
+        front, *backs = self.caches()
+        self.assertEqual({edge["cache"] for edge in backs}, set(CONFIGS))
+        pairs = []
+        for back in backs:
+            place = sites.Place(cluster.folder, cluster.gate_of(front), port_of(back))
+            server = "location / { proxy_pass http://origin; proxy_set_header Host $host; }"
+            for site in map(self.enterContext, [sites.nginx(place, server), sites.varnish(place, "")]):
+                PAGES[path := f"/{self.id()}/{site.port}"].headers["Surrogate-Key"] = "stacked"
+                eventually("the front has it", is_fronts_hit, site, path)
+                PAGES[path].version = 2
+                pairs.append((back, site, path))
+        cluster.purge(tags=["stacked"])
+        self.enforce(front)
+        for _, site, path in pairs * 2:
+            self.assertEqual(site.get(path).body, b"1")
+            self.assertFalse(is_fronts_hit(site, path))
+        for back in backs:
+            self.enforce(back)
+        self.assertEqual({site.get(path).body for _, site, path in pairs}, {b"2"})
+
+
+class Shielded(unittest.TestCase):
+    def test_an_observing_cache_asks_its_own_origin_and_obeys_its_own_purges(self) -> None:
+        stack = self.enterContext(contextlib.ExitStack())
+        cluster = Cluster(stack, "mixed", f"{WORLD} --shield oc")
+        caches = [edge for edge in cluster.edges if edge.get("cache")]
+        self.assertEqual({edge["cache"] for edge in caches}, set(CONFIGS))
+        page = PAGES[path := f"/{self.id()}"]
+        for edge in caches:
+            sites.Site(port_of(edge), cluster.folder).warm(path)
+        self.assertGreaterEqual(len(page.requests), len(caches))
+        self.assertEqual({request["CDN-Loop"] for request in page.requests}, {None})
+
+        own = 'sub vcl_recv { if (req.method == "PURGE") { return (purge); } }'
+        place = sites.Place(cluster.folder, cluster.gate_of(caches[0]), cluster.origin_port)
+        site = self.enterContext(sites.varnish(place, own))
+        site.warm(path, Surrogate_Capability="front=ESI/1.0")
+        page.version = 2
+        self.assertEqual(send(site.port, "PURGE", path, {"Host": "p0.example"}).status, 200)
+        self.assertEqual(site.get(path, Surrogate_Capability="front=ESI/1.0").body, b"2")

@@ -149,7 +149,7 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
         writer.set_sender_key(keys.sender);
     });
     let (seen, guard) = (Arc::clone(&gate), agent.guard());
-    agent.explain_with(move |page| crate::outline::look(&seen.writer, &guard, page));
+    agent.explain_with(move |page| crate::outline::look(&seen, &guard, page));
     let figures = Figures::new(Arc::clone(&gate));
     agent.registry().register_collector(Box::new(figures.clone()));
     start_upkeep(gate.writer.lock().purger())?;

@@ -137,6 +137,11 @@ impl ModeSwitch {
         }
     }
 
+    pub fn is_wanted_for(&self, host: &Host) -> bool {
+        let wanted = &self.0.lock().wanted;
+        wanted.has_all || wanted.listed.contains(host.as_str())
+    }
+
     /// If so, the cache has no hidden copies, and losing its module changes nothing for readers.
     pub fn has_never_enforced(&self) -> bool {
         self.0.lock().never_enforced.has_all

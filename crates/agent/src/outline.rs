@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use larkspur_keys::{Host, Url};
 use larkspur_service::inquiry::{CopyView, PageState, RequestedPage};
-use larkspur_shm::{Attendance, GateWriter, JudgedSighting};
-use parking_lot::Mutex;
+use larkspur_shm::{Attendance, JudgedSighting};
 
 use crate::agent::Guard;
+use crate::shared::SharedGateOwner;
 
 /// How long to wait for a read of the page, so that a popular page needs no second question.
 const PATIENCE: Duration = Duration::from_millis(200);
 
 pub fn look(
-    gate: &Mutex<GateWriter>,
+    SharedGateOwner { writer: gate, observer, .. }: &SharedGateOwner,
     guard: &Guard,
     page @ RequestedPage { authority, target, .. }: &RequestedPage,
 ) -> PageState {
@@ -23,7 +23,7 @@ pub fn look(
     };
     let Some(site) = page.site(&publishers, host.as_str()) else { return PageState::UnknownHost };
     let (keys, url) = (guard.fingerprinter.publisher(site.id), Url::from_request(host, target));
-    if gate.lock().attendance() != Attendance::Guarded {
+    if observer.is_wanted_for(url.host()) || gate.lock().attendance() != Attendance::Guarded {
         return PageState::Unguarded;
     }
     let watch = || gate.lock().watch_for(keys.url(&url), target.as_bytes());

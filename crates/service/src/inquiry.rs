@@ -47,7 +47,7 @@ pub enum PageState {
     /// The edge's table gives the host to nobody, or to another publisher.
     UnknownHost,
     Copies(Vec<CopyView>),
-    /// The agent's cache is down, or serves readers without asking the gate.
+    /// The agent's cache is down, only observes the host, or serves readers without asking the gate.
     Unguarded,
     /// An agent sees only its gate, until its cache next serves the page.
     Gate {

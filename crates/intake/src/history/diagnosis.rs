@@ -61,7 +61,7 @@ pub fn diagnose(
 const GATE_ONLY: &str = "its cache has fetched the page, but shows a copy and its tags only as it serves them. Load the page from this edge, and ask again";
 const NOT_AS_SPELLED: &str =
     "its cache has no copy under this spelling, but its config may answer with the copy of another";
-const UNGUARDED: &str = "its cache is down or does not consult the gate, so no purge is known to reach it";
+const UNGUARDED: &str = "its cache is down, only observes the host or does not consult the gate, so no purge is known to reach it";
 const UNCONFIRMED: &str = "it cannot confirm that it has every purge, so it asks the origin on every read";
 
 /// Whether the history has a purge that covers each copy, or with no copies the page.
