@@ -29,9 +29,16 @@ use crate::service::Service;
 pub const ROOT: &str = "/2020-05-31/";
 const NAMESPACE: &str = "http://cloudfront.amazonaws.com/doc/2020-05-31/";
 const MAX_PATHS: usize = 3000;
+/// Spares a thread the parsing of megabytes of empty elements.
+const MAX_XML_TAGS: usize = 4 * MAX_PATHS;
 const DEFAULT_PAGE: usize = 100;
 /// A purge waits no longer for the history to say whether it is a repeat. To purge twice is safe.
 const REPEAT_PATIENCE: Duration = Duration::from_millis(600);
+
+#[derive(Deserialize)]
+enum XmlRoot {
+    InvalidationBatch(InvalidationBatch),
+}
 
 #[derive(Deserialize, Serialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
@@ -137,12 +144,19 @@ async fn find_earlier(service: &Service, caller: &Caller, batch: &InvalidationBa
 
 fn parse(xml: &[u8]) -> Result<InvalidationBatch, ApiError> {
     let refusal = |code, message: String| Err(ApiError::Other(StatusCode::BAD_REQUEST, code, message));
-    let batch: InvalidationBatch = match quick_xml::de::from_reader(xml) {
-        Ok(batch) => batch,
-        Err(_) if xml.is_empty() => return refusal("MissingBody", "the request has no body".into()),
-        Err(error) => {
-            return refusal("MalformedInput", format!("cannot read the XML: {}", quote(error.to_string())));
-        }
+    let malformed = |cause: &str| refusal("MalformedInput", format!("cannot read the XML: {}", quote(cause)));
+    if xml.is_empty() {
+        return refusal("MissingBody", "the request has no body".into());
+    } else if memchr::memchr_iter(b'<', xml).nth(MAX_XML_TAGS).is_some() {
+        return Err(ApiError::TooManyKeys { limit: MAX_PATHS });
+    } else if memchr::memmem::find(xml, b"<!DOCTYPE").is_some() {
+        return malformed("it may have no DOCTYPE");
+    }
+    // As a list, since the parser would otherwise pass over whatever follows the first batch.
+    let batch = match quick_xml::de::from_reader(xml).map(|roots: Vec<XmlRoot>| <[_; 1]>::try_from(roots)) {
+        Ok(Ok([XmlRoot::InvalidationBatch(batch)])) => batch,
+        Ok(Err(_)) => return malformed("it must be one InvalidationBatch"),
+        Err(error) => return malformed(&error.to_string()),
     };
     let (reference, quantity, paths) =
         (&batch.caller_reference, batch.paths.quantity, &batch.paths.items.path);

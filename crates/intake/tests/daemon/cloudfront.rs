@@ -35,7 +35,9 @@ fn a_path_is_purged_on_each_host_and_shown_again_as_text() {
         "url:bücher.example/a<b>?x=1&y=]]>",
         "url:bücher.example/a<b>?x=1&y=]]",
     ];
-    let reply = intake.wire().send(create(&intake.tokens[0], &batch("&lt;r&gt;", &paths))).reply();
+    let xml = batch("&lt;r&gt;", &paths).replace("<Path>", "\n  <Path>");
+    let xml = format!("<?xml version=\"1.0\"?>\n{xml}\n");
+    let reply = intake.wire().send(create(&intake.tokens[0], &xml)).reply();
     let mut purged = Vec::from_iter(intake.saved().iter().map(|purge| purge.fingerprint()));
     let folder = |host| intake.keys(0).prefix(&larkspur_keys::Prefix::parse(format!("{host}/img")).unwrap());
     let mut wanted = Vec::from_iter(wanted.map(|url| intake.url(0, &url[4..])));
@@ -55,12 +57,17 @@ fn a_bad_request_gets_cloudfronts_code_and_purges_nothing() {
     let intake = Fixture::start();
     let (token, good) = (&intake.tokens[0], batch("r", &["/a"]));
     let entity = format!(r#"<!DOCTYPE a [<!ENTITY e "/a">]>{}"#, batch("r", &["&e;"]));
-    let deep = batch("r", &[&"<a>".repeat(200_000)]);
+    let deep = batch("r", &[&"<a>".repeat(10_000)]);
     for (body, status, code) in [
         ("", 400, "MissingBody"),
         (r#"{"Paths": ["/a"]}"#, 400, "MalformedInput"),
         (&good[..good.len() - 5], 400, "MalformedInput"),
         (&entity, 400, "MalformedInput"),
+        (&batch("r", &["/&e;"]), 400, "MalformedInput"),
+        (&format!("<!DOCTYPE a>{good}"), 400, "MalformedInput"),
+        (&good.repeat(2), 400, "MalformedInput"),
+        (&good.replace("InvalidationBatch", "Other"), 400, "MalformedInput"),
+        (&batch("r", &[&"<a>".repeat(200_000)]), 413, "BatchTooLarge"),
         (&deep, 400, "MalformedInput"),
         (&good.replace("</Items>", "<Tag>b</Tag></Items>"), 400, "MalformedInput"),
         (&good.replace("</Items>", "</Items><Items><Path>/b</Path></Items>"), 400, "MalformedInput"),

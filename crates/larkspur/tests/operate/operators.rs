@@ -89,6 +89,10 @@ fn an_operators_token_needs_tls_from_another_machine_unless_the_config_allows_it
         until "$0" publisher approve --new --no-wait; do sleep 0.1; done
         list() { "$0" publisher list --token-file token --intake "http://$1:7402"; }
         until list 127.0.0.1; do sleep 0.1; done
+        for address in 127.0.0.1 192.0.2.1; do
+            curl --silent --noproxy '*' --header 'X-Amz-Security-Token: a' --output "cloudfront-$address" \
+                "http://$address:7402/2020-05-31/distribution/shop/invalidation"
+        done
         list 192.0.2.1"#;
     for is_allowed in [false, true] {
         let site = crate::site::Site::empty();
@@ -112,5 +116,10 @@ fn an_operators_token_needs_tls_from_another_machine_unless_the_config_allows_it
         let said = command.current_dir(site.path()).output().unwrap();
         let is_refused = String::from_utf8_lossy(&said.stderr).contains("needs HTTPS");
         assert_eq!((said.status.success(), is_refused), (is_allowed, !is_allowed), "{said:?}");
+        // No config lets a token of CloudFront's clients come so.
+        for (address, is_refused) in [("127.0.0.1", false), ("192.0.2.1", true)] {
+            let reply = std::fs::read_to_string(site.path().join(format!("cloudfront-{address}"))).unwrap();
+            assert_eq!(reply.contains("needs HTTPS"), is_refused, "{reply}");
+        }
     }
 }
