@@ -327,7 +327,10 @@ mod tests {
             let middle: String = (0..random.usize(..4)).map(|_| random.choice(PARTS).unwrap()).collect();
             let pattern =
                 [random.choice(["/", "^/"]).unwrap(), &middle, random.choice(ENDINGS).unwrap()].concat();
-            let Ok(keys) = paths(pattern.as_bytes()) else { continue };
+            // After a letter, `?.*` is meant to be read as any query.
+            let Some(keys) = paths(pattern.as_bytes()).ok().filter(|_| !pattern.ends_with("a?.*")) else {
+                continue;
+            };
             let start = if paths_anywhere(pattern.as_bytes()).is_ok() { "" } else { "^" };
             let engine = Regex::new(&format!("{start}(?:{pattern})")).unwrap();
             for path in all_paths.iter().filter(|path| engine.is_match(path)) {
