@@ -342,7 +342,7 @@ impl Node {
     ) -> Time {
         self.cx.input.end_turn(now);
         self.catch_up.notice_lag(self.cx.input.lag());
-        self.multicast.leave_backlog(self.catch_up.is_reading());
+        self.multicast.leave_backlog(self.catch_up.is_reading(), self.lease.is_valid(now));
         let pushed_bytes = self.multicast.send(now, repair_source, &self.streams, &mut self.cx, network);
         // Long after the last lease, to be done soon matters more than a short queue.
         let spare_bytes_per_s = self

@@ -14,16 +14,19 @@
 pub mod batch;
 pub mod block;
 mod code;
+mod cursor;
 mod direct;
 mod field;
 mod loss;
 mod overflow;
+mod pacer;
 mod packet;
 mod pull;
 mod queue;
 mod receiver;
 mod room;
 mod sender;
+mod stock;
 mod subscription;
 #[cfg(test)]
 mod tests;
@@ -31,8 +34,10 @@ pub mod timing;
 
 pub use direct::Direct;
 pub use overflow::Overflow;
+pub use pacer::{Pacer, Precedence};
 pub use packet::{PushPacket, Sum};
-pub use pull::{FrameStock, LONG_GAP_FRAMES, PullReason, PullSource, Puller, Pulls, SHORT_GAP_FRAMES};
+pub use pull::{PullReason, PullSource, Puller, Pulls};
 pub use receiver::{FrameConsumer, Receiver};
 pub use sender::{Outgoing, PushSender, Subscriber, SubscriberKind};
+pub use stock::{FrameStock, LONG_GAP_FRAMES, SHORT_GAP_FRAMES};
 pub use subscription::{Feed, Spacing, Subscription};

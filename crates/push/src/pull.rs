@@ -11,56 +11,41 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use larkspur_frame::Frame;
+use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position};
 use larkspur_types::span::{Span, SpanSet};
-use larkspur_types::{Time, TokenBucket};
 
+use crate::cursor::BacklogCursor;
+use crate::pacer::{Pacer, Precedence};
+use crate::stock::{FrameStock, LONG_GAP_FRAMES, SHORT_GAP_FRAMES};
 use crate::subscription::Spacing;
 use crate::timing::{
     BEAT, LATE_AFTER, LEAST_SPACING, LONGEST_QUEUE, OTHER_WAY_AWAITED_FOR, PUSH_FLOWING_FOR, REPAIR_GRACE,
     next_beat,
 };
 
-/// A longer gap is better read in chunks than pulled frame by frame.
-pub const LONG_GAP_FRAMES: u64 = 1024;
 const MAX_WANTS: usize = 512;
 const MAX_SPANS_IN_A_PULL: usize = 48;
 /// After this many tries, only a digest that offers the frame starts another.
 const MAX_TRIES: u8 = 8;
 /// The most bytes on order. Each step of backoff halves it, and doubles every wait.
 const WINDOW_BYTES: usize = 192 << 10;
-/// On a thin link no more is on order than it sends in this time, so repairs delay a fresh frame by no longer.
-const WINDOW_TIME: Duration = Duration::from_millis(8);
-/// More gaps than this on a thin link show that it has overflowed. The backlog then needs room beside the losses of the
-/// moment, and the link's queue is likely to be longer than the push shows.
-const GAPS_OF_AN_OVERFLOW: usize = 12;
-const WINDOW_TIME_AFTER_OVERFLOW: Duration = Duration::from_millis(24);
-const QUEUE_AFTER_OVERFLOW: Duration = Duration::from_millis(50);
+/// The share of a thin link that the push and pulls may fill. The rest is for gossip and leases.
+const LINK_SHARE: f32 = 0.95;
+/// A pull is counted as this share of what it asks for, since some asks and answers are lost on the way.
+const ANSWERED_SHARE: f32 = 0.85;
+/// What a repair takes on the link beside its frame: the headers and a signature.
+const REPAIR_HEADER_BYTES: usize = 100;
+/// A queue this long halves a thin link's pace. That corrects whatever the pacer does not see.
+const HALVING_QUEUE: Duration = Duration::from_millis(24);
 const MAX_BACKOFF: u32 = 4;
 /// A parent that is heard this soon after a probe was only late, as on a machine whose threads wait for cores. Each
 /// such probe lengthens the waits, by up to this, and each review shortens them. That leaves about two a second.
 const MOST_HESITATION: Duration = Duration::from_millis(32);
-/// A longer gap comes of an outage, which the parents may have shared. It is pulled only once a digest has offered
-/// it, and leaves half the window to the losses of the moment.
-pub const SHORT_GAP_FRAMES: u64 = 64;
 
 /// What to ask of each node.
 pub type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
-
-/// What a node holds of each stream.
-pub trait FrameStock {
-    fn streams(&self) -> usize;
-
-    fn held(&self, stream: u8) -> &SpanSet;
-
-    /// The parts of `span` that are worth asking for, oldest first. It leaves out frames that only wait for a later one.
-    fn holes(&self, stream: u8, span: Span) -> Vec<Span> {
-        self.held(stream).gaps(span).collect()
-    }
-
-    /// The mean size of the stream's frames in a datagram.
-    fn mean_frame_bytes(&self, stream: u8) -> usize;
-}
 
 /// A node that can be asked for something.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -76,6 +61,8 @@ pub enum PullReason {
     Gap { stream: u8, through: Position },
     /// Whatever a parent that has fallen silent would have brought.
     News { stream: u8 },
+    /// The oldest frames that a thin link has had no room for.
+    Backlog { stream: u8 },
 }
 
 /// Notices when the parent that brings a stream falls silent.
@@ -141,15 +128,17 @@ pub struct Puller {
     hesitation: Duration,
     /// What came in this last stretch of time may still lie in the node's socket.
     pub unread: Duration,
-    has_overflowed: bool,
     /// Catch-up is reading a long gap.
     pub leaves_backlog: bool,
+    pub is_confirmed: bool,
     /// For each stream, the newest frame of a backlog that was pulled too late to be fresh.
     newest_stale: [Position; MAX_INTAKES],
-    /// The capacity of the link to other cities, if this node pulls across it and it is thin.
-    link_bytes_per_s: Option<u32>,
-    /// What the push leaves of such a link. A backlog gets only what the losses of the moment do not use.
-    budget: TokenBucket,
+    /// The link from other cities, if this node pulls across it and it is thin.
+    link: Option<Pacer>,
+    cursors: [BacklogCursor; MAX_INTAKES],
+    next_order: Time,
+    /// The least by which a frame of a backlog has been late since the last tick.
+    backlog_queue: Option<Duration>,
     /// How long answers wait on the way in. A pull that is repeated sooner only lengthens that.
     queue: Duration,
     /// These three counts are since the last review.
@@ -166,23 +155,30 @@ impl Puller {
         self.spacings = spacings;
     }
 
-    pub fn set_link(
-        &mut self,
-        now: Time,
-        bytes_per_s: Option<u32>,
-        spare_bytes_per_s: Option<u32>,
-        queue: Duration,
-    ) {
-        (self.link_bytes_per_s, self.queue) = (bytes_per_s, queue);
-        self.budget.reprice(now, spare_bytes_per_s.map_or(u64::MAX, u64::from), LONGEST_QUEUE / 2);
+    /// Takes the capacity of the link from other cities, if it is thin, and how long the push has just queued on it.
+    pub fn set_link(&mut self, bytes_per_s: Option<u32>, queue: Duration) {
+        // A backlog may be all that crosses the link.
+        let queue = queue.max(self.backlog_queue.take().unwrap_or_default());
+        self.queue = queue;
+        self.link = bytes_per_s.map(|bytes_per_s| {
+            let mut link = self.link.unwrap_or_default();
+            link.set_rate(
+                LINK_SHARE * bytes_per_s as f32 / (1.0 + queue.div_duration_f32(HALVING_QUEUE)),
+                1.0,
+            );
+            link
+        });
     }
 
-    /// So many bytes of repairs have come from another city.
-    pub fn hear_far_bytes(&mut self, now: Time, bytes: usize) {
-        // What was ordered before the link was known must not stop all repair for seconds.
-        if self.budget.is_ready(now + LONGEST_QUEUE) {
-            self.budget.spend(now, bytes);
-        }
+    /// The push has brought so many bytes across the link.
+    pub fn hear_bytes(&mut self, now: Time, bytes: usize) {
+        self.link.iter_mut().for_each(|link| _ = link.spend(now, bytes, Precedence::FirstWay));
+    }
+
+    /// How many frames of a stream a thin link has yet to bring.
+    pub fn backlog_frames(&self, now: Time, stream: u8, held: &SpanSet) -> u64 {
+        let reach = self.cursors[usize::from(stream)].reach(now, held);
+        self.link.map_or(0, |_| held.gaps(reach).map(Span::len).sum())
     }
 
     fn spacing(&self, stream: u8) -> Duration {
@@ -195,15 +191,12 @@ impl Puller {
     }
 
     fn window(&self) -> usize {
-        let time = if self.has_overflowed { WINDOW_TIME_AFTER_OVERFLOW } else { WINDOW_TIME };
-        let most = self.link_bytes_per_s.map_or(f32::INFINITY, |link| link as f32 * time.as_secs_f32());
-        (most as usize).clamp(WINDOW_BYTES / 32, WINDOW_BYTES >> self.backoff)
+        WINDOW_BYTES >> self.backoff
     }
 
     /// How long to wait for a source. Tries go round a few sources, so the wait doubles at every second one.
     fn timeout(&self, round_trip: Duration, tries: u8) -> Duration {
-        let least = if self.has_overflowed { QUEUE_AFTER_OVERFLOW } else { Duration::ZERO };
-        let queue = if round_trip > LEAST_SPACING { self.queue.max(least) } else { Duration::ZERO };
+        let queue = if round_trip > LEAST_SPACING { self.queue } else { Duration::ZERO };
         (round_trip + queue) * 9 / 8 + self.loss_delay() * (1 << (u32::from(tries) / 2)) + self.hesitation
     }
 
@@ -216,15 +209,20 @@ impl Puller {
         overtook: Span,
         stock: &impl FrameStock,
     ) {
+        let was_left_out = self.cursors[usize::from(stream)].newest_offered(now) > overtook.after;
         let watch = &mut self.watches[usize::from(stream)];
         (watch.parent, watch.last_pushed) = (Some(from), now);
         self.pushed_frames += 1;
         // A thin link has one way, so any spell of loss in a burst leaves a longer gap.
-        let most = if self.link_bytes_per_s.is_some() { LONG_GAP_FRAMES / 2 } else { SHORT_GAP_FRAMES };
+        let most = if self.link.is_some() && !was_left_out { LONG_GAP_FRAMES } else { SHORT_GAP_FRAMES };
         if overtook.len() <= most
             || stock.holes(stream, overtook).into_iter().map(Span::len).sum::<u64>() <= most
         {
             self.notice(now, stream, overtook, None, stock);
+        } else if self.cursors[usize::from(stream)].is_ordering(now - LONGEST_QUEUE) {
+            // The end of a backlog can still be on time.
+            let after = overtook.after.max(Position(overtook.through.0.saturating_sub(LONG_GAP_FRAMES / 4)));
+            self.notice(now, stream, Span { after, ..overtook }, None, stock);
         }
     }
 
@@ -252,15 +250,15 @@ impl Puller {
     }
 
     /// A pull has brought a new frame.
-    pub fn hear_repaired(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        stream: u8,
-        position: Position,
-        is_fresh: bool,
-    ) {
+    pub fn hear_repaired(&mut self, now: Time, from: SocketAddr, frame: &Frame, is_fresh: bool) {
+        let Frame { stream, position, .. } = *frame;
         self.repaired_frames += 1;
+        let late = self.cursors[usize::from(stream)].expected(position).map(|it| now - self.unread - it);
+        self.backlog_queue = self.backlog_queue.into_iter().chain(late).min();
+        // Nobody knows beforehand how much a probe will bring.
+        if let Some(link) = self.link.as_mut().filter(|_| self.watches[usize::from(stream)].probes > 0) {
+            link.spend(now, frame.payload.len(), Precedence::Repair);
+        }
         if !is_fresh {
             self.leave_older(stream, position);
         }
@@ -306,11 +304,13 @@ impl Puller {
         // While the push is flowing, frames beyond the newest are merely on their way.
         let last_pushed = self.watches[usize::from(stream)].last_pushed;
         let is_flowing = now < last_pushed + self.spacing(stream) + PUSH_FLOWING_FOR * (1 << self.backoff);
-        // A stream that a thin link cannot carry is left to catch-up.
-        let is_left = self.leaves_backlog && self.link_bytes_per_s.is_some();
-        let through =
-            if is_flowing || is_left { span.through.min(stock.held(stream).highest()) } else { span.through };
-        self.notice(now, stream, Span { through, ..span }, Some(holder), stock);
+        let through = if is_flowing { span.through.min(stock.held(stream).highest()) } else { span.through };
+        match self.link {
+            Some(_) if holder.round_trip > LEAST_SPACING => {
+                self.cursors[usize::from(stream)].hear_offer(now, through)
+            }
+            _ => self.notice(now, stream, Span { through, ..span }, Some(holder), stock),
+        }
     }
 
     /// Notes that the frames in `span` exist, and schedules pulls for those that the node lacks.
@@ -327,42 +327,42 @@ impl Puller {
             return;
         }
         let left = self.left_to_catch_up(index, held, span.through);
-        let mut settled = SpanSet::through(left);
-        self.wants.iter().filter(|want| want.stream == index).for_each(|want| settled.insert(want.span));
+        let settled = self.wanted(index);
         let due = now
             + self.spacing(index).min(OTHER_WAY_AWAITED_FOR).max(self.spacing(index) * 3 / 5)
             + self.loss_delay();
         let lacking = stock.holes(index, span).into_iter().flat_map(|hole| settled.gaps(hole));
-        let wants = lacking.map(|span| WantedSpan {
+        // Chunks leave no short gaps, and a backlog that is being pushed on does.
+        let is_short = |span: Span| !self.leaves_backlog && span.len() <= SHORT_GAP_FRAMES;
+        let lacking =
+            lacking.map(|it| if is_short(it) { it } else { Span { after: it.after.max(left), ..it } });
+        let wants = lacking.filter(|span| !span.is_empty()).map(|span| WantedSpan {
             stream: index,
             span,
-            // Both feeders hear such offers, and a thin link has room for one answer.
-            holder: holder.filter(|it| {
-                self.link_bytes_per_s.is_none()
-                    || span.len() > SHORT_GAP_FRAMES
-                    || it.round_trip <= LEAST_SPACING
-            }),
+            holder,
             is_backlog: left > Position(0) && span.len() > SHORT_GAP_FRAMES,
             tries: 0,
             due,
             ordered_bytes: 0,
         });
-        self.wants.extend(wants.take(MAX_WANTS));
-        self.wants.sort_by_cached_key(|want| {
-            let age = stock.held(want.stream).highest().0.saturating_sub(want.span.through.0);
-            // Where repair is slow, the oldest of the frames that are late anyway must not wait for all the others.
-            let is_overdue = self.link_bytes_per_s.is_some() && !want.is_backlog && age > SHORT_GAP_FRAMES;
-            (age <= SHORT_GAP_FRAMES, is_overdue.then_some(age), Reverse(age))
-        });
+        let wants = Vec::from_iter(wants.take(MAX_WANTS));
+        self.wants.extend(wants);
+        let age = |want: &WantedSpan| stock.held(want.stream).highest().0.saturating_sub(want.span.through.0);
+        self.wants.sort_by_cached_key(|want| Reverse(age(want)));
         self.wants.drain(..self.wants.len().saturating_sub(MAX_WANTS));
+    }
+
+    fn wanted(&self, stream: u8) -> SpanSet {
+        let mut wanted = SpanSet::default();
+        self.wants.iter().filter(|want| want.stream == stream).for_each(|want| wanted.insert(want.span));
+        wanted
     }
 
     /// Of a long gap only the newest frames are pulled. They may have been issued since the heal, or open an epoch.
     fn left_to_catch_up(&self, index: u8, held: &SpanSet, known: Position) -> Position {
         let newest = known.max(held.highest());
         let is_left = self.leaves_backlog || has_long_gap(held, newest);
-        let pulled = if self.link_bytes_per_s.is_some() { 2 * SHORT_GAP_FRAMES } else { LONG_GAP_FRAMES / 2 };
-        let older = Position(newest.0.saturating_sub(pulled));
+        let older = Position(newest.0.saturating_sub(LONG_GAP_FRAMES / 2));
         if is_left { older.max(self.newest_stale[usize::from(index)]) } else { Position(0) }
     }
 
@@ -379,7 +379,10 @@ impl Puller {
 
     pub fn due(&self) -> Time {
         let wants = self.wants.iter().map(|want| want.due.max(self.rests_until));
-        wants.chain(self.watches.iter().map(|watch| watch.due)).fold(Time::NEVER, Time::min)
+        let is_ordering = self.link.is_some()
+            && self.cursors.iter().any(|it| it.is_ordering(self.next_order - LONGEST_QUEUE));
+        let due = wants.chain(self.watches.iter().map(|watch| watch.due));
+        due.chain(is_ordering.then_some(self.next_order)).fold(Time::NEVER, Time::min)
     }
 
     /// The pulls that are due. `source` names whom to ask for a stream on each try.
@@ -394,14 +397,14 @@ impl Puller {
             !stock.held(want.stream).contains(want.span)
                 && (want.tries < MAX_TRIES || want.due > read_through)
         });
-        self.has_overflowed =
-            self.link_bytes_per_s.is_some() && !self.leaves_backlog && self.wants.len() > GAPS_OF_AN_OVERFLOW;
         for stream in 0..stock.streams() as u8 {
             if self.watches[usize::from(stream)].due <= read_through
-                && let Some(asked) = self.probe(now, stream, &source)
+                && let Some(asked) = self.probe(now, stream, stock.held(stream).highest(), &source)
             {
                 let after = stock.held(stream).highest();
-                let frames = LONG_GAP_FRAMES.min((2 * self.window() / stock.mean_frame_bytes(stream)) as u64);
+                let bytes = self.link.map_or(2 * self.window(), |link| link.room(now, Precedence::FirstWay));
+                let frames =
+                    (bytes / stock.mean_frame_bytes(stream)).clamp(1, LONG_GAP_FRAMES as usize) as u64;
                 let reach = |after: Position, frames| Position(after.0.saturating_add(frames));
                 let holes = stock.holes(stream, Span { after, through: reach(after, LONG_GAP_FRAMES) });
                 let cut = |hole: Span| Span { through: hole.through.min(reach(hole.after, frames)), ..hole };
@@ -410,9 +413,67 @@ impl Puller {
             }
         }
         self.ordered_frames += pulls.len();
-        if self.due() > read_through {
-            return pulls;
+        if self.rests_until <= read_through && self.wants.iter().any(|want| want.due <= read_through) {
+            self.pull_gaps(now, stock, &source, &mut pulls);
         }
+        if self.link.is_some() && self.next_order <= now {
+            self.next_order = next_beat(now);
+            for stream in (0..stock.streams() as u8).filter(|_| !self.leaves_backlog).collect::<Vec<_>>() {
+                self.pull_backlog(now, stream, stock, &source, &mut pulls);
+            }
+        }
+        pulls
+    }
+
+    fn pull_backlog(
+        &mut self,
+        now: Time,
+        stream: u8,
+        stock: &impl FrameStock,
+        source: impl Fn(PullReason, u8) -> Option<PullSource>,
+        pulls: &mut Pulls,
+    ) -> Option<()> {
+        let (held, cursor) = (stock.held(stream), &mut self.cursors[usize::from(stream)]);
+        let (mut link, tries) = (self.link?, cursor.tries(now, held));
+        let frame_bytes = repair_bytes(stream, stock);
+        let frames = link.room(now, Precedence::Backlog).div_ceil(frame_bytes) as u64;
+        let reach = cursor.reach(now, held);
+        // After an outage a whole region may lack the same frames, and share a link. Catch-up fetches them only once.
+        let is_outage = || {
+            !self.is_confirmed
+                && !cursor.is_ordering(now - LONGEST_QUEUE)
+                && has_long_gap(held, reach.through)
+        };
+        if frames == 0 || reach.is_empty() || is_outage() {
+            return None;
+        }
+        let asked = source(PullReason::Backlog { stream }, tries)?;
+        let (due, wanted) =
+            (now + self.timeout(asked.round_trip, tries.min(MAX_TRIES)) + LATE_AFTER, self.wanted(stream));
+        let spans = self.cursors[usize::from(stream)].order(
+            (now, now - self.unread),
+            [now + asked.round_trip + BEAT, due],
+            (stream, stock),
+            wanted,
+            frames,
+        );
+        for span in spans {
+            link.spend(now, span.len() as usize * frame_bytes, Precedence::Backlog);
+            self.ordered_frames += span.len() as usize;
+            pulls.entry(asked.address).or_default().push((stream, span));
+        }
+        self.link = Some(link);
+        Some(())
+    }
+
+    fn pull_gaps(
+        &mut self,
+        now: Time,
+        stock: &impl FrameStock,
+        source: impl Fn(PullReason, u8) -> Option<PullSource>,
+        pulls: &mut Pulls,
+    ) {
+        let read_through = now - self.unread;
         // Taking those nearly due as well lets them share a request.
         let soon = read_through + self.loss_delay() / 3;
         let on_order = self.wants.iter().filter(|want| want.due > soon).map(|want| want.ordered_bytes).sum();
@@ -429,21 +490,24 @@ impl Puller {
             if want.due > soon + sooner_by {
                 continue;
             }
-            let frame_bytes = stock.mean_frame_bytes(want.stream);
-            let reserved = if want.span.len() > SHORT_GAP_FRAMES { window / 2 } else { 0 };
-            let frames = (room.saturating_sub(reserved) / frame_bytes) as u64;
-            (want.due, want.ordered_bytes) = (now + self.loss_delay(), 0);
-            let is_affordable = if want.is_backlog {
-                self.budget.is_unused(now) && self.queue < LONGEST_QUEUE / 2
+            let frame_bytes = if self.link.is_some() {
+                repair_bytes(want.stream, stock)
             } else {
-                self.budget.is_ready(now)
+                stock.mean_frame_bytes(want.stream)
             };
-            let is_in_city = || {
-                want.holder
-                    .or_else(|| source(want.need(), want.tries))
-                    .is_some_and(|it| it.round_trip <= LEAST_SPACING)
+            let reserved = if want.span.len() > SHORT_GAP_FRAMES { window / 2 } else { 0 };
+            let Some(asked) = want.holder.or_else(|| source(want.need(), want.tries)) else {
+                (want.tries, want.due) = (want.tries + 1, now + self.loss_delay());
+                continue;
             };
-            if frames == 0 || !is_affordable && !is_in_city() {
+            let mut link = self.link.filter(|_| asked.round_trip > LEAST_SPACING);
+            let priority = if want.is_backlog { Precedence::Backlog } else { Precedence::Repair };
+            let frames = match link {
+                Some(link) => (link.room(now, priority) >> self.backoff).div_ceil(frame_bytes),
+                None => room.saturating_sub(reserved) / frame_bytes,
+            } as u64;
+            (want.due, want.ordered_bytes) = (now + self.loss_delay(), 0);
+            if frames == 0 {
                 continue;
             }
             if want.span.len() > frames {
@@ -451,30 +515,32 @@ impl Puller {
                 remainders.push(WantedSpan { span: Span { through: cut, ..want.span }, ..*want });
                 want.span.after = cut;
             }
-            let is_offered = want.holder.is_some();
-            let asked = want.holder.take().or_else(|| source(want.need(), want.tries));
+            let is_offered = want.holder.take().is_some();
             want.tries += 1;
-            let Some(asked) = asked else { continue };
             let wanted = pulls.entry(asked.address).or_default();
-            for gap in
-                stock.held(want.stream).gaps(want.span).take(MAX_SPANS_IN_A_PULL.saturating_sub(wanted.len()))
+            for gap in stock
+                .holes(want.stream, want.span)
+                .into_iter()
+                .take(MAX_SPANS_IN_A_PULL.saturating_sub(wanted.len()))
             {
                 want.ordered_bytes += gap.len() as usize * frame_bytes;
                 self.ordered_frames += gap.len() as usize;
                 wanted.push((want.stream, gap));
             }
-            room -= want.ordered_bytes;
+            room = room.saturating_sub(want.ordered_bytes);
+            // The answer queues behind all that is on order.
+            let queue =
+                link.as_mut().map_or(Duration::ZERO, |link| link.spend(now, want.ordered_bytes, priority));
+            self.link = link.or(self.link);
             // A far source is not waited for if the next is nearer, unless it has said that it holds the frames.
-            let next =
-                source(want.need(), want.tries).filter(|_| !is_offered && self.link_bytes_per_s.is_none());
+            let next = source(want.need(), want.tries).filter(|_| !is_offered && link.is_none());
             let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
             // A whole region pulls its backlog at once, and may share a link on which the answers queue.
             let least = if want.is_backlog { LONGEST_QUEUE } else { Duration::ZERO };
-            want.due = now + self.timeout(round_trip, want.tries - 1).max(least);
+            want.due = now + queue + self.timeout(round_trip, want.tries - 1).max(least);
         }
         remainders.append(&mut wants);
         self.wants = remainders.split_off(remainders.len().saturating_sub(MAX_WANTS));
-        pulls
     }
 
     /// The tail-loss probe. In a spell of loss, or when a parent dies, nothing comes that could reveal a gap.
@@ -482,16 +548,16 @@ impl Puller {
         &mut self,
         now: Time,
         stream: u8,
+        highest: Position,
         source: impl Fn(PullReason, u8) -> Option<PullSource>,
     ) -> Option<SocketAddr> {
         let watch = self.watches[usize::from(stream)];
         self.watches[usize::from(stream)].due = Time::NEVER;
-        // Behind a long queue the push is only late, and the answer would repeat all that the queue holds. On the
-        // thinnest links, catch-up needs the room.
+        // Behind a long queue the push is only late, and the answer would repeat all that the queue holds.
         if watch.probes >= MAX_TRIES
             || self.queue >= LATE_AFTER
-            || self.leaves_backlog && self.link_bytes_per_s.is_some_and(|link| (link as usize) < WINDOW_BYTES)
-            || !self.budget.is_ready(now - LONGEST_QUEUE / 4)
+            || self.link.is_some() && self.leaves_backlog
+            || self.cursors[usize::from(stream)].newest_offered(now) > highest
         {
             return None;
         }
@@ -509,8 +575,14 @@ impl Puller {
 
     /// The pause between probes. Their answers overlap, so at most three may be on their way, and one on a thin link.
     fn between_probes(&self, round_trip: Duration) -> Duration {
-        BEAT.max(if self.link_bytes_per_s.is_some() { round_trip } else { round_trip / 3 })
+        BEAT.max(if self.link.is_some() { round_trip } else { round_trip / 3 })
     }
+}
+
+/// What a frame on order is expected to take of a thin link. Small frames share their headers.
+fn repair_bytes(stream: u8, stock: &impl FrameStock) -> usize {
+    let bytes = stock.mean_frame_bytes(stream);
+    ((bytes + REPAIR_HEADER_BYTES.min(bytes / 4)) as f32 * ANSWERED_SHARE) as usize
 }
 
 fn has_long_gap(held: &SpanSet, newest: Position) -> bool {

@@ -15,7 +15,9 @@ use rustc_hash::FxHashMap;
 use crate::batch::{FrameName, FrameRun, RunStart, runs, take_further};
 use crate::code::Decoder;
 use crate::packet::PushPacket;
-use crate::timing::{LEAST_SPACING, LINK_KEPT_FOR, LONGEST_QUEUE, LONGEST_REST, UNLINKED_KEPT_FOR};
+use crate::timing::{
+    LATE_AFTER, LEAST_SPACING, LINK_KEPT_FOR, LONGEST_QUEUE, LONGEST_REST, UNLINKED_KEPT_FOR,
+};
 
 /// Several times the parents that a node has. Further senders' packets are read one by one, without their sums.
 const MAX_LINKS: usize = 128;
@@ -51,6 +53,8 @@ struct Incoming {
     positions: [Position; MAX_INTAKES],
     sent: u32,
     received: u32,
+    /// Those that were lost in spells: several in a row, and for longer than the parent meant to pause.
+    lost_together: u32,
 }
 
 impl Incoming {
@@ -66,13 +70,16 @@ impl Incoming {
             positions: Default::default(),
             sent: 100,
             received,
+            lost_together: 0,
         }
     }
 
-    fn count(&mut self, step: u32) {
+    fn count(&mut self, step: u32, was_silent: bool) {
         (self.sent, self.received) = (self.sent + step, self.received + 1);
+        self.lost_together += if was_silent && step > 2 { step - 1 } else { 0 };
         if self.sent >= LOSS_MEASURED_OVER {
-            (self.sent, self.received) = (self.sent / 2, self.received / 2);
+            [self.sent, self.received, self.lost_together] =
+                [self.sent, self.received, self.lost_together].map(|it| it / 2);
         }
     }
 }
@@ -155,9 +162,11 @@ impl Receiver {
         };
         let step = link.decoder.take(packet, &mut read);
         read(packet.batch);
+        let was_silent =
+            link.next_ms > 0 && now - link.heard > Duration::from_millis(link.next_ms.into()).min(LATE_AFTER);
         (link.heard, link.next_ms) = (now, packet.next_ms);
         *last_packet = (step.unwrap_or(1), packet.batch.len() + packet.sum.map_or(0, |sum| sum.bytes.len()));
-        step.inspect(|&step| link.count(step));
+        step.inspect(|&step| link.count(step, was_silent));
         self.link_up(holder);
         is_well_formed
     }
@@ -191,6 +200,12 @@ impl Receiver {
     pub fn loss_percent(&self, parent: SocketAddr) -> u8 {
         let measured = self.links.get(&parent).map(|it| 100 * it.sent.saturating_sub(it.received) / it.sent);
         measured.map_or(Incoming::PRESUMED_LOSS_PERCENT, |percent| percent as u8)
+    }
+
+    /// The same without the spells.
+    pub fn scattered_loss_percent(&self, parent: SocketAddr) -> u8 {
+        let in_spells = self.links.get(&parent).map_or(0, |it| 100 * it.lost_together / it.sent);
+        self.loss_percent(parent).saturating_sub(in_spells as u8)
     }
 
     pub fn worst_loss_percent(&self, now: Time) -> u8 {

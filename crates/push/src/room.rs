@@ -4,25 +4,27 @@
 //! come to the same answer within milliseconds of a burst, with no message between them.
 
 use larkspur_frame::{FRAME_HEADER_BYTES, FrameRef};
+use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
-use larkspur_types::{Time, water_level};
 
-use crate::loss::Loss;
-use crate::subscription::Spacing;
+use crate::subscription::{Spacing, Subscription};
 use crate::timing::{BEAT, RATE_AVERAGED_OVER, RATE_KEPT_FOR};
 
 /// What a frame's bytes are multiplied by on the wire, if it fills a datagram. Its signature counts as a header.
 const WITH_HEADERS: f32 = 1.12;
 /// The headers of a light stream's datagrams, which are far from full, at one for every other beat.
 const SMALL_DATAGRAMS_BYTES_PER_S: f32 = 16_000.0;
-/// The shares of a subscriber's link that one way may fill with its sums, and two ways. The rest is for gossip, leases,
-/// pulls and catch-up, and keeps the queue short.
-const ONE_WAY_SHARE: f32 = 0.82;
-const TWO_WAYS_SHARE: f32 = 0.66;
-/// A stream of this rate sends several full frames at a time.
-const FULL_FRAMES_BYTES_PER_S: f32 = 1.5e6;
-/// The share of a link that frames alone may fill.
-const FRAMES_SHARE: f32 = 0.9;
+/// The share of a link that the push may fill. The rest is for gossip, leases and repairs, and keeps the queue short.
+pub(crate) const PUSH_SHARE: f32 = 0.85;
+/// A stream that has been left out is pushed again once it fits this share. One that came and went would leave many holes.
+const RESUMING_SHARE: f32 = 0.7;
+/// A feed with the sums that it should have before any second way gets room.
+pub(crate) const WITH_SUMS: f32 = 1.3;
+/// The sums that a stream's only way should have, for each packet that is lost.
+const SUMS_FOR_A_LOSS: f32 = 5.0;
+/// The most copies of the streams beside a backlog, and while that still grows. With more, 25 Mbit/s would lose its lease
+/// in a burst of 500,000 purges a second.
+const COPIES_BESIDE_A_BACKLOG: [f32; 2] = [1.5, 1.1];
 
 #[derive(Clone, Copy, Default)]
 struct Rate {
@@ -56,89 +58,43 @@ impl StreamRates {
     }
 }
 
-/// How the streams divide the link into a site. Each gets what it wants or an equal share, so a burst in one leaves the
-/// others their sums.
-pub(crate) struct Inflow {
-    bytes_per_s: f32,
-    rates: [f32; MAX_INTAKES],
-}
-
-impl Inflow {
-    pub fn new(link_bytes_per_s: u32, rates: [f32; MAX_INTAKES]) -> Self {
-        let headers: f32 = rates.iter().map(|rate| (rate / 3.0).min(SMALL_DATAGRAMS_BYTES_PER_S)).sum();
-        Self { bytes_per_s: (link_bytes_per_s as f32 - headers).max(0.0), rates }
-    }
-
-    /// The most that any stream gets of a `share` of the link, if each wants so many `copies`.
-    fn level(&self, share: f32, copies: f32) -> f32 {
-        water_level((share * self.bytes_per_s) as u32, &mut self.rates.map(|rate| (rate * copies) as u32))
-            as f32
-    }
-
-    /// Whether the link has room for the stream and its repairs. The test has hysteresis, since a stream that came and
-    /// went would leave holes in every chunk.
-    pub fn carries(&self, stream: usize, was_carried: bool) -> bool {
-        self.rates[stream] <= self.level(if was_carried { ONE_WAY_SHARE } else { TWO_WAYS_SHARE }, 1.0) + 1.0
-    }
-
-    /// A stream that has no time for a pull gives up sums for a second way, which also covers spells of loss. Only
-    /// full frames can do with none at all, since small ones wait for a lost one before them.
-    pub fn has_second_way(&self, is_urgent: bool, loss: Loss) -> bool {
-        let share = if self.rates.iter().any(|&rate| rate > FULL_FRAMES_BYTES_PER_S) {
-            FRAMES_SHARE
-        } else {
-            TWO_WAYS_SHARE / 1.15
-        };
-        is_urgent && self.both_ways() <= share * self.bytes_per_s
-            || self.sums_on_two_ways() >= loss.sums_beside_another_way()
-    }
-
-    fn both_ways(&self) -> f32 {
-        (2.0 * self.rates.iter().sum::<f32>()).max(1.0)
-    }
-
-    pub fn sums_on_two_ways(&self) -> f32 {
-        TWO_WAYS_SHARE * self.bytes_per_s / self.both_ways() - 1.0
-    }
-
-    /// How many sums each batch has room for, in a stream of this `rate` that has no second way.
-    pub fn sums_on_one_way(&self, rate: f32, loss: Loss) -> f32 {
-        // Full frames come so close together that fewer sums mend a loss in time.
-        let most = if rate > FULL_FRAMES_BYTES_PER_S { 0.36 } else { 1.0 };
-        (self.level(ONE_WAY_SHARE, 1.0 + loss.sums_on_the_only_way()) / rate - 1.0).min(most)
-    }
-}
-
 /// What a feed takes with the headers of its datagrams.
 pub(crate) fn on_the_wire(rate: f32, spacing: Spacing) -> f32 {
     let beats = spacing.duration().div_duration_f32(BEAT).max(0.5);
     rate + rate.min(SMALL_DATAGRAMS_BYTES_PER_S * 2.0 / beats)
 }
 
-/// A link out of a server or a site, whose room is handed to one feed after another.
-#[derive(Clone, Copy)]
-pub(crate) struct Outflow {
-    bytes_per_s: f32,
-    /// The bytes a second that feeds have taken, without their sums.
-    taken: f32,
+/// How all of a subscriber's parents divide its link. Light streams come first, so a burst in one spares the others.
+pub(crate) struct Inflow {
+    /// What one copy of each stream takes.
+    pub rates: [f32; MAX_INTAKES],
+    /// Whether each stream fits beside all lighter ones, and whether it fits so well that it may be pushed again.
+    pub fits: [[bool; 2]; MAX_INTAKES],
+    /// For how many copies of the streams that fit there is room: on their first ways, and on their second.
+    pub copies: [f32; 2],
 }
 
-impl Outflow {
-    pub fn new(link_bytes_per_s: u32) -> Self {
-        Self { bytes_per_s: FRAMES_SHARE * link_bytes_per_s as f32, taken: 0.0 }
-    }
-
-    /// Whether there is room for a feed, and for so many `sums` on all.
-    pub fn has_room(&self, rate: f32, sums: f32) -> bool {
-        (self.taken + rate) * (1.0 + sums) <= self.bytes_per_s
-    }
-
-    pub fn take(&mut self, rate: f32) {
-        self.taken += rate;
-    }
-
-    pub fn most_sums(&self) -> f32 {
-        self.bytes_per_s / self.taken.max(1.0) - 1.0
+impl Inflow {
+    pub fn new(wants: &Subscription, loss_percent: u8, rates: [f32; MAX_INTAKES]) -> Self {
+        let rates = rates.map(|rate| rate + (rate / 3.0).min(SMALL_DATAGRAMS_BYTES_PER_S));
+        let limit = wants.limit_bytes_per_s.map_or(f32::INFINITY, |limit| limit as f32);
+        let fits = std::array::from_fn(|stream| {
+            let lighter =
+                rates.iter().enumerate().filter(|&(other, &rate)| (rate, other) <= (rates[stream], stream));
+            let taken: f32 = lighter.map(|(_, rate)| rate).sum();
+            [PUSH_SHARE, RESUMING_SHARE].map(|share| taken <= share * limit)
+        });
+        let taken: f32 = rates.iter().zip(fits).filter_map(|(rate, [fits, _])| fits.then_some(rate)).sum();
+        let all = PUSH_SHARE * wants.link_bytes_per_s.unwrap_or(u32::MAX) as f32 / taken.max(1.0);
+        let all = match fits.iter().any(|[fits, _]| !fits) {
+            is_growing if is_growing || wants.has_backlog => {
+                all.min(COPIES_BESIDE_A_BACKLOG[usize::from(is_growing)])
+            }
+            _ => all,
+        };
+        let first =
+            all.min(1.0 + SUMS_FOR_A_LOSS * f32::from(loss_percent.clamp(2, 10)) / 100.0).max(all / 2.0);
+        Self { rates, fits, copies: [first, all - first] }
     }
 }
 

@@ -11,14 +11,20 @@ use larkspur_types::position::MAX_INTAKES;
 
 use crate::batch::LARGE_BYTES;
 use crate::loss::Loss;
+use crate::overflow::HEADER_BYTES;
+use crate::pacer::{Pacer, Precedence};
 use crate::queue::{Conditions, QueuedFrame, SendQueue};
-use crate::room::{Inflow, Outflow, Room, StreamRates, on_the_wire};
+use crate::room::{Inflow, PUSH_SHARE, Room, StreamRates, WITH_SUMS, on_the_wire};
 use crate::subscription::{Feed, Spacing, Subscription};
-use crate::timing::{BEAT, CROWDED_AFTER, CROWDED_FOR, FEEDER_RESTS_FOR, LEAST_SPACING};
+use crate::timing::{
+    BEAT, CROWDED_AFTER, CROWDED_FOR, FEEDER_RESTS_FOR, LEAST_SPACING, SECOND_WAYS_PAUSE_FOR,
+};
 
 const MAX_SUBSCRIBERS: usize = 1024;
 /// What a server's link is taken to carry, and a site's unless it is known to be less: 1 Gbit/s.
 const USUAL_LINK_BYTES_PER_S: u32 = 125_000_000;
+/// However little a node sends, it has this share of a link, for headers and repairs.
+const LEAST_SHARE: f32 = 0.125;
 /// So many other cities at most get the same packets, since a link has room for all of a group or for none.
 const MOST_IN_A_FAR_GROUP: usize = 4;
 /// Where there is room for only one way, the link could carry this much between two datagrams. Headers then take a tenth.
@@ -64,6 +70,10 @@ struct SubscriberGroup {
     /// For each stream, whether it is wanted and the links have room for it.
     is_fed: [bool; MAX_INTAKES],
     room: Room,
+    /// This node's share of each member's link.
+    pacer: Pacer,
+    /// Until then its second ways pause.
+    paused_until: Time,
     queue: SendQueue,
 }
 
@@ -93,6 +103,47 @@ impl SubscriberGroup {
         spacing
     }
 
+    /// Returns the feeds that the members' links have room for, and marks none as fed. Of the second ways, those with
+    /// the least time to spare come first.
+    fn review_inflow(&mut self, now: Time, rates: [f32; MAX_INTAKES], site: &Pacer) -> Vec<(usize, Feed)> {
+        let was_fed = std::mem::take(&mut self.is_fed);
+        let mut feeds = Vec::from_iter(
+            self.wants.feeds.iter().enumerate().filter_map(|(stream, &feed)| Some((stream, feed?))),
+        );
+        if !self.is_far {
+            self.room = Room::AMPLE;
+            return feeds;
+        }
+        if !self.pacer.admits(now, Precedence::SecondWay) || !site.admits(now, Precedence::SecondWay) {
+            self.paused_until = now + SECOND_WAYS_PAUSE_FOR;
+        }
+        let Inflow { rates, fits, copies } = Inflow::new(&self.wants, self.loss_percent(), rates);
+        let (mut rooms, mut taken) = ([0.0; 2], [0.0; 2]);
+        for &(stream, Feed { is_second, .. }) in feeds.iter().filter(|&&(stream, _)| fits[stream][0]) {
+            rooms[usize::from(is_second)] += rates[stream] * copies[usize::from(is_second)];
+        }
+        feeds.sort_by_key(|(_, feed)| feed.spacing);
+        feeds.retain(|&(stream, Feed { is_second, .. })| {
+            let fits = match is_second {
+                true => self.paused_until <= now && taken[1] + rates[stream] <= rooms[1],
+                // A stream that is only briefly too fast is no burst.
+                false => {
+                    fits[stream][usize::from(!was_fed[stream])]
+                        || was_fed[stream] && self.pacer.admits(now, Precedence::FirstWay)
+                }
+            };
+            taken[usize::from(is_second)] += rates[stream] * f32::from(fits);
+            fits
+        });
+        let (room, link) = (rooms[0] + rooms[1], self.wants.link_bytes_per_s.unwrap_or(u32::MAX) as f32);
+        self.pacer.set_rate(link, (room / link.max(1.0)).max(LEAST_SHARE));
+        self.room = Room {
+            has_second_ways: copies[1] >= 1.0,
+            most_sums: room / (taken[0] + taken[1]).max(1.0) - 1.0,
+        };
+        feeds
+    }
+
     /// Whether the packets that have just left can wait until something else wakes their receivers.
     fn is_patient(&self) -> bool {
         let can_wait = |least| self.queue.urgency().is_none_or(|spacing| spacing.duration() >= least);
@@ -118,8 +169,12 @@ pub struct PushSender {
     rates: StreamRates,
     /// The stream that this node writes, if it is an intake.
     pub own_stream: Option<u8>,
-    /// This node's share of its site's link to other cities, unless that is ample.
+    /// What its site's link to other cities has for the push, unless that is ample.
     pub site_bytes_per_s: Option<u32>,
+    /// For each stream, how many other cities the site's other feeder and its intake feed across that link.
+    pub fed_by_others: [u16; MAX_INTAKES],
+    /// This node's share of that link, which repairs draw on too.
+    pub site: Pacer,
     /// Until then it is short of processor time, and has no room for second ways.
     crowded_until: Time,
     next_review: Time,
@@ -135,6 +190,8 @@ impl PushSender {
             rates: StreamRates::default(),
             own_stream: None,
             site_bytes_per_s: None,
+            fed_by_others: [0; _],
+            site: Pacer::default(),
             crowded_until: Time::ZERO,
             next_review: Time::ZERO,
             random: fastrand::Rng::with_seed(seed),
@@ -188,7 +245,18 @@ impl PushSender {
             let place = place.unwrap_or(usize::MAX).min(self.groups.len());
             self.groups.insert(
                 place,
-                SubscriberGroup { wants, kind, is_far, addresses, members, is_fed, room, queue },
+                SubscriberGroup {
+                    wants,
+                    kind,
+                    is_far,
+                    addresses,
+                    members,
+                    is_fed,
+                    room,
+                    pacer: Pacer::default(),
+                    paused_until: Time::ZERO,
+                    queue,
+                },
             );
             place
         });
@@ -249,72 +317,60 @@ impl PushSender {
 
     /// Decides which feeds the links have room for, and how many sums.
     ///
-    /// A packet crosses this server's link, and on its way to another city both sites' links as well. First ways get
-    /// room before second ways, this city before others, light streams before heavy ones, and earlier subscribers
-    /// before later ones. So a crowd that turns to one parent at once takes nothing from those whom it already feeds.
+    /// A packet crosses this server's link, and on its way to another city both sites' links as well. The streams' rates
+    /// show at once what will fit, and the pacers then correct that by the bytes that were really sent.
+    ///
+    /// First ways get room before second ways, this city before others, light streams before heavy ones, and earlier
+    /// subscribers before later ones. So a crowd that turns to one parent takes nothing from those whom it already feeds.
     fn review_room(&mut self, now: Time) {
         self.next_review = now + BEAT;
         let rates = self.rates.bytes_per_s(now);
-        let inflow = |group: &SubscriberGroup| {
-            Some(Inflow::new(group.wants.link_bytes_per_s.filter(|_| group.is_far)?, rates))
-        };
-        let mut feeds = Vec::new();
+        let (mut feeds, mut own_load) = (Vec::new(), 1.0);
         for (index, group) in self.groups.iter_mut().enumerate() {
-            group.room = Room::AMPLE;
-            let wanted =
-                group.wants.feeds.iter().enumerate().filter_map(|(stream, &feed)| Some((stream, feed?)));
-            feeds.extend(wanted.map(|(stream, feed)| {
-                (feed.is_second, group.is_far, rates[stream] as u32, index, stream, feed.spacing)
-            }));
+            let may_have_second_ways = self.crowded_until <= now;
+            for (stream, Feed { is_second, spacing, .. }) in group.review_inflow(now, rates, &self.site) {
+                let rate = on_the_wire(rates[stream], spacing) * group.addresses.len() as f32;
+                own_load += rate * f32::from(group.is_far);
+                if may_have_second_ways || !is_second {
+                    feeds.push((is_second, group.is_far, rates[stream] as u32, index, stream, rate as u32));
+                }
+            }
         }
         feeds.sort_unstable();
-        let has_time = self.crowded_until <= now;
-        let site_bytes_per_s = self.site_bytes_per_s.unwrap_or(USUAL_LINK_BYTES_PER_S / 2);
-        let mut links = [USUAL_LINK_BYTES_PER_S, site_bytes_per_s].map(Outflow::new);
+        let others = rates.iter().zip(self.fed_by_others);
+        let others_load: f32 =
+            others.map(|(&rate, fed)| on_the_wire(rate, Spacing::new(BEAT)) * f32::from(fed)).sum();
+        let site = PUSH_SHARE * self.site_bytes_per_s.unwrap_or(USUAL_LINK_BYTES_PER_S) as f32;
+        self.site.set_rate(site, (own_load / (own_load + others_load)).max(LEAST_SHARE));
+        let (links, mut taken) =
+            ([PUSH_SHARE * USUAL_LINK_BYTES_PER_S as f32, self.site.bytes_per_s()], [1.0; 2]);
         // A stream must get out of its intake however thin the link, and elsewhere if it would fit alone.
         let mut has_outlet = [[false; MAX_INTAKES]; 2];
-        for (is_second, is_far, _, index, stream, spacing) in feeds {
-            let (group, links) = (&mut self.groups[index], &mut links[..=usize::from(is_far)]);
-            let (loss, rate) = (
-                Loss::from_percent(group.loss_percent()),
-                on_the_wire(rates[stream], spacing) * group.addresses.len() as f32,
-            );
-            let has_second_way =
-                inflow(group).is_none_or(|it| it.has_second_way(spacing.duration() <= BEAT, loss));
-            let has_room = |sums| links.iter().all(|link| link.has_room(rate, sums));
+        for (is_second, is_far, _, index, stream, rate) in feeds {
+            let (rate, crossed) = (rate as f32, 0..=usize::from(is_far));
+            let copies = if is_second { WITH_SUMS } else { 1.0 };
             let has_outlet = &mut has_outlet[usize::from(is_far)][stream];
-            let may_overdraw =
-                !is_far || self.own_stream == Some(stream as u8) || rate * 1.3 < site_bytes_per_s as f32;
-            // Second ways fill only half of a thin link, since every first way waits in their queue.
-            let reserve = f32::from(is_far && self.site_bytes_per_s.is_some());
-            let is_fed = match is_second {
-                true => has_time && has_second_way && has_room(loss.sums_beside_another_way() + reserve),
-                false => {
-                    group.wants.limit_bytes_per_s.is_none_or(|link| {
-                        !is_far || Inflow::new(link, rates).carries(stream, group.is_fed[stream])
-                    }) && (has_room(loss.sums_beside_another_way() / 2.0) || !*has_outlet && may_overdraw)
-                }
-            };
-            group.room.has_second_ways &= has_second_way;
-            group.is_fed[stream] = is_fed;
-            if is_fed {
-                *has_outlet = true;
-                links.iter_mut().for_each(|link| link.take(rate));
+            let may_overdraw = !is_far || self.own_stream == Some(stream as u8) || rate < site;
+            if crossed.clone().all(|at| (taken[at] + rate) * copies <= links[at])
+                || !is_second && !*has_outlet && may_overdraw
+            {
+                (self.groups[index].is_fed[stream], *has_outlet) = (true, true);
+                crossed.for_each(|at| taken[at] += rate);
             }
         }
         for group in &mut self.groups {
-            let theirs = inflow(group).map_or(f32::INFINITY, |inflow| {
-                let fed =
-                    rates.into_iter().zip(group.is_fed).filter_map(|(rate, is_fed)| is_fed.then_some(rate));
-                match group.room.has_second_ways {
-                    true => inflow.sums_on_two_ways(),
-                    false => inflow
-                        .sums_on_one_way(fed.fold(1.0, f32::max), Loss::from_percent(group.loss_percent())),
-                }
-            });
-            let links = links[..=usize::from(group.is_far)].iter();
-            group.room.most_sums = links.map(Outflow::most_sums).fold(theirs, f32::min).max(0.0);
+            let has_room =
+                !group.is_far || [group.pacer, self.site].iter().all(|it| it.admits(now, Precedence::Sums));
+            let ours = (0..=usize::from(group.is_far)).map(|at| links[at] / taken[at] - 1.0);
+            group.room.most_sums =
+                if has_room { ours.fold(group.room.most_sums, f32::min).max(0.0) } else { 0.0 };
         }
+    }
+
+    /// For each stream, whether parents can be relied on to push it across a link of this capacity.
+    pub fn fitting_streams(&self, now: Time, limit_bytes_per_s: Option<u32>) -> [bool; MAX_INTAKES] {
+        let wants = Subscription { limit_bytes_per_s, ..Subscription::default() };
+        Inflow::new(&wants, 0, self.rates.bytes_per_s(now)).fits.map(|[fits, _]| fits)
     }
 
     /// Takes how long every datagram lies in this node's socket just now.
@@ -357,6 +413,9 @@ impl PushSender {
                 let packets = group.queue.take_packets(now, &link);
                 let is_patient = group.is_patient();
                 for packet in &packets {
+                    let bytes = (packet.len() + HEADER_BYTES) * usize::from(group.is_far);
+                    group.pacer.spend(now, bytes, Precedence::FirstWay);
+                    self.site.spend(now, bytes * group.addresses.len(), Precedence::FirstWay);
                     send(Outgoing { to: &group.addresses, is_patient, packet });
                 }
             }

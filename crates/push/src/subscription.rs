@@ -41,8 +41,10 @@ pub struct Subscription {
     pub feeds: PerIntake<Option<Feed>>,
     /// The room that the subscriber's site has for the push, from all its parents together, unless that is ample.
     pub link_bytes_per_s: Option<u32>,
-    /// The capacity of its link, if that is thin beyond doubt. A stream that does not fit is left to catch-up.
+    /// The capacity of its link, if that is thin beyond doubt. A stream that does not fit is left to its backlog.
     pub limit_bytes_per_s: Option<u32>,
+    /// The subscriber is reading a backlog across a full link, so the push should leave it all the room that it can.
+    pub has_backlog: bool,
     /// The share of this parent's datagrams that are lost, by
     /// [`Receiver::loss_percent`](crate::Receiver::loss_percent).
     pub loss_percent: u8,
@@ -51,7 +53,7 @@ pub struct Subscription {
 impl Subscription {
     /// The loss is filled in as it is sent.
     pub fn new(feeds: PerIntake<Option<Feed>>, link_bytes_per_s: Option<u32>) -> Self {
-        Self { feeds, link_bytes_per_s, limit_bytes_per_s: None, loss_percent: 0 }
+        Self { feeds, link_bytes_per_s, limit_bytes_per_s: None, has_backlog: false, loss_percent: 0 }
     }
 
     pub fn feed(&self, stream: u8) -> Option<Feed> {

@@ -8,8 +8,8 @@ use larkspur_types::position::Position;
 
 /// Older frames are repaired without signatures, so each counts only once the next has come. That is quick inside a city.
 const RECENT: usize = 128;
-/// Across a lossy link it would have frames pulled several times. So a feeder keeps enough for any gap that is pulled.
-const RECENT_AT_A_FEEDER: usize = 2048;
+/// Across a lossy link it would have frames pulled several times. So a feeder keeps enough for a thin link's backlog.
+const RECENT_AT_A_FEEDER: usize = 4096;
 
 type SignedTip = (Tip, Signature);
 

@@ -232,7 +232,8 @@ impl Stream {
             return None;
         }
         let frame = pool.map(|pool| frame.with(pool.share(frame))).unwrap_or(hashed.frame);
-        if is_fresh || self.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
+        // Peers pull what they lack of a backlog that is pushed on, and read chunks from the shelf.
+        if is_fresh || via != Via::Chunk || self.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
             self.history.insert(frame.clone(), tip.link, pool);
         } else {
             self.history.raise_floor(frame.position);

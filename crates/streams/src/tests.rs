@@ -178,20 +178,21 @@ fn takes_bare(streams: &mut Streams, position: u64, age: Duration) -> bool {
 }
 
 #[test]
-fn only_fresh_frames_and_the_newest_chunk_are_kept_for_repair() {
+fn of_chunks_only_fresh_frames_and_the_newest_are_kept_for_repair() {
     const NEWEST: u64 = 1_000;
     let (fresh, stale) = (FRAME_FRESH_FOR / 2, FRAME_FRESH_FOR);
-    for (behind, age, is_kept) in [
-        (CHUNK_FRAMES, fresh, true),
-        (CHUNK_FRAMES - 1, 2 * stale, true),
-        (CHUNK_FRAMES, stale, false),
-        (CHUNK_FRAMES + 1, 2 * stale, false),
+    for (via, behind, age, is_kept) in [
+        (Via::Chunk, CHUNK_FRAMES, fresh, true),
+        (Via::Chunk, CHUNK_FRAMES - 1, 2 * stale, true),
+        (Via::Chunk, CHUNK_FRAMES, stale, false),
+        (Via::Chunk, CHUNK_FRAMES + 1, 2 * stale, false),
+        // A thin link's backlog, which the rest of the city may have to pull.
+        (Via::Repair, CHUNK_FRAMES + 1, 2 * stale, true),
+        (Via::Push, CHUNK_FRAMES + 1, 2 * stale, true),
     ] {
         let mut streams = new_node();
-        assert!(
-            takes_bare(&mut streams, NEWEST, Duration::ZERO)
-                && takes_bare(&mut streams, NEWEST - behind, age)
-        );
+        assert!(takes_bare(&mut streams, NEWEST, Duration::ZERO));
+        assert!(streams.accept(NOW, bare(NEWEST - behind, age, &[]), via, Check::Done).is_some());
         let (history, position) = (&streams.get(0).history, Position(NEWEST - behind));
         assert_eq!(history.get(position).is_some(), is_kept, "{behind} behind, {age:?} old");
         // Peers must not ask for a frame that was let go.

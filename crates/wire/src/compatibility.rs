@@ -121,6 +121,7 @@ fn ask() -> Body {
             feeds: [None, Some(Feed { spacing: spacing(), is_second: true })].into_iter().collect(),
             link_bytes_per_s: Some(3_000_000),
             limit_bytes_per_s: Some(3_100_000),
+            has_backlog: true,
             loss_percent: 9,
         }),
         profile: profile(OverlayRole::Feeder {

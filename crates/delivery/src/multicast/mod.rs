@@ -18,8 +18,8 @@ use larkspur_base::{Config, MAX_WHOLE_BYTES, Network};
 use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
 use larkspur_push::{
-    Direct, FrameStock, Outgoing, Overflow, PullReason, PullSource, Puller, PushSender, Receiver, Spacing,
-    Subscriber, SubscriberKind, Subscription,
+    Direct, FrameStock, LONG_GAP_FRAMES, Outgoing, Overflow, Pacer, PullReason, PullSource, Puller,
+    PushSender, Receiver, SHORT_GAP_FRAMES, Spacing, Subscriber, SubscriberKind, Subscription,
 };
 use larkspur_streams::{Arrival, Streams, Via};
 use larkspur_types::Time;
@@ -49,8 +49,6 @@ pub struct Multicast {
     overflow: Overflow,
     /// What the push leaves of this node's share of a thin link.
     pub spare_bytes_per_s: Option<u32>,
-    /// What the push keeps of it during a catch-up. With less it would lose frames faster than that brings them.
-    least_room: u32,
     /// For how much longer the queue counts as deep.
     deep_queue_ticks: u8,
     /// What this turn's packets have said of the next. The puller hears it after their frames, which wait for a check.
@@ -71,7 +69,6 @@ impl Multicast {
             new_frames: Default::default(),
             overflow: Overflow::default(),
             spare_bytes_per_s: None,
-            least_room: 0,
             deep_queue_ticks: 0,
             announced: Vec::new(),
             puller: Puller::default(),
@@ -111,13 +108,15 @@ impl Multicast {
 
     /// Adds what this node has measured of the push to a subscription that it is sending.
     pub fn complete(&self, parent: SocketAddr, subscription: &mut Subscription) {
-        subscription.loss_percent = self.receiver.loss_percent(parent);
-        // Trains take long to cross a deep queue, and all that is lost meanwhile adds to the backlog.
-        if self.puller.leaves_backlog && self.deep_queue_ticks > 0 {
-            subscription.link_bytes_per_s = Some(0);
-        } else if self.puller.leaves_backlog {
-            subscription.link_bytes_per_s =
-                subscription.link_bytes_per_s.map(|link| self.least_room.clamp(link / 2, link));
+        // No sum mends a spell, so a thin link's room is then better spent on second ways.
+        subscription.loss_percent = match subscription.link_bytes_per_s {
+            Some(_) => self.receiver.scattered_loss_percent(parent),
+            None => self.receiver.loss_percent(parent),
+        };
+        // No pacer sees catch-up, so half of the link is set aside for it, and all while a deep queue drains.
+        if subscription.has_backlog && self.puller.leaves_backlog {
+            let half = subscription.link_bytes_per_s.filter(|_| self.deep_queue_ticks == 0).unwrap_or(0) / 2;
+            subscription.link_bytes_per_s = Some(half);
         }
     }
 
@@ -132,9 +131,16 @@ impl Multicast {
     }
 
     /// Tells the overlay what the push has shown of its link and its routes, and takes the link's capacity from it.
-    pub fn follow_link(&mut self, now: Time, mut overlay: Option<&mut Overlay>) {
-        let new_frames = std::mem::take(&mut self.new_frames);
+    pub fn follow_link(&mut self, now: Time, streams: &Streams, mut overlay: Option<&mut Overlay>) {
+        let (mut new_frames, mut frames) = (std::mem::take(&mut self.new_frames), 0);
         if let Some(overlay) = &mut overlay {
+            let fits = self.push.fitting_streams(now, overlay.push_bytes_per_s());
+            for ((index, stream), (count, _)) in streams.iter().zip(&mut new_frames) {
+                let backlog = self.puller.backlog_frames(now, index, &stream.held);
+                // A stream that waits for the link has not run dry, and another parent would bring it no sooner.
+                *count += u32::from(!fits[usize::from(index)] || backlog > LONG_GAP_FRAMES / 4);
+                frames = backlog.max(frames);
+            }
             overlay.hear_frames(now, new_frames);
             if let Some(bytes_per_s) = self.overflow.review(now) {
                 overlay.hear_overflow(now, bytes_per_s);
@@ -144,39 +150,32 @@ impl Multicast {
             }
             if self.overflow.queue >= LONGEST_QUEUE {
                 overlay.hear_deep_queue(now);
+                self.deep_queue_ticks = 50;
             }
+            // Trains take long to cross a deep queue, and all that is lost meanwhile adds to the backlog.
+            let is_full = overlay.push_bytes_per_s().is_some() || self.deep_queue_ticks > 0;
+            let least = if overlay.has_backlog { SHORT_GAP_FRAMES } else { LONG_GAP_FRAMES / 2 };
+            overlay.set_backlog(now, frames > least || self.puller.leaves_backlog && is_full);
         }
         let overlay = overlay.as_deref();
         if let Some(overlay) = overlay.filter(|_| self.is_intake) {
             self.direct.receivers = overlay.direct_receivers(now);
         }
         self.push.own_stream = overlay.and_then(|overlay| overlay.own_stream);
-        self.push.site_bytes_per_s = overlay.and_then(Overlay::link_share_bytes_per_s);
-        self.puller.is_in_overlay = overlay.is_some();
-        let spare = overlay.and_then(|overlay| overlay.spare_bytes_per_s(&self.overflow));
         let link = overlay.and_then(Overlay::push_bytes_per_s);
-        self.least_room = overlay.map_or(0, |overlay| (1.35 * overlay.one_way_bytes_per_s) as u32);
-        // A chunk brings a backlog in far fewer bytes than pulls do.
-        let for_pulls = link.zip(spare).map(|(link, spare)| {
-            if self.puller.leaves_backlog {
-                spare.min(link.saturating_sub(2 * self.least_room).max(link / 6) / 12)
-            } else {
-                spare.max(link / 5)
-            }
-        });
+        self.push.site_bytes_per_s = link;
+        self.push.fed_by_others = overlay.map(|it| it.fed_by_site(now)).unwrap_or_default();
+        self.puller.is_in_overlay = overlay.is_some();
         // Elsewhere a delay is more likely a path that has grown.
-        let queue = self.overflow.queue
-            * u32::from(link.is_some() || self.puller.leaves_backlog && overlay.is_some());
-        self.deep_queue_ticks =
-            if queue >= LONGEST_QUEUE { 50 } else { self.deep_queue_ticks.saturating_sub(1) };
-        self.puller.set_link(now, link, for_pulls, queue);
-        self.responder.limit_far(now, self.push.site_bytes_per_s.map(|share| share / 8));
-        self.spare_bytes_per_s = spare;
+        let is_queue = link.is_some() || self.puller.leaves_backlog && overlay.is_some();
+        self.puller.set_link(link, self.overflow.present_queue * u32::from(is_queue));
+        self.deep_queue_ticks = self.deep_queue_ticks.saturating_sub(1);
+        self.spare_bytes_per_s = overlay.and_then(|overlay| overlay.spare_bytes_per_s(&self.overflow));
     }
 
-    /// Takes whether catch-up is reading a long gap.
-    pub fn leave_backlog(&mut self, is_reading: bool) {
-        self.puller.leaves_backlog = is_reading;
+    /// Takes whether catch-up is reading a long gap, and whether the node has a lease.
+    pub fn leave_backlog(&mut self, is_reading: bool, is_confirmed: bool) {
+        (self.puller.leaves_backlog, self.puller.is_confirmed) = (is_reading, is_confirmed);
     }
 
     pub fn pass_on(
@@ -187,7 +186,10 @@ impl Multicast {
         signature: Option<Signature>,
         from: Option<SocketAddr>,
     ) {
-        if arrival.is_fresh {
+        // The rest of the city gets a thin link's backlog as it gets any other frame.
+        if arrival.is_fresh
+            || from.is_some() && self.spare_bytes_per_s.is_some() && !self.puller.leaves_backlog
+        {
             let (count, newest) = &mut self.new_frames[usize::from(arrival.frame.stream)];
             (*count, *newest) = (*count + 1, arrival.frame.position.max(*newest));
             self.push.enqueue(now, &arrival.frame, link, signature, from);
@@ -213,18 +215,22 @@ impl Multicast {
     ) {
         let Arrival { frame, dates, is_fresh, overtook } = new;
         if via != Via::Push {
-            return self.puller.hear_repaired(now, from, frame.stream, frame.position, *is_fresh);
+            return self.puller.hear_repaired(now, from, frame, *is_fresh);
         }
         self.notice_gap(now, from, frame.stream, *overtook, streams);
-        if self.puller.is_in_overlay && !self.push.is_near(from) {
+        if self.puller.is_in_overlay {
             self.overflow.hear_frame(now, frame.stream, frame.stamp_us, now - dates.drop_by);
+            let bytes = frame.payload.len() * usize::from(self.push.is_near(from));
+            self.overflow.hear_fellow(bytes);
+            self.puller.hear_bytes(now, bytes);
         }
     }
 
     /// A packet of the push has come, and has said when the next is due.
     pub fn notice_push(&mut self, now: Time, from: SocketAddr, next_ms: u8) {
         if self.puller.is_in_overlay && !self.push.is_near(from) {
-            self.overflow.hear_packet(from, self.receiver.last_packet.0, self.receiver.last_packet.1);
+            let (sent, bytes) = self.receiver.last_packet;
+            self.puller.hear_bytes(now, self.overflow.hear_packet(from, sent, bytes));
         }
         // The other feeder probes for itself, and a thin link has no room for both answers.
         let next_ms = if self.spare_bytes_per_s.is_some() && self.push.is_near(from) { 0 } else { next_ms };
@@ -235,12 +241,6 @@ impl Multicast {
     /// A push has passed over these frames, which may be none.
     pub fn notice_gap(&mut self, now: Time, from: SocketAddr, stream: u8, gap: Span, streams: &Streams) {
         self.puller.hear_pushed(now, from, stream, gap, &HeldFrames(streams));
-    }
-
-    pub fn notice_repair(&mut self, now: Time, from: SocketAddr, bytes: usize) {
-        if !self.push.is_near(from) {
-            self.puller.hear_far_bytes(now, bytes);
-        }
     }
 
     /// What it offers and this node lacks is pulled at the next poll.
@@ -261,7 +261,8 @@ impl Multicast {
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        self.responder.answer(now, (asker, !self.push.is_near(asker)), pull, streams, cx, network);
+        let link = if self.push.is_near(asker) { &mut Pacer::default() } else { &mut self.push.site };
+        self.responder.answer(now, (asker, link), pull, streams, cx, network);
     }
 
     /// Sends the pushes and then the pulls that are due, and returns how many bytes it has pushed and repaired since

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use larkspur_base::timing::{LATE_AFTER, REPAIR_BURST};
 use larkspur_base::{MAX_WHOLE_BYTES, Network, Tuning};
-use larkspur_push::SHORT_GAP_FRAMES;
+use larkspur_push::{Pacer, Precedence, SHORT_GAP_FRAMES};
 use larkspur_streams::Streams;
 use larkspur_types::span::{Span, SpanSet};
 use larkspur_types::{Time, TokenBucket};
@@ -20,8 +20,6 @@ const MOST_REMEMBERED: usize = 256;
 pub(super) struct Responder {
     /// It bounds the processor's time too, so each answer is charged at least a full datagram.
     budget: TokenBucket,
-    /// For other cities, if the link to them is thin.
-    far_budget: TokenBucket,
     /// What has been sent since the last pull came, oldest first.
     answered: VecDeque<AnsweredSpan>,
     /// Since it was last taken.
@@ -39,14 +37,9 @@ impl Responder {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             budget: TokenBucket::with_mbit_s(tuning.repair_mbit_s, REPAIR_BURST),
-            far_budget: TokenBucket::new(u64::MAX, REPAIR_BURST),
             answered: VecDeque::new(),
             bytes_sent: 0,
         }
-    }
-
-    pub fn limit_far(&mut self, now: Time, bytes_per_s: Option<u32>) {
-        self.far_budget.reprice(now, bytes_per_s.map_or(u64::MAX, u64::from), 4 * REPAIR_BURST);
     }
 
     /// What is over budget is dropped, and the asker tries elsewhere. The newest go first, as they can still be on time.
@@ -54,7 +47,7 @@ impl Responder {
     pub fn answer(
         &mut self,
         now: Time,
-        (asker, is_far): (SocketAddr, bool),
+        (asker, link): (SocketAddr, &mut Pacer),
         pull: &Pull,
         streams: &mut Streams,
         cx: &mut Context,
@@ -73,11 +66,13 @@ impl Responder {
             let gaps = Vec::from_iter(repeated.gaps(wanted));
             let frames = gaps.iter().rev().flat_map(|&gap| streams.get(stream).repairs(gap).rev());
             for (count, frame) in (0..).zip(frames) {
+                let priority =
+                    if count < SHORT_GAP_FRAMES { Precedence::Repair } else { Precedence::Backlog };
                 let has_room = match count < SHORT_GAP_FRAMES {
                     true => self.budget.is_ready(now),
                     false => self.budget.is_ready(now - REPAIR_BURST / 2) && now - came < LATE_AFTER,
                 };
-                if !has_room || is_far && !self.far_budget.is_ready(now) {
+                if !has_room || !link.admits(now, priority) {
                     is_over_budget = true;
                     break;
                 }
@@ -85,7 +80,7 @@ impl Responder {
                 let mut sign = |tip| signer.sign(stream, tip).inspect(|&it| made.push((stream, tip, it)));
                 let bytes = packer.add(frame, |tip| kept.get(tip).or_else(|| sign(tip)));
                 self.budget.spend(now, bytes);
-                self.far_budget.spend(now, usize::from(is_far) * bytes);
+                link.spend(now, bytes, priority);
                 given.get_or_insert(frame.span()).after = frame.span().after;
             }
             self.answered.extend(given.map(|span| AnsweredSpan { sent: now, asker, stream, span }));

@@ -35,9 +35,14 @@ struct Unreached {
     since: Time,
     /// Whether the backlog was long then.
     was_far: bool,
+    /// The goal before it had just been reached, so the gap has grown while it was being filled. That is a thin link's
+    /// backlog and no outage, and chunks would come no sooner.
+    is_being_filled: bool,
     /// The fewest positions that the node has lacked of it.
     lacking: u64,
-    /// Since that last fell. They are counted and not timed, so that a stall of this node starts no catch-up.
+    /// The sum of the prefixes of the streams that fall short of it.
+    filled: u64,
+    /// Since the node last came nearer. They are counted and not timed, so that a stall of this node starts no catch-up.
     idle_ticks: u32,
 }
 
@@ -116,25 +121,32 @@ impl CatchUpBacklog {
         let is_awaited =
             self.is_urgent(now) && gaps(streams, goal).any(|(_, gap)| gap.len() > AWAITED_GAP_FRAMES);
         let reached = self.unreached.take_if(|unreached| streams.covers(&unreached.goal));
-        self.keeps_up = !self.is_long && (self.keeps_up || reached.is_some_and(|it| !it.was_far));
+        self.keeps_up = !self.is_long && (self.keeps_up || reached.as_ref().is_some_and(|it| !it.was_far));
         let unreached = self.unreached.get_or_insert_with(|| Unreached {
             goal: goal.clone(),
             since: now,
             was_far: self.is_long,
+            is_being_filled: reached.is_some(),
             lacking: u64::MAX,
+            filled: 0,
             idle_ticks: 0,
         });
         unreached.goal.lower_to(goal);
         let lacking = gaps(streams, &unreached.goal).map(|(_, gap)| gap.len()).fold(0, u64::saturating_add);
+        // What is held of a backlog is proven only when a later vouch is reached, so filling on towards that counts too.
+        let unproven = streams
+            .iter()
+            .zip(unreached.goal.iter())
+            .filter(|&((_, it), &goal)| it.proof.proven().prefix() < goal);
+        let filled = unproven.fold(0, |sum: u64, ((_, it), _)| sum.wrapping_add(it.held.prefix().0));
+        let is_filling = std::mem::replace(&mut unreached.filled, filled) != filled && self.is_long;
         unreached.idle_ticks += 1;
-        if lacking < unreached.lacking {
+        if lacking < unreached.lacking || is_filling {
             (unreached.idle_ticks, unreached.lacking) = (0, lacking);
         }
-        if self.is_long
-            || is_awaited
-            || TICK * unreached.idle_ticks
-                >= GAP_NEEDS_CATCH_UP_AFTER * if self.has_thin_link { 3 } else { 1 }
-        {
+        let patience = GAP_NEEDS_CATCH_UP_AFTER * if self.has_thin_link || self.is_long { 3 } else { 1 };
+        let is_outage = self.is_long && unreached.was_far && !unreached.is_being_filled;
+        if is_outage || is_awaited || TICK * unreached.idle_ticks >= patience {
             self.catching_up_since.get_or_insert(now);
         }
     }

@@ -327,7 +327,7 @@ impl Edge {
         self.node.multicast.expect_spacings(self.city.spacings());
         self.node.multicast.follow_queue(now, self.city.queue());
         self.review_queueing(now, host);
-        self.node.multicast.follow_link(now, self.city.overlay_mut());
+        self.node.multicast.follow_link(now, &self.node.streams, self.city.overlay_mut());
         if let Some(overlay) = self.city.overlay_mut() {
             overlay.revise(now, &mut self.node.cx);
             overlay.tick(now, &mut self.node.cx, host);

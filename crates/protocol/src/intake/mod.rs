@@ -536,7 +536,7 @@ impl Intake {
         };
         node.catch_up.tick(now, around, &node.streams, &node.cx);
         self.overlay.revise(now, &mut node.cx);
-        node.multicast.follow_link(now, Some(&mut self.overlay));
+        node.multicast.follow_link(now, &node.streams, Some(&mut self.overlay));
         self.overlay.tick(now, &mut node.cx, host);
         self.send_asks(now, host);
         self.share_sightings(now, host);

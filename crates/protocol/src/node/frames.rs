@@ -45,7 +45,6 @@ impl Node {
                         None => self.cx.counters.malformed_messages += 1,
                     }
                 }
-                self.multicast.notice_repair(now, from, tail.len());
                 self.receive(now, from, |receiver, door| receiver.link_up(door));
             }
             Body::Pull(pull) => {

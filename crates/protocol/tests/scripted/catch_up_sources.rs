@@ -210,7 +210,7 @@ fn region(cities: usize, per_city: usize, delay: Duration) -> (Net, Vec<NodeId>)
 }
 
 /// All that the intakes send to edges passes one link.
-fn share_link(net: &mut Net, mbit_s: f64, queue: Duration) {
+pub fn share_link(net: &mut Net, mbit_s: f64, queue: Duration) {
     let mut free_at = Duration::ZERO;
     net.filter(move |packet| {
         if packet.from >= 3 || packet.to < 3 {

@@ -202,10 +202,9 @@ fn a_thin_transit_city_is_soon_rid_of_its_children() {
     assert!(took < secs(1), "{took:?}");
 }
 
-/// The stream needs over four fifths of the link, so its parent leaves it to catch-up.
+/// The stream needs over four fifths of the link, so its parent leaves it to the city's cursor.
 #[test]
-#[should_panic(expected = "the city falls behind")]
-fn known_issue_a_city_that_has_room_only_for_the_purges_falls_behind() {
+fn a_city_that_has_room_only_for_the_purges_keeps_up() {
     let mut world = World::new(2);
     let thin = world.far[0];
     world.net.throttle(thin, 3.4);
@@ -214,6 +213,32 @@ fn known_issue_a_city_that_has_room_only_for_the_purges_falls_behind() {
         let purges = world.burst(secs(1));
         assert!(purges[..250].iter().all(|&purge| !world.net.lacks(thin, purge)), "the city falls behind");
     }
+}
+
+/// The link carries just over half of the burst, which leaves a backlog of over a thousand frames.
+#[test]
+fn a_burst_that_outruns_a_link_starts_no_catch_up_and_costs_no_lease() {
+    let mut net = Net::new(3);
+    let city = net.add_city::<4>("thin");
+    city.iter().for_each(|&edge| (0..3).for_each(|intake| net.set_delay(edge, intake, ms(10))));
+    net.checks_promises = false;
+    crate::catch_up_sources::share_link(&mut net, 4.4, ms(50));
+    net.run(secs(8));
+    let (mut tickets, mut most_behind) = (Vec::new(), 0);
+    for step in 0..8500 {
+        tickets.extend((step < 3000 || step % 10 == 0).then(|| net.submit(0, 110)));
+        net.run(ms(1));
+        if step % 100 == 0 {
+            assert!(
+                city.iter().all(|&edge| net.is_serving(edge) && !net.status(edge).catching_up),
+                "at {step} ms"
+            );
+            most_behind = most_behind.max(tickets.iter().filter(|&&it| net.lacks(city[3], it)).count());
+        }
+    }
+    net.run(ms(200));
+    assert!(most_behind > 1024, "the script has missed its aim");
+    assert!(city.iter().all(|&edge| tickets.iter().all(|&it| !net.lacks(edge, it))));
 }
 
 #[test]

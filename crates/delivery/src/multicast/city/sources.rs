@@ -150,8 +150,9 @@ impl Membership {
     /// Whom to ask on each try.
     pub fn repair_source(&self, now: Time, need: PullReason, tries: u8) -> Option<PullSource> {
         let view = self.view.as_ref()?;
-        let through = match need {
-            PullReason::Gap { through, .. } => through,
+        let (stream, through) = match need {
+            PullReason::Gap { stream, through } => (stream, through),
+            PullReason::Backlog { .. } => return self.overlay()?.repair_source(now, need, tries),
             PullReason::News { stream } => return self.news_source(now, stream, tries),
         };
         // It is the one that is awake.
@@ -164,9 +165,15 @@ impl Membership {
             return overlay.repair_source(now, need, tries);
         };
         let is_fellow_awake = now - self.last_pushed < LATE_AFTER;
+        // On a thin link one pacer must see all that is pulled.
+        let has_turn = if overlay.push_bytes_per_s().is_some() {
+            overlay.leads(stream)
+        } else {
+            view.way.has_turn(through)
+        };
         match tries.checked_sub(1).and_then(|tries| overlay.repair_source(now, need, tries)) {
             // What both feeders lack need cross between cities only once, so the other is given its turn.
-            Some(far) if is_fellow_awake && tries <= TRIES_LEFT_TO_FELLOW && !view.way.has_turn(through) => {
+            Some(far) if is_fellow_awake && tries <= TRIES_LEFT_TO_FELLOW && !has_turn => {
                 Some(PullSource { address: fellow.address, ..far })
             }
             far => far.or(Some(fellow)),

@@ -93,7 +93,9 @@ impl Overlay {
     pub fn repair_source(&self, now: Time, need: PullReason, tries: u8) -> Option<PullSource> {
         let turn = usize::from(tries);
         match need {
-            PullReason::Gap { stream, .. } => {
+            // Of two feeders, the one that has the first way reads the backlog.
+            PullReason::Backlog { stream } if self.fellow.is_some() && !self.leads(stream) => None,
+            PullReason::Gap { stream, .. } | PullReason::Backlog { stream } => {
                 let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
                 parent.filter(|_| turn % 2 == 0).or_else(|| self.stand_in(now, stream, turn / 2))
             }

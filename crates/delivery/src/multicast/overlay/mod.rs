@@ -71,8 +71,8 @@ pub struct Overlay {
     /// It falls slowly, since bursts come again.
     peak_purges_per_s: f32,
     flows: [FlowWatch; MAX_INTAKES],
-    /// What all streams take at present.
-    pub one_way_bytes_per_s: f32,
+    /// Parents are told of it.
+    pub(crate) has_backlog: bool,
     fan_out: u8,
     is_leaving: bool,
     choices: PerIntake<[ParentChoice; WAYS]>,
@@ -121,7 +121,7 @@ impl Overlay {
             told_lag_ms: 0,
             peak_purges_per_s: 0.0,
             flows: Default::default(),
-            one_way_bytes_per_s: 0.0,
+            has_backlog: false,
             fan_out: config.tuning.wide_fan_out.max(1),
             is_leaving: false,
             choices: config.intakes.iter().map(|_| Default::default()).collect(),
@@ -227,7 +227,6 @@ impl Overlay {
     /// Takes what each stream has brought in the last [`LOAD_INTERVAL`].
     pub fn hear_load(&mut self, now: Time, purges_per_s: &[u32]) {
         let rate: f32 = purges_per_s.iter().map(|&rate| rate as f32).sum();
-        self.one_way_bytes_per_s = 12.0 * rate;
         if rate > 2.0 * self.peak_purges_per_s && self.link.bytes_per_s().is_some() {
             self.next_choice = now;
         }
@@ -240,14 +239,35 @@ impl Overlay {
         self.push_bytes_per_s().map(|link| link / u32::from(self.way.of))
     }
 
-    /// What is left of that share for pulls and catch-up, after gossip, leases and the push. A queue shows that something
+    /// For each stream, how many other cities the site's other nodes feed.
+    pub(crate) fn fed_by_site(&self, now: Time) -> [u16; MAX_INTAKES] {
+        let others = Vec::from_iter(self.peers.live(now).map(|(_, it)| it).filter(|it| it.city == self.city));
+        std::array::from_fn(|stream| {
+            let fed =
+                |it: &&Profile| it.routes.get(stream).and_then(Option::as_ref).map_or(0, |it| it.children);
+            let intakes = match self.own_stream == Some(stream as u8) {
+                true => self.children[stream],
+                false => others.iter().find(|it| it.intake() == Some(stream as u8)).map_or(0, fed),
+            };
+            // A feeder counts half of its intake's children as its own.
+            let shared = |it: &Profile| if it.intake().is_none() { intakes / WAYS as u16 } else { 0 };
+            others.iter().map(|it| fed(it).saturating_sub(shared(it))).fold(0, u16::saturating_add)
+        })
+    }
+
+    pub(crate) fn set_backlog(&mut self, now: Time, has_backlog: bool) {
+        if std::mem::replace(&mut self.has_backlog, has_backlog) != has_backlog {
+            self.next_choice = now;
+        }
+    }
+
+    /// This node's share of what is left for catch-up, after gossip, leases and the push. A queue shows that something
     /// else takes a part.
     pub(crate) fn spare_bytes_per_s(&self, push: &Overflow) -> Option<u32> {
-        let (link, share) = (self.push_bytes_per_s()? as f32, self.link_share_bytes_per_s()? as f32);
-        // The other feeder may be the one that takes a burst.
-        let pushed = push.bytes_per_s.max(self.one_way_bytes_per_s * share / link);
-        let spare = (0.9 * share - pushed).max(0.0);
-        Some((spare / (1.0 + push.queue.div_duration_f32(5 * LATE_AFTER).powi(2))).max(share / 10.0) as u32)
+        let link = self.push_bytes_per_s()? as f32;
+        let spare =
+            (0.9 * link - push.bytes_per_s) / (1.0 + push.queue.div_duration_f32(5 * LATE_AFTER).powi(2));
+        Some(spare.max(link / 10.0) as u32 / u32::from(self.way.of))
     }
 
     /// What the site's link has for the push. An intake's reports and leases need a part of it.

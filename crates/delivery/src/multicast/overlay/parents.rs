@@ -397,7 +397,7 @@ impl Overlay {
     }
 
     /// Whether this feeder's way is the stream's first in its city. At a stub one hub brings all first ways.
-    pub(super) fn leads(&self, stream: u8) -> bool {
+    pub(crate) fn leads(&self, stream: u8) -> bool {
         if self.is_stub() { self.way.index == 0 } else { self.way.leads(self.city.tag(), stream) }
     }
 
@@ -432,6 +432,7 @@ impl Overlay {
                 Subscription::new((0..).zip(&self.choices).map(feed).collect(), self.push_bytes_per_s());
             let new = Subscription {
                 limit_bytes_per_s: self.link.bytes_per_s().filter(|_| self.link.is_certain),
+                has_backlog: self.has_backlog,
                 ..new
             };
             let is_news = (peer.is_parent() || !new.is_empty()) && peer.subscription.as_ref() != Some(&new);
