@@ -272,9 +272,8 @@ impl Recorder {
         self.read(move |store| store.find(&publisher, id, is_wanted, usize::MAX)).await
     }
 
-    /// The records that end within the span. A file that cannot be written still gives what it has.
+    /// The written records that end within the span.
     pub async fn records_within(&self, network: NetworkId, stream: u8, span: Span) -> Result<RecordPage> {
-        _ = self.flush().await;
         self.read(move |store| store.records_within(network, stream, span)).await
     }
 

@@ -69,8 +69,8 @@ impl Answerer {
                 to_stdvec(&self.recorder.find(publisher, id.id(), before).await?)?
             }
             PeerQuestion::Records { network, stream, span } => {
-                // An intake whose disk fails adopts nothing, and must not keep a feed waiting.
-                _ = self.witnessing.adopt_orphans().await;
+                // An intake whose disk fails still gives what it has.
+                _ = tokio::join!(self.witnessing.adopt_orphans(), self.recorder.flush());
                 let _turn = self.feeding.lock().await;
                 to_stdvec(&self.recorder.records_within(network, stream, span).await?)?
             }

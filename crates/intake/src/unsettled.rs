@@ -93,12 +93,20 @@ impl Unsettled {
 
     pub fn hear(&mut self, now: Time, message: &[u8]) {
         match WitnessMessage::decode(message) {
-            Some(WitnessMessage::Piece { .. }) => _ = self.queues.pieces.try_send(message.into()),
-            Some(WitnessMessage::ForListener(piece)) => {
-                _ = self.queues.overheard.send(Overheard::Piece(Bytes::copy_from_slice(piece)))
+            Some(WitnessMessage::Piece { .. }) => {
+                _ = self.queues.pieces.try_send(message.into());
+                // The feed puts it together too, since the spool's thread may be waiting for its disk.
+                self.overhear(message);
             }
+            Some(WitnessMessage::ForListener(piece)) => self.overhear(piece),
             Some(answer) => self.sender.handle_answer(now, &answer),
             None => {}
+        }
+    }
+
+    fn overhear(&self, piece: &[u8]) {
+        if self.queues.overheard.receiver_count() > 0 {
+            _ = self.queues.overheard.send(Overheard::Piece(Bytes::copy_from_slice(piece)));
         }
     }
 

@@ -9,7 +9,7 @@ mod readiness;
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Write, stdout};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -91,7 +91,7 @@ pub fn run(args: FollowArgs) -> Result<ExitCode> {
     let _log = LogGuard::start()?;
     let client = args.access.client()?.connect_timeout(CONNECT_TIMEOUT).timeout(SILENCE);
     let (client, token) = (client.redirect(reqwest::redirect::Policy::none()).build()?, args.access.token()?);
-    let (_lock, state) = args.cursor_file.as_ref().map(load).transpose()?.unzip();
+    let (_lock, state) = args.cursor_file.as_deref().map(load).transpose()?.unzip();
     let readiness = FollowerReadiness::start(args.admin, Duration::from_secs(args.max_lag.into()))?;
     let caches = (!args.purge_to.is_empty()).then(|| StockCaches::new(&args.purge_to, args.access.client()?));
     let (state, caches) = (state.unwrap_or_default(), caches.transpose()?);
@@ -105,7 +105,7 @@ pub fn run(args: FollowArgs) -> Result<ExitCode> {
 }
 
 /// With a lock, since two followers that shared a cursor would each skip what the other had passed on.
-fn load(path: &PathBuf) -> Result<(File, FollowerState)> {
+fn load(path: &Path) -> Result<(File, FollowerState)> {
     let lock_path = path.with_added_extension("lock");
     let lock = File::create(&lock_path).with_context(|| format!("cannot write {}", lock_path.display()))?;
     lock.try_lock().map_err(|_| anyhow!("another follower is using {}", path.display()))?;
@@ -119,13 +119,13 @@ fn load(path: &PathBuf) -> Result<(File, FollowerState)> {
 
 impl FeedClient {
     fn follow(mut self) -> Result<ExitCode> {
-        // Of the attempts since an intake last gave the feed: how many there were, and whether any said `Gone`.
+        // The attempts since an intake last gave the feed, or since the first said `Gone`. Another may have the cursor.
         let (intakes, mut failures, mut is_gone) = (self.args.access.intakes.clone(), 0, false);
         loop {
             for intake in &intakes {
                 match self.follow_at(intake)? {
                     FeedBreak::Ended => (failures, is_gone) = (0, false),
-                    FeedBreak::Gone => (failures, is_gone) = (failures + 1, true),
+                    FeedBreak::Gone => (failures, is_gone) = (if is_gone { failures + 1 } else { 1 }, true),
                     FeedBreak::Elsewhere(error) => {
                         if failures < intakes.len() {
                             tracing::warn!(%intake, error = format!("{error:#}"), "cannot follow the feed there");

@@ -22,6 +22,10 @@ impl RecordSet {
         Self { records: BTreeMap::new(), arrivals: VecDeque::new(), bytes: 0, most_bytes }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn insert(&mut self, record: Arc<PurgeRecord>) {
         let key = (record.spot.network, record.spot.id());
         self.bytes += record.memory_bytes();

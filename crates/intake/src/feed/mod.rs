@@ -124,7 +124,7 @@ impl PurgeFeed {
         let is_kept = cursor.issued_s >= self.parts.recorder.expired_ms() / 1000;
         let (sources, cursor) = (Arc::clone(sources), cursor.clone());
         let has_frames =
-            move || (0..MAX_INTAKES as u8).all(|it| sources.read_after(it, cursor.place(it)).is_ok());
+            move || (0..MAX_INTAKES as u8).all(|it| sources.read_after(it, cursor.place(it), 1).is_ok());
         if is_here && is_kept && spawn_blocking(has_frames).await.unwrap_or(false) {
             return Ok(());
         }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
+use futures_util::future::{Fuse, FusedFuture};
+use futures_util::{FutureExt, StreamExt};
+use larkspur_history::PurgeRecord;
 use larkspur_history::feed::{
     FeedCursor, FeedItem, FlushCause, FrameAccount, LoggedFrame, RecordSet, StreamPlace, account_for,
 };
@@ -21,8 +23,13 @@ const WINDOW: usize = 128 << 10;
 /// No request is longer, so a purge's record ends within this of it.
 const LOOK_AHEAD: usize = 96 << 10;
 /// Of a run that is fetched or sent at once.
-const RUN: usize = 8 << 10;
-const FETCHES_AT_ONCE: usize = 16;
+const RUN: usize = 16 << 10;
+const FRAMES_IN_A_READ: u64 = 1024;
+const FETCHES_AT_ONCE: usize = 8;
+/// With more than this at hand, a stream fetches no further ahead. Long URLs would otherwise take gigabytes.
+const FETCHED_BYTES: usize = 8 << 20;
+/// For an intake that is in touch and gives no answer.
+const TRIES_FOR_THE_SILENT: u32 = 3;
 /// Spans that lie closer are fetched as one.
 const NEAR_FRAMES: u64 = 128;
 /// A record is pushed with its frame, and so nearly always comes before that is saved.
@@ -99,6 +106,7 @@ struct StreamReader {
 impl StreamReader {
     async fn run(mut self, runs: mpsc::Sender<StreamRun>) -> FramesGone {
         let (mut progress, mut tries) = (self.sources.progress.subscribe(), 0);
+        let mut fetch = Fuse::terminated();
         loop {
             let read_at = self.sources.parts.clock.now();
             let is_full = match self.fill_window().await {
@@ -113,14 +121,29 @@ impl StreamReader {
             let is_late = |first: &LoggedFrame| read_at - self.saved_by(first) >= FETCH_AFTER;
             if ready > 0 {
                 self.send(accounts.into_iter().take(ready), &runs).await;
-                tries = 0;
-            } else if self.window.first().is_some_and(is_late) {
-                sleep(FETCH_PAUSE * u32::from(tries > 1)).await;
-                let turnout = self.fetch(&accounts, tries > 0).await;
-                self.give_up(read_at - patience(turnout), is_full);
+                (tries, fetch) = (0, Fuse::terminated());
+                continue;
+            }
+            if fetch.is_terminated() && self.window.first().is_some_and(is_late) {
+                let mut reads = self.lacking(&accounts);
+                reads.truncate(if tries == 0 && self.fetched.bytes() > FETCHED_BYTES {
+                    1
+                } else {
+                    usize::MAX
+                });
+                let fetched = fetch_all(Arc::clone(&self.sources), reads, tries);
+                fetch = fetched.map(move |fetched| (fetched, read_at)).boxed().fuse();
                 tries += 1;
-            } else {
-                _ = progress.changed().await;
+            }
+            // What is being fetched may yet be pushed. A full window is too far behind for that, and costs much to match.
+            tokio::select! {
+                ((records, turnout), read_at) = &mut fetch => {
+                    records.into_iter().for_each(|record| self.fetched.insert(record));
+                    if tries > if turnout == Turnout::Fewer { TRIES_FOR_THE_SILENT } else { 1 } {
+                        self.give_up(read_at - patience(turnout), is_full);
+                    }
+                }
+                _ = progress.changed(), if !is_full || fetch.is_terminated() => {}
             }
         }
     }
@@ -138,7 +161,7 @@ impl StreamReader {
                 return Ok(false);
             }
             let (sources, stream) = (Arc::clone(&self.sources), self.stream);
-            let read = spawn_blocking(move || sources.read_after(stream, last));
+            let read = spawn_blocking(move || sources.read_after(stream, last, FRAMES_IN_A_READ));
             match read.await.unwrap_or(Err(FramesGone)) {
                 Ok(frames) if !frames.is_empty() => self.window.extend(frames),
                 Err(gone) if self.window.is_empty() => return Err(gone),
@@ -183,7 +206,8 @@ impl StreamReader {
         self.fetched.keep_beyond(self.stream, self.sent.position());
     }
 
-    async fn fetch(&mut self, accounts: &[FrameAccount], widely: bool) -> Turnout {
+    /// The spans in which the lacking records end.
+    fn lacking(&self, accounts: &[FrameAccount]) -> Vec<Read> {
         // Each is a stream, a frame in which a lacking record may end, and the weight that it stands for.
         let mut wanted = Vec::new();
         for (account, logged) in accounts.iter().zip(&self.window) {
@@ -211,18 +235,7 @@ impl StreamReader {
             }
             size += weight;
         }
-        let sources = &self.sources;
-        let fetches = futures_util::stream::iter(reads).map(|read| sources.fetch(read, widely));
-        let (mut fetches, mut worst) = (fetches.buffer_unordered(FETCHES_AT_ONCE), Turnout::Everyone);
-        while let Some((records, turnout)) = fetches.next().await {
-            worst = worst.max(turnout);
-            for record in records {
-                // Other followers are often at the same place.
-                sources.records.lock().insert(Arc::clone(&record));
-                self.fetched.insert(record);
-            }
-        }
-        worst
+        reads
     }
 
     /// Call it after a fetch, for the frames that were saved by then. Near the end of a full window, a record may just
@@ -237,4 +250,15 @@ impl StreamReader {
             self.lost_through = last.frame.position;
         }
     }
+}
+
+async fn fetch_all(
+    sources: Arc<FeedSources>,
+    reads: Vec<Read>,
+    tries: u32,
+) -> (Vec<Arc<PurgeRecord>>, Turnout) {
+    sleep(FETCH_PAUSE * u32::from(tries > 1)).await;
+    let fetches = futures_util::stream::iter(reads).map(|read| sources.fetch(read, tries > 0));
+    let (records, turnouts): (Vec<_>, Vec<_>) = fetches.buffered(FETCHES_AT_ONCE).unzip().await;
+    (records.concat(), turnouts.into_iter().max().unwrap_or(Turnout::Everyone))
 }

@@ -33,7 +33,6 @@ const LISTEN_INTERVAL: Duration = Duration::from_millis(250);
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 /// A record is needed a fraction of a second after it comes.
 const RECORD_BYTES: usize = 64 << 20;
-const FRAMES_IN_A_READ: u64 = 1024;
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The parts of the intake that the feed uses.
@@ -149,9 +148,14 @@ impl FeedSources {
     }
 
     /// The next of the saved frames after `place`, if any. It waits for the disk.
-    pub fn read_after(&self, stream: u8, mut place: StreamPlace) -> Result<Vec<LoggedFrame>, FramesGone> {
+    pub fn read_after(
+        &self,
+        stream: u8,
+        mut place: StreamPlace,
+        most: u64,
+    ) -> Result<Vec<LoggedFrame>, FramesGone> {
         let (after, saved) = (place.position(), self.progress.borrow().saved[usize::from(stream)]);
-        let through = saved.min(Position(after.0.saturating_add(FRAMES_IN_A_READ)));
+        let through = saved.min(Position(after.0.saturating_add(most)));
         let mut stored = self.parts.log.read(Read { stream, span: Span { after, through } });
         // A frame that covers others comes before them, and replaces them.
         stored.sort_by_key(|frame| (frame.span().after, std::cmp::Reverse(frame.position)));
@@ -183,22 +187,29 @@ impl FeedSources {
         memos
     }
 
-    /// Asks the stream's own intake for the records of a span. With `widely`, or if that is down, it asks all.
-    pub async fn fetch(&self, read: Read, widely: bool) -> (Vec<Arc<PurgeRecord>>, Turnout) {
+    /// Asks the stream's own intake for a page of a span's records, or all intakes if that is down. One that `is_thorough`
+    /// asks all for every page.
+    pub async fn fetch(&self, read: Read, is_thorough: bool) -> (Vec<Arc<PurgeRecord>>, Turnout) {
         let peers = &self.parts.peers;
         let Ok(intakes) = peers.statuses().await else { return (Vec::new(), Turnout::Fewer) };
         let present = || (0..).zip(&intakes).filter(|(_, it)| it.standing != Standing::Removed);
-        let widely = widely || !present().any(|(index, it)| index == read.stream && peers.is_up(index, it));
+        let widely =
+            is_thorough || !present().any(|(index, it)| index == read.stream && peers.is_up(index, it));
         let ask = async |(index, intake): (u8, &PeerStatus)| match peers.is_up(index, intake) {
             false => (Vec::new(), Turnout::AllInTouch),
-            true if widely || index == read.stream => self.fetch_from(intake, read).await,
+            true if widely || index == read.stream => self.fetch_from(intake, read, is_thorough).await,
             true => (Vec::new(), Turnout::Fewer),
         };
         let (records, turnouts): (Vec<_>, Vec<_>) = join_all(present().map(ask)).await.into_iter().unzip();
         (records.concat(), turnouts.into_iter().max().unwrap_or(Turnout::Fewer))
     }
 
-    async fn fetch_from(&self, intake: &PeerStatus, read: Read) -> (Vec<Arc<PurgeRecord>>, Turnout) {
+    async fn fetch_from(
+        &self,
+        intake: &PeerStatus,
+        read: Read,
+        is_thorough: bool,
+    ) -> (Vec<Arc<PurgeRecord>>, Turnout) {
         let (Read { stream, mut span }, network, mut records) =
             (read, self.progress.borrow().network, Vec::new());
         while !span.is_empty() {
@@ -208,8 +219,11 @@ impl FeedSources {
             else {
                 return (records, Turnout::Fewer);
             };
-            records.extend(PurgeRecord::all_in(&data).map(Arc::new));
-            span.after = through;
+            // Other followers are often at the same place.
+            let mut shared = self.records.lock();
+            records
+                .extend(PurgeRecord::all_in(&data).map(Arc::new).inspect(|it| shared.insert(Arc::clone(it))));
+            span.after = if is_thorough { through } else { span.through };
         }
         (records, Turnout::Everyone)
     }

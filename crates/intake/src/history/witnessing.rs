@@ -95,7 +95,6 @@ impl Witnessing {
             if !answers.is_empty() {
                 self.peers.protocol.send(IntakeCommand::AnswerForRecords(answers));
             }
-            batches.into_iter().for_each(|it| _ = self.overheard.send(Overheard::Batch(it.data.into())));
         }
     }
 

@@ -100,3 +100,22 @@ fn a_repeat_has_a_line_of_its_own_which_is_not_early() {
     assert_eq!(field(&lines, "repeat")[..2], [&Value::Null, &json!(true)]);
     assert!(lines.iter().all(|line| line["id"] == id && line["tags"] == json!(tags)), "{lines:?}");
 }
+
+#[test]
+fn megabytes_of_urls_come_past_a_follower_that_reads_nothing_and_an_overlong_request_is_widened() {
+    let network = Network::start(&THREE);
+    let (start, _stuck) = (network.cursor("paris"), network.feed("paris", network.operator(), ""));
+    let urls = |count| Vec::from_iter((0..count).map(|page| format!("https://p0.example/{page:0>1000}")));
+    let mut ids = Vec::from_iter((0..12).map(|_| network.purge("london", 0, json!({"urls": urls(900)}))));
+    ids.push(network.purge("london", 0, json!({"urls": urls(1100)})));
+
+    // Washington has had no follower, and so must fetch the records.
+    for city in ["paris", "washington"] {
+        let mut lines = network.lines_after(city, network.token(0), &start);
+        // A request that timed out was sent again.
+        lines.retain(|line| line["flush"] == true || ids.contains(&line["id"]));
+        assert_eq!(field(&lines, "id"), Vec::from_iter(&ids));
+        assert!(lines[..12].iter().all(|line| line["urls"] == json!(urls(900)) && line["all"] == false));
+        assert_eq!(lines[12]["all"], true);
+    }
+}
