@@ -4,7 +4,7 @@ use aws_lc_rs::digest;
 use serde::Serialize;
 
 pub fn append(part: Vec<u8>, item: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(item, part).expect("memory takes any value")
+    postcard::to_io(item, part).expect("memory takes any value")
 }
 
 /// Part of the value's SHA-256.

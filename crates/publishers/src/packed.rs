@@ -1,9 +1,10 @@
 //! How a server holds most publishers: as [records](crate::record) laid end to end in shards, with an index of hosts.
 //!
-//! Both kinds of shard are sorted lists of words, whose upper halves are hashes. A host's word ends in the hash of its
+//! Both kinds of shard are sorted lists of words, which begin with hashes. A host's word ends in the hash of its
 //! publisher's ID, which no change to other publishers alters. A change writes anew just the shards that it touches.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, bail};
@@ -18,16 +19,17 @@ use crate::{Publisher, PublisherEntry};
 #[derive(Clone, Default)]
 pub(crate) struct PackedPublishers {
     records: ShardGrid<RecordShard>,
-    hosts: ShardGrid<[u64]>,
+    hosts: ShardGrid<[ShardWord]>,
     pub len: usize,
     pub host_count: usize,
 }
 
 #[derive(Default)]
 struct RecordShard {
+    number: usize,
     /// The hash of each record's ID, and where the record ends.
-    words: Box<[u64]>,
-    bytes: Box<[u8]>,
+    words: Box<[ShardWord]>,
+    text: Box<str>,
     /// For callers that want a whole [`Publisher`]. Servers ask for few.
     unpacked: OnceLock<Box<[OnceLock<Box<PublisherEntry>>]>>,
 }
@@ -36,33 +38,56 @@ struct RecordShard {
 #[derive(Clone, Copy)]
 pub(crate) struct PackedEntry<'a>(&'a RecordShard, usize);
 
+/// The part of a hash that the shard's number leaves, and a value.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(C, packed(2))]
+struct ShardWord(u16, u32);
+
+/// A whole hash and a value, which sort as one number.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct HashedValue(u64);
+
+impl HashedValue {
+    fn new(hash: u32, value: u32) -> Self {
+        Self(u64::from(hash) << 32 | u64::from(value))
+    }
+
+    fn shard(self) -> usize {
+        shard_of((self.0 >> 32) as u32)
+    }
+
+    fn word(self) -> ShardWord {
+        ShardWord((self.0 >> 32) as u16, self.0 as u32)
+    }
+}
+
 #[inline]
 fn hash_of(name: &str) -> u32 {
     let hash = FxBuildHasher.hash_one(name);
-    (hash >> 32 ^ hash) as u32
-}
-
-fn word(hash: u32, rest: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(rest)
-}
-
-#[inline]
-fn hash_in(word: u64) -> u32 {
-    (word >> 32) as u32
+    (hash >> 32 ^ hash) as u32 % ((SHARDS as u32) << u16::BITS)
 }
 
 #[inline]
 fn shard_of(hash: u32) -> usize {
-    (hash >> (32 - SHARDS.ilog2())) as usize
+    (hash >> u16::BITS) as usize
+}
+
+fn hash_in(shard: usize, word: ShardWord) -> u32 {
+    (shard as u32) << u16::BITS | u32::from(word.0)
 }
 
 /// Where a shard has this hash. Hashes are spread evenly, so the first guess is seldom a cache line off.
 #[inline]
-fn places(words: &[u64], hash: u32) -> impl Iterator<Item = usize> {
-    let guess = ((u64::from(hash << SHARDS.ilog2()) * words.len() as u64) >> 32) as usize;
-    let start = guess - words[..guess].iter().rev().take_while(|&&it| hash_in(it) >= hash).count();
-    let later = (start..words.len()).skip_while(move |&place| hash_in(words[place]) < hash);
-    later.take_while(move |&place| hash_in(words[place]) == hash)
+fn places(words: &[ShardWord], hash: u32) -> Range<usize> {
+    let (tag, tag_at) = (hash as u16, |place: usize| words.get(place).map(|word| word.0));
+    let mut start = (usize::from(tag) * words.len()) >> u16::BITS;
+    while start > 0 && tag_at(start - 1) >= Some(tag) {
+        start -= 1;
+    }
+    while tag_at(start).is_some_and(|it| it < tag) {
+        start += 1;
+    }
+    start..start + words[start..].iter().take_while(|word| word.0 == tag).count()
 }
 
 impl RecordShard {
@@ -78,18 +103,18 @@ impl RecordShard {
 
 impl<'a> PackedEntry<'a> {
     fn hash(self) -> u32 {
-        hash_in(self.0.words[self.1])
+        hash_in(self.0.number, self.0.words[self.1])
     }
 
     #[inline]
-    fn bytes(self) -> &'a [u8] {
-        let end = |place: usize| self.0.words[place] as u32 as usize;
-        &self.0.bytes[self.1.checked_sub(1).map_or(0, end)..end(self.1)]
+    fn text(self) -> &'a str {
+        let end = |place: usize| self.0.words[place].1 as usize;
+        &self.0.text[self.1.checked_sub(1).map_or(0, end)..end(self.1)]
     }
 
     #[inline]
     pub fn record(self) -> PackedRecord<'a> {
-        PackedRecord::read(self.bytes())
+        PackedRecord::read(self.text())
     }
 
     /// The result takes ten times the record's memory, until its shard is next written.
@@ -97,8 +122,8 @@ impl<'a> PackedEntry<'a> {
         let cells = self.0.unpacked.get_or_init(|| self.0.words.iter().map(|_| OnceLock::new()).collect());
         cells[self.1].get_or_init(|| {
             let record = self.record();
-            let publisher = Publisher::new(record.id(), record.host_lists().0, origin_from(&record.origin()));
-            let (publisher, since, place) = (Arc::new(publisher), record.since(), record.place());
+            let publisher = Publisher::new(record.id, record.host_lists().0, origin_from(&record.origin()));
+            let (publisher, since, place) = (Arc::new(publisher), record.since, record.place);
             Box::new(PublisherEntry { publisher, since, bound_since: 0, place, least_generation: 0 })
         })
     }
@@ -114,11 +139,11 @@ impl PackedPublishers {
     #[inline]
     fn listers(&self, hash: u32) -> impl Iterator<Item = u32> {
         let words = self.hosts.get(shard_of(hash));
-        places(words, hash).map(|place| words[place] as u32)
+        places(words, hash).map(|place| words[place].1)
     }
 
     pub fn get(&self, id: &str) -> Option<PackedEntry<'_>> {
-        (self.len > 0).then(|| self.with_hash(hash_of(id)).find(|it| it.record().id() == id))?
+        (self.len > 0).then(|| self.with_hash(hash_of(id)).find(|it| it.record().id == id))?
     }
 
     /// Who lists exactly this name, and the name's generation.
@@ -145,7 +170,7 @@ impl PackedPublishers {
     /// Every record that `other` lacks.
     pub fn unshared<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = PackedEntry<'a>> {
         self.records.unshared(&other.records).take_while(|_| self.len > 0).flat_map(|(own, other)| {
-            own.entries().filter(|entry| !other.with_hash(entry.hash()).any(|it| it.bytes() == entry.bytes()))
+            own.entries().filter(|entry| !other.with_hash(entry.hash()).any(|it| it.text() == entry.text()))
         })
     }
 
@@ -153,31 +178,35 @@ impl PackedPublishers {
     pub fn edit(&mut self, mut packer: RecordPacker<'_>) -> Result<()> {
         self.len = self.len + packer.added.len() - packer.removed.len();
         self.host_count = self.host_count + packer.added_hosts.len() - packer.removed_hosts.len();
-        let removed = Vec::from_iter(packer.removed.iter().map(|it| word(it.hash(), it.1 as u32)));
+        let removed =
+            Vec::from_iter(packer.removed.iter().map(|it| HashedValue::new(it.hash(), it.1 as u32)));
         by_shard(std::mem::take(&mut packer.added), removed, |number, added, removed| {
             let old = self.records.get(number).entries();
-            let kept = old.filter(|it| !removed.contains(&word(it.hash(), it.1 as u32)));
-            let new = added.iter().map(|&it| (hash_in(it), packer.record(it as u32)));
-            let mut records = Vec::from_iter(kept.map(|it| (it.hash(), it.bytes())).chain(new));
+            let kept = old.filter(|entry| removed.iter().all(|it| it.word().1 as usize != entry.1));
+            let new = added.iter().map(|it| it.word()).map(|word| (word.0, packer.record(word.1)));
+            let mut records = Vec::from_iter(kept.map(|it| (it.hash() as u16, it.text())).chain(new));
             records.sort_by_key(|it| it.0);
-            let mut bytes = Vec::with_capacity(records.iter().map(|it| it.1.len()).sum());
-            let lay = |(hash, record): (u32, &[u8])| {
-                bytes.extend_from_slice(record);
-                word(hash, bytes.len() as u32)
+            let mut text = String::with_capacity(records.iter().map(|it| it.1.len()).sum());
+            let lay = |&(tag, record): &(u16, &str)| {
+                text.push_str(record);
+                ShardWord(tag, text.len() as u32)
             };
-            let words = records.into_iter().map(lay).collect();
-            let shard = RecordShard { words, bytes: bytes.into(), unpacked: OnceLock::new() };
+            let words = records.iter().map(lay).collect();
+            let shard = RecordShard { number, words, text: text.into(), unpacked: OnceLock::new() };
             *self.records.get_mut(number) = Arc::new(shard);
         });
         let mut shared_hashes = Vec::new();
         by_shard(packer.added_hosts, packer.removed_hosts, |number, added, removed| {
-            let mut words = [self.hosts.get(number), added].concat();
+            let old = self.hosts.get(number).iter().copied();
+            let mut words = Vec::from_iter(old.chain(added.iter().map(|it| it.word())));
             for gone in removed {
-                words.remove(words.iter().position(|it| it == gone).expect("every packed host has a word"));
+                words.remove(
+                    words.iter().position(|it| *it == gone.word()).expect("every packed host has a word"),
+                );
             }
             words.sort();
-            let pairs = words.windows(2).filter(|pair| hash_in(pair[0]) == hash_in(pair[1]));
-            shared_hashes.extend(pairs.map(|pair| hash_in(pair[0])));
+            let pairs = words.windows(2).filter(|pair| pair[0].0 == pair[1].0);
+            shared_hashes.extend(pairs.map(|pair| hash_in(number, pair[0])));
             *self.hosts.get_mut(number) = words.into();
         });
         shared_hashes.dedup();
@@ -190,7 +219,7 @@ impl PackedPublishers {
         listers.dedup();
         for record in listers.into_iter().flat_map(|it| self.with_hash(it)).map(PackedEntry::record) {
             for (name, _) in record.hosts() {
-                if let Some(owner) = owners.insert(name.joined(), record.id()) {
+                if let Some(owner) = owners.insert(name.joined(), record.id) {
                     bail!(taken("host", &name.joined(), owner));
                 }
             }
@@ -200,12 +229,17 @@ impl PackedPublishers {
 }
 
 /// Calls `write` once for each shard that either list has words of, with those words.
-fn by_shard(mut added: Vec<u64>, mut removed: Vec<u64>, mut write: impl FnMut(usize, &[u64], &[u64])) {
+fn by_shard(
+    mut added: Vec<HashedValue>,
+    mut removed: Vec<HashedValue>,
+    mut write: impl FnMut(usize, &[HashedValue], &[HashedValue]),
+) {
     added.sort_unstable();
     removed.sort_unstable();
-    let (mut lists, shard) = ([&added[..], &removed[..]], |word: &u64| shard_of(hash_in(*word)));
-    while let Some(number) = lists.iter().flat_map(|list| list.first()).map(shard).min() {
-        let parts = lists.map(|list| list.split_at(list.iter().take_while(|it| shard(it) == number).count()));
+    let mut lists = [&added[..], &removed[..]];
+    while let Some(number) = lists.iter().flat_map(|list| list.first()).map(|it| it.shard()).min() {
+        let parts =
+            lists.map(|list| list.split_at(list.iter().take_while(|it| it.shard() == number).count()));
         write(number, parts[0].0, parts[1].0);
         lists = parts.map(|(_, rest)| rest);
     }
@@ -214,28 +248,30 @@ fn by_shard(mut added: Vec<u64>, mut removed: Vec<u64>, mut write: impl FnMut(us
 /// Gathers an edit, so that each shard is written once however many publishers come.
 #[derive(Default)]
 pub(crate) struct RecordPacker<'a> {
-    /// The new records, each behind its length.
-    bytes: Vec<u8>,
-    /// The hash of each one's ID, and where it is in `bytes`.
-    added: Vec<u64>,
-    added_hosts: Vec<u64>,
+    /// The new records, and where each ends.
+    text: String,
+    ends: Vec<u32>,
+    /// The hash of each one's ID, and its number.
+    added: Vec<HashedValue>,
+    added_hosts: Vec<HashedValue>,
     removed: Vec<PackedEntry<'a>>,
-    removed_hosts: Vec<u64>,
+    removed_hosts: Vec<HashedValue>,
 }
 
 impl<'a> RecordPacker<'a> {
     /// Returns false if the publisher cannot be packed.
-    pub fn add(&mut self, publisher: &PlainPublisher, generations: impl Iterator<Item = u64>) -> bool {
-        let (start, id) = (self.bytes.len(), hash_of(publisher.id));
-        self.bytes.extend([0; 4]);
-        if !publisher.write(&mut self.bytes, generations) {
-            self.bytes.truncate(start);
+    pub fn add(
+        &mut self,
+        publisher: &PlainPublisher,
+        generations: impl Iterator<Item = u64> + Clone,
+    ) -> bool {
+        if publisher.write(&mut self.text, generations).is_none() {
             return false;
         }
-        let (length, record) = self.bytes[start..].split_at_mut(4);
-        length.copy_from_slice(&(record.len() as u32).to_le_bytes());
-        self.added.push(word(id, start as u32));
-        self.added_hosts.extend(publisher.hosts.iter().map(|host| word(hash_of(host), id)));
+        let id = hash_of(publisher.id);
+        self.added.push(HashedValue::new(id, self.ends.len() as u32));
+        self.ends.push(self.text.len() as u32);
+        self.added_hosts.extend(publisher.hosts.iter().map(|host| HashedValue::new(hash_of(host), id)));
         true
     }
 
@@ -246,12 +282,13 @@ impl<'a> RecordPacker<'a> {
     /// The entry must be of the version that is to be edited.
     pub fn remove(&mut self, entry: PackedEntry<'a>) {
         let hosts = entry.record().hosts();
-        self.removed_hosts.extend(hosts.map(|(name, _)| word(hash_of(&name.joined()), entry.hash())));
+        self.removed_hosts
+            .extend(hosts.map(|(name, _)| HashedValue::new(hash_of(&name.joined()), entry.hash())));
         self.removed.push(entry);
     }
 
-    fn record(&self, start: u32) -> &[u8] {
-        let (length, rest) = self.bytes[start as usize..].split_first_chunk().expect("a length leads each");
-        &rest[..u32::from_le_bytes(*length) as usize]
+    fn record(&self, number: u32) -> &str {
+        let end = |number: u32| self.ends[number as usize] as usize;
+        &self.text[number.checked_sub(1).map_or(0, end)..end(number)]
     }
 }

@@ -48,7 +48,7 @@ impl<'a> Packing<'a> {
     }
 
     /// Returns false if the publisher must stay as it is.
-    pub fn add(&mut self, entry: &PublisherEntry, generations: impl Iterator<Item = u64>) -> bool {
+    pub fn add(&mut self, entry: &PublisherEntry, generations: impl Iterator<Item = u64> + Clone) -> bool {
         let PublisherEntry { ref publisher, since, bound_since, place, .. } = *entry;
         let (id, hosts, origin) = (&publisher.id, &publisher.hosts, publisher.origin.as_str());
         (bound_since, publisher.staleness_bound_s, publisher.serve_stale_s) == (0, None, None)

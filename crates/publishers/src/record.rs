@@ -1,16 +1,21 @@
-//! The public part of one publisher in about 50 bytes, which a lookup reads where they lie. They are never stored.
+//! The public part of one publisher in about 45 bytes, which a lookup reads where they lie. They are never stored.
 //!
 //! A publisher's names are much alike. So its first host is spelled out, and the rest refer to that where they can.
+//! Numbers are written in ASCII too, so that a record is text, and reading a name needs no check.
+//!
+//! A record has flags; the first host; the ID; the origin's authority; `since`; the place in the order of addition; and the
+//! other hosts. If any host's generation is not `since`, each host is followed by the difference.
 
-use serde::{Deserialize, Serialize};
-
-use crate::checksum::append;
 use crate::route::{HostRoute, SplicedName};
 
 /// A lookup goes through a record's hosts in turn.
 const MAX_PACKED_HOSTS: usize = 32;
-const SCHEMES: [&str; 2] = ["http", "https"];
-const WRITTEN_HERE: &str = "this process wrote the record";
+const IS_HTTPS: u64 = 1;
+const HAS_AGES: u64 = 2;
+/// The ID is a part of the first host.
+const ID_IS_WITHIN: u64 = 4;
+/// A number's digits are below this, and each but the last has it added.
+const BASE: u64 = 64;
 
 /// A publisher that has no terms of its own.
 pub(crate) struct PlainPublisher<'a> {
@@ -21,109 +26,148 @@ pub(crate) struct PlainPublisher<'a> {
     pub place: u64,
 }
 
-/// The start of a name, and how many bytes at the end of the first host follow that.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct NameStart<'a>(&'a str, u8);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum RecordId<'a> {
-    InFirstHost { start: u8, length: u8 },
-    Text(&'a str),
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct RecordHead<'a> {
-    first: &'a str,
-    id: RecordId<'a>,
-    scheme: u8,
-    authority: NameStart<'a>,
-    since: u64,
-    place: u64,
-}
-
-/// Each host follows the head, with how far its generation is below `since`.
 #[derive(Clone, Copy)]
 pub(crate) struct PackedRecord<'a> {
-    head: RecordHead<'a>,
-    hosts: &'a [u8],
+    first: &'a str,
+    pub id: &'a str,
+    flags: u64,
+    first_age: u64,
+    authority: SplicedName<'a>,
+    pub since: u64,
+    pub place: u64,
+    hosts: RecordReader<'a>,
 }
 
 impl PlainPublisher<'_> {
-    /// Appends its record, or returns false if it cannot have one.
-    pub fn write(&self, bytes: &mut Vec<u8>, generations: impl Iterator<Item = u64>) -> bool {
-        let Some(head) = self.head() else { return false };
-        let ages = generations.map(|generation| self.since.wrapping_sub(generation));
-        let hosts = self.hosts.iter().map(|host| start_of(host, head.first)).zip(ages);
-        *bytes = hosts.fold(append(std::mem::take(bytes), &head), |bytes, host| append(bytes, &host));
-        true
-    }
-
-    fn head(&self) -> Option<RecordHead<'_>> {
-        let Self { id, hosts, since, place, .. } = *self;
-        let fits = |host: &&String| hosts.len() <= MAX_PACKED_HOSTS && host.is_ascii() && host.len() < 256;
-        let first = hosts.first().filter(fits)?;
-        let (scheme, authority) = self.origin.strip_suffix('/')?.split_once(':')?;
-        let scheme = SCHEMES.iter().position(|it| *it == scheme)? as u8;
-        let authority = start_of(authority.strip_prefix("//")?, first);
-        let id = match first.starts_with(id).then_some(0).or_else(|| first.find(id)) {
-            Some(start) => RecordId::InFirstHost { start: start as u8, length: id.len() as u8 },
-            None => RecordId::Text(id),
-        };
-        Some(RecordHead { first, id, scheme, authority, since, place })
+    /// Appends its record, or writes nothing if it cannot have one.
+    pub fn write(&self, text: &mut String, generations: impl Iterator<Item = u64> + Clone) -> Option<()> {
+        let Self { id, hosts, origin, since, place } = *self;
+        let first = hosts.first().filter(|host| hosts.len() <= MAX_PACKED_HOSTS && host.is_ascii())?;
+        let secure = origin.strip_prefix("https://");
+        let authority = secure.or_else(|| origin.strip_prefix("http://"))?.strip_suffix('/')?;
+        let mut ages = generations.take(hosts.len()).map(|generation| since.wrapping_sub(generation));
+        let has_ages = ages.clone().any(|age| age > 0);
+        let mut write_age =
+            |text: &mut _| ages.next().filter(|_| has_ages).map(|age| write_number(text, age));
+        let start = first.starts_with(id).then_some(0).or_else(|| first.find(id));
+        let flags = [(secure.is_some(), IS_HTTPS), (has_ages, HAS_AGES), (start.is_some(), ID_IS_WITHIN)];
+        write_number(text, flags.iter().filter(|it| it.0).map(|it| it.1).sum());
+        write_text(text, first);
+        write_age(text);
+        match start {
+            Some(start) => [start, id.len()].into_iter().for_each(|it| write_number(text, it as u64)),
+            None => write_text(text, id),
+        }
+        write_name(text, authority, first);
+        write_number(text, since);
+        write_number(text, place);
+        for host in &hosts[1..] {
+            write_name(text, host, first);
+            write_age(text);
+        }
+        Some(())
     }
 }
 
-fn start_of<'a>(name: &'a str, first: &str) -> NameStart<'a> {
-    let shared = match name.ends_with(first) {
+fn write_number(text: &mut String, mut number: u64) {
+    while number >= BASE {
+        text.push(char::from((BASE + number % BASE) as u8));
+        number /= BASE;
+    }
+    text.push(char::from(number as u8));
+}
+
+fn write_text(text: &mut String, part: &str) {
+    write_number(text, part.len() as u64);
+    text.push_str(part);
+}
+
+/// Its own start, and unless the whole of the first host follows that, how many bytes of that one's end do.
+fn write_name(text: &mut String, name: &str, first: &str) {
+    let is_below = name.ends_with(first);
+    let shared = match is_below {
         true => first.len(),
         false => name.bytes().rev().zip(first.bytes().rev()).take_while(|(one, other)| one == other).count(),
     };
-    NameStart(&name[..name.len() - shared], shared as u8)
+    let start = &name[..name.len() - shared];
+    write_number(text, 2 * start.len() as u64 + u64::from(is_below));
+    text.push_str(start);
+    if !is_below {
+        write_number(text, shared as u64);
+    }
+}
+
+#[derive(Clone, Copy)]
+struct RecordReader<'a>(&'a str);
+
+impl<'a> RecordReader<'a> {
+    #[inline]
+    fn take(&mut self, length: usize) -> &'a str {
+        let taken;
+        (taken, self.0) = self.0.split_at(length);
+        taken
+    }
+
+    #[inline]
+    fn number(&mut self) -> u64 {
+        let (mut number, mut shift) = (0, 0);
+        loop {
+            let digit = u64::from(self.take(1).as_bytes()[0]);
+            number |= (digit % BASE) << shift;
+            if digit < BASE {
+                return number;
+            }
+            shift += BASE.ilog2();
+        }
+    }
+
+    #[inline]
+    fn text(&mut self) -> &'a str {
+        let length = self.number();
+        self.take(length as usize)
+    }
+
+    #[inline]
+    fn name(&mut self, first: &'a str) -> SplicedName<'a> {
+        let code = self.number() as usize;
+        let start = self.take(code / 2);
+        SplicedName(start, if code % 2 == 1 { first } else { &first[first.len() - self.number() as usize..] })
+    }
+
+    #[inline]
+    fn age(&mut self, flags: u64) -> u64 {
+        if flags & HAS_AGES == 0 { 0 } else { self.number() }
+    }
 }
 
 impl<'a> PackedRecord<'a> {
     #[inline]
-    pub fn read(bytes: &'a [u8]) -> Self {
-        let (head, hosts) = postcard::take_from_bytes(bytes).expect(WRITTEN_HERE);
-        Self { head, hosts }
-    }
-
-    #[inline]
-    pub fn id(&self) -> &'a str {
-        match self.head.id {
-            RecordId::InFirstHost { start, length } => &self.head.first[start.into()..][..length.into()],
-            RecordId::Text(id) => id,
-        }
-    }
-
-    pub fn since(&self) -> u64 {
-        self.head.since
-    }
-
-    pub fn place(&self) -> u64 {
-        self.head.place
-    }
-
-    #[inline]
-    fn name(&self, NameStart(start, shared): NameStart<'a>) -> SplicedName<'a> {
-        SplicedName(start, &self.head.first[self.head.first.len() - usize::from(shared)..])
+    pub fn read(text: &'a str) -> Self {
+        let mut reader = RecordReader(text);
+        let (flags, first) = (reader.number(), reader.text());
+        let first_age = reader.age(flags);
+        let id = match flags & ID_IS_WITHIN {
+            0 => reader.text(),
+            _ => &first[reader.number() as usize..][..reader.number() as usize],
+        };
+        let (authority, since, place) = (reader.name(first), reader.number(), reader.number());
+        Self { first, id, flags, first_age, authority, since, place, hosts: reader }
     }
 
     /// Each with its generation.
     #[inline]
-    pub fn hosts(mut self) -> impl Iterator<Item = (SplicedName<'a>, u64)> {
-        std::iter::from_fn(move || {
-            let (start, age);
-            ((start, age), self.hosts) = (!self.hosts.is_empty())
-                .then(|| postcard::take_from_bytes(self.hosts).expect(WRITTEN_HERE))?;
-            Some((self.name(start), self.head.since.wrapping_sub(age)))
-        })
+    pub fn hosts(self) -> impl Iterator<Item = (SplicedName<'a>, u64)> + Clone {
+        let Self { first, flags, first_age, since, mut hosts, .. } = self;
+        let others =
+            std::iter::from_fn(move || (!hosts.0.is_empty()).then(|| (hosts.name(first), hosts.age(flags))));
+        let all = std::iter::once((SplicedName("", first), first_age)).chain(others);
+        all.map(move |(name, age)| (name, since.wrapping_sub(age)))
     }
 
     #[inline]
     pub fn route(&self, generation: u64, lineage: u64) -> HostRoute<'a> {
-        let (scheme, authority) = (SCHEMES[usize::from(self.head.scheme)], self.name(self.head.authority));
-        HostRoute { id: self.id(), generation, lineage, scheme, authority }
+        let scheme = if self.flags & IS_HTTPS == 0 { "http" } else { "https" };
+        HostRoute { id: self.id, generation, lineage, scheme, authority: self.authority }
     }
 
     pub fn origin(&self) -> String {

@@ -17,7 +17,7 @@ impl Publishers {
         self.packed.edit(packer)?;
         self.added = self.added.max(next_place);
         let require_once = |name: &str| match self.listed_unpacked(name).and(self.packed.lister(name)) {
-            Some((_, record, _)) => bail!(taken("host", name, record.id())),
+            Some((_, record, _)) => bail!(taken("host", name, record.id)),
             None => Ok(()),
         };
         match has_few_unpacked {

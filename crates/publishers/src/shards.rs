@@ -71,7 +71,7 @@ impl<T: Keyed> Shards<T> {
 
     #[inline]
     pub fn get(&self, key: &T::Key) -> Option<&T> {
-        let (shard, hash) = locate(key);
+        let (shard, hash) = (self.len > 0).then(|| locate(key))?;
         let Shard { slots, items } = self.shards.get(shard);
         let slot = slots.find(widen(hash), |it| it.hash == hash && items[it.item as usize].key() == key)?;
         Some(&items[slot.item as usize])

@@ -67,7 +67,7 @@ impl Publishers {
         unpacked: &[&'a PublisherEntry],
     ) -> impl Iterator<Item = PublicItem<'a>> {
         let mut packed = Vec::with_capacity(self.packed.len);
-        packed.extend(self.packed.iter().map(|it| (it.record().place(), it)));
+        packed.extend(self.packed.iter().map(|it| (it.record().place, it)));
         packed.sort_unstable_by_key(|(place, _)| *place);
         let (mut packed, mut unpacked) = (packed.into_iter().peekable(), unpacked.iter().peekable());
         std::iter::from_fn(move || {
@@ -75,9 +75,9 @@ impl Publishers {
             let Some(record) = packed.next_if(is_next).map(|(_, it)| it.record()) else {
                 return unpacked.next().map(|it| public_of(&it.publisher, Some(self.dates(it))));
             };
-            let (id, (hosts, generations)) = (record.id(), record.host_lists());
+            let (id, (hosts, generations)) = (record.id, record.host_lists());
             let dates =
-                PublicField::Dates(EntryVersions { generations, since: record.since(), bound_since: 0 });
+                PublicField::Dates(EntryVersions { generations, since: record.since, bound_since: 0 });
             Some(PublicItem::Publisher {
                 id,
                 hosts: hosts.into(),

@@ -110,7 +110,7 @@ impl Publishers {
 
     /// In no order.
     pub fn ids(&self) -> impl Iterator<Item = &str> {
-        self.ids.iter().map(Keyed::key).chain(self.packed.iter().map(|it| it.record().id()))
+        self.ids.iter().map(Keyed::key).chain(self.packed.iter().map(|it| it.record().id))
     }
 
     pub fn entry(&self, id: &str) -> Option<&PublisherEntry> {
