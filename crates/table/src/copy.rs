@@ -42,6 +42,10 @@ impl CopyEnd {
         Some(Self { label: label_of(&last)?, proof: None })
     }
 
+    pub(crate) fn begins_with(self, snapshot: &TableEntry) -> bool {
+        self.proof == snapshot.proof
+    }
+
     /// For a copy to which a write has failed.
     pub fn torn(self) -> Self {
         Self { proof: None, ..self }
@@ -67,9 +71,9 @@ impl TableLog {
         }
         let parts = |entries: Vec<&TableEntry>| entries.iter().flat_map(|it| it.encode(false)).collect();
         let new_end = CopyEnd { label: label_of(last)?, proof: snapshot.proof };
-        match end.is_some_and(|end| end.proof == snapshot.proof) {
-            _ if snapshot.sealed.is_empty() => None,
+        match end.is_some_and(|end| end.begins_with(snapshot)) {
             true => (!unwritten.is_empty()).then(|| CopyWrite::Append(parts(unwritten), new_end)),
+            false if snapshot.sealed.is_empty() => None,
             false => Some(CopyWrite::Replace(parts(self.whole().collect()), new_end)),
         }
     }

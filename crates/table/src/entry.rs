@@ -12,6 +12,7 @@ use crate::rules::RevisionId;
 
 /// The most that a change can hold, in both parts together. A host keeps its snapshots below twice that.
 pub const MAX_TABLE_BYTES: usize = 280 << 20;
+const LARGE_BYTES: usize = 1 << 20;
 const HEADER_BYTES: usize = 41;
 /// In the header's first byte. A roster in postcard then follows the header.
 const HAS_ROSTER: u8 = 2;
@@ -166,9 +167,22 @@ impl TableEntry {
         Some(Self { proof: Some(proof), sealed, roster: None, ..self })
     }
 
-    /// Reads entries laid end to end, without copying their content.
+    /// Reads entries laid end to end, and copies only those that would keep a far larger buffer alive.
     pub(crate) fn decode_all(mut bytes: Bytes) -> Option<Vec<Self>> {
-        std::iter::from_fn(|| (!bytes.is_empty()).then(|| Self::decode(&mut bytes))).collect()
+        let is_large = bytes.len() > LARGE_BYTES;
+        let detach = |mut entry: Self| {
+            if is_large && entry.content.bytes() <= LARGE_BYTES {
+                let TableContent { public, secret } = &mut entry.content;
+                [public, secret].into_iter().for_each(|part| *part = Bytes::copy_from_slice(part));
+            }
+            entry
+        };
+        std::iter::from_fn(|| (!bytes.is_empty()).then(|| Self::decode(&mut bytes).map(detach))).collect()
+    }
+
+    /// The public part is copied, since the two came in one buffer.
+    pub(crate) fn drop_sealed(&mut self) {
+        (self.sealed, self.content.public) = (Bytes::new(), Bytes::copy_from_slice(&self.content.public));
     }
 
     fn decode(bytes: &mut Bytes) -> Option<Self> {

@@ -33,6 +33,10 @@ impl TableLog {
         self.snapshot.as_ref()
     }
 
+    pub fn drop_sealed(&mut self) {
+        self.snapshot.iter_mut().for_each(TableEntry::drop_sealed);
+    }
+
     pub fn roster(&self) -> Option<&Arc<Roster>> {
         self.roster.as_ref()
     }

@@ -33,7 +33,7 @@ pub struct TableRequest {
     pub wants_secrets: bool,
     /// The reader wants only a snapshot, and `held` is that of its own.
     pub wants_snapshot: bool,
-    /// The reader wants that snapshot only with its sealed part, however large.
+    /// The reader wants that snapshot with its sealed part, however large.
     pub wants_sealed: bool,
 }
 

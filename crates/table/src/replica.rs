@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_base::timing::LONGEST_ROUND_TRIP_ALLOWANCE;
+use larkspur_base::timing::{LONGEST_ROUND_TRIP_ALLOWANCE, SEALED_PART_KEPT_FOR};
 use larkspur_base::{Config, NetworkId, PullSource, Roster};
 use larkspur_credentials::{IntakeKeys, Mac, PublicKey};
 use larkspur_transport::{Piece, PieceRequest, Received};
@@ -56,6 +56,9 @@ pub struct Replica {
     /// Apart from the other, so that no change waits behind a snapshot that only saves memory.
     snapshot_fetcher: Fetcher,
     server: ParcelServer,
+    /// Where an edge's copy ends, and when that copy or another feeder last needed the snapshot's sealed part.
+    copy: Option<CopyEnd>,
+    sealed_needed: Time,
 }
 
 impl Replica {
@@ -79,6 +82,8 @@ impl Replica {
             fetcher: Fetcher::new(is_intake, mbit_s, seed),
             snapshot_fetcher: Fetcher::for_snapshots(mbit_s, !seed),
             server: ParcelServer::new(mbit_s),
+            copy: None,
+            sealed_needed: Time::ZERO,
         }
     }
 
@@ -201,21 +206,32 @@ impl Replica {
     }
 
     fn lacks_sealed(&self) -> bool {
-        self.snapshot_fetcher.wants_sealed && self.history.snapshot().is_some_and(|it| it.sealed.is_empty())
+        let is_lacking = |it: &TableEntry| it.sealed.is_empty() && !self.has_copied(it);
+        self.snapshot_fetcher.wants_sealed && self.history.snapshot().is_some_and(is_lacking)
     }
 
-    /// For an edge. One that names a `parent` keeps a copy however large the table is, and fetches the rest from there.
-    pub fn keep_whole(&mut self, parent: Option<SocketAddr>) {
-        self.snapshot_fetcher.wants_sealed = parent.is_some();
-        if let Some(address) = parent.filter(|_| self.lacks_sealed()) {
+    fn has_copied(&self, snapshot: &TableEntry) -> bool {
+        self.copy.is_some_and(|end| end.begins_with(snapshot))
+    }
+
+    /// For an edge whose copy ends there. One that names a `source` keeps a copy however large the table is, and fetches
+    /// the rest from there.
+    pub fn next_copy_write(&mut self, end: Option<CopyEnd>, source: Option<SocketAddr>) -> Option<CopyWrite> {
+        (self.copy, self.snapshot_fetcher.wants_sealed) = (end, source.is_some());
+        if let Some(address) = source.filter(|_| self.lacks_sealed()) {
             let source = PullSource { address, round_trip: LONGEST_ROUND_TRIP_ALLOWANCE };
             self.snapshot_fetcher.follow(source, self.offered());
         }
+        self.history.next_write(end)
     }
 
-    /// For an edge whose copy ends there.
-    pub fn next_copy_write(&self, end: Option<CopyEnd>) -> Option<CopyWrite> {
-        self.history.next_write(end)
+    /// A large sealed part is twice the size of the public one, and only a copy has a use for it.
+    fn expire_sealed(&mut self, now: Time) {
+        match self.history.snapshot().filter(|it| it.sealed.len() > SMALL_SEALED_BYTES) {
+            Some(snapshot) if !self.has_copied(snapshot) => self.sealed_needed = now,
+            Some(_) if now - self.sealed_needed > SEALED_PART_KEPT_FOR => self.history.drop_sealed(),
+            _ => {}
+        }
     }
 
     /// An intake takes in a whole parcel of chosen entries. A proposal is returned instead.
@@ -258,15 +274,21 @@ impl Replica {
                 let mut entries = if request.wants_secrets {
                     self.history.between(request.held, u64::MAX)
                 } else if request.wants_snapshot {
+                    // A reader that may lack just the sealed part is not sent the rest again.
                     let is_wanted = |snapshot: &&TableEntry| {
                         snapshot.revision > request.held
                             && snapshot.version() <= self.released
-                            && !(request.wants_sealed && snapshot.sealed.is_empty())
+                            && !(request.wants_sealed
+                                && snapshot.sealed.is_empty()
+                                && snapshot.version() <= request.held.version + 1)
                     };
                     self.history.snapshot().into_iter().filter(is_wanted).collect()
                 } else {
                     self.history.for_edge(request.held, self.offered())
                 };
+                if request.wants_sealed && !entries.is_empty() {
+                    self.sealed_needed = now;
+                }
                 let is_spared = |it: &&&TableEntry| {
                     it.is_snapshot() && it.sealed.len() > SMALL_SEALED_BYTES && !request.wants_sealed
                 };
@@ -293,6 +315,7 @@ impl Replica {
     /// Sends what is due, and returns when to call again.
     pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, TableMessage)) -> Time {
         self.history.expire(now);
+        self.expire_sealed(now);
         while let Some((version, _)) =
             self.young.pop_front_if(|&mut (_, at)| now - at > lease_wait(STALENESS_BOUND))
         {

@@ -13,6 +13,8 @@ pub const LEADER_TURN: Duration = ms(400);
 pub const CHANGE_DUE_AFTER: Duration = secs(1);
 /// Changes outlive the snapshot that replaces them, since other nodes may still be reading a large one.
 pub const TABLE_CHANGES_KEPT_FOR: Duration = secs(60);
+/// A feeder keeps a large snapshot's sealed part in memory until no other has asked for it for so long.
+pub const SEALED_PART_KEPT_FOR: Duration = secs(10);
 
 // A proposal has time to sit out a rival's turn, and to finish what the rival left.
 fits!(LEADER_TURN.saturating_mul(2), CHANGE_DUE_AFTER => PROPOSAL_TIMEOUT);

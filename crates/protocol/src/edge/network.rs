@@ -15,6 +15,8 @@ use larkspur_wire::{Body, FormerTable, HAS_COPIES, Introduction, Message};
 use super::Edge;
 use crate::host::{EdgeHost, TableHost};
 
+const ASKS_FOR_EACH_AT_AN_INTAKE: u8 = 16;
+
 impl Edge {
     /// Tells receipts not to wait for an earlier process. Call it only with proof that its cache serves no more.
     pub fn succeed(&mut self, incarnation: u64) {
@@ -127,9 +129,11 @@ impl Edge {
     /// What brings the host's copy of the table up to date, if it ends there, and the version in force.
     pub fn next_copy_write(&mut self, end: Option<CopyEnd>) -> (Option<CopyWrite>, u64) {
         let parents = if self.city.is_feeder() { self.city.parents() } else { Vec::new() };
-        let parent = self.node.cx.rng.choice(parents);
-        self.node.table.keep_whole(parent);
-        (self.node.table.next_copy_write(end), self.node.table.installed())
+        let cx = &mut self.node.cx;
+        // Parents keep a sealed part for seconds only, so a feeder that comes later needs an intake.
+        let asks_intake = !parents.is_empty() && cx.rng.u8(..ASKS_FOR_EACH_AT_AN_INTAKE) == 0;
+        let sources = if asks_intake { Vec::from_iter(cx.config().present_intakes()) } else { parents };
+        (self.node.table.next_copy_write(end, cx.rng.choice(sources)), self.node.table.installed())
     }
 
     /// Tells the intakes whether the host has set copies aside. It waits until they have reported any loss that this

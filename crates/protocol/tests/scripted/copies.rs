@@ -101,6 +101,34 @@ fn only_feeders_are_sent_the_sealed_part_of_a_large_snapshot() {
 }
 
 #[test]
+fn a_feeder_frees_a_large_sealed_part_once_it_is_copied_and_a_later_feeder_still_gets_it() {
+    let (mut net, large) = (Net::new(3), vec![b'x'; 3 << 20]);
+    change(&mut net, &large);
+    let feeders = ["north", "south"].map(|city| net.add_city::<2>(city));
+    change(&mut net, b"y");
+    let mut copies = feeders.as_flattened().iter().map(|&it| (it, Copies::default())).collect::<Vec<_>>();
+    for count in 1..=copies.len() {
+        let is_freed = (0..200).any(|_| {
+            net.run(ms(500));
+            let states = copies[..count].iter_mut().map(|(feeder, copies)| {
+                copies.follow(&mut net, *feeder).end.is_some() && net.status(*feeder).state_bytes < 4 << 20
+            });
+            states.filter(|&is_freed| is_freed).count() == count
+        });
+        assert!(is_freed, "feeder {count}");
+    }
+    let sent = net.record(|net| {
+        change(net, b"z");
+        for (feeder, copies) in &mut copies {
+            copies.follow(net, *feeder);
+            assert!(copies.secret() == Some([&large[..], b"yz"].concat().to_ascii_uppercase()));
+        }
+        net.run(secs(2));
+    });
+    assert!(sent.iter().map(|packet| packet.bytes.len()).sum::<usize>() < 3 << 20, "it was fetched again");
+}
+
+#[test]
 fn an_edge_sets_its_copy_aside_after_a_restore_or_old_disks_and_offers_it_once_the_loss_is_reported() {
     for is_restore in [true, false] {
         let (mut net, mut copies) = (Net::new(3), Copies::default());
