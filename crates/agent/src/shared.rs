@@ -1,7 +1,7 @@
 //! The agent's side of the gate in shared memory: purges, leases, and which publisher owns each host.
 
 use larkspur_gate::Occupancy;
-use larkspur_keys::{Fingerprinter, Host};
+use larkspur_keys::{Fingerprinter, Host, PublisherKeys};
 use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
 use larkspur_publishers::Publishers;
 use larkspur_runtime::boot_time;
@@ -15,6 +15,9 @@ use crate::cache_state::CacheState;
 use crate::holdings::HoldingsOwner;
 use crate::observer::ModeSwitch;
 use crate::sink::Sink;
+
+/// A confirmation waits while so many are written.
+const HOSTS_AT_ONCE: usize = 128;
 
 pub struct SharedGateOwner {
     /// The lock is among the agent's own threads. No cache ever takes it.
@@ -32,7 +35,7 @@ pub struct SharedGateOwner {
 
 /// A keyed hash that is the same in every release.
 pub fn digest(fingerprinter: &Fingerprinter, parts: &[&str]) -> u64 {
-    fingerprinter.publisher(&format!("\n{}", parts.join("\n"))).everything().to_bits()
+    fingerprinter.publisher(&["\n", &parts.join("\n")].concat()).everything().to_bits()
 }
 
 /// An earlier release could store a name with a final dot, which no reader can ask for, and which would be taken here
@@ -91,6 +94,8 @@ impl SharedGateOwner {
         let rebound =
             rebound.flat_map(|it| &it.hosts).filter_map(|it| Some((it.into(), new.listed_route(it)?)));
         let others = new.hosts_unshared_with(old).filter(|(_, it)| !has_new_bound(it.id));
+        self.writer.lock().reserve_hosts(new.host_count());
+        let (mut moved, mut last) = (Vec::new(), None);
         for (name, route) in rebound.chain(others) {
             let (Some(host), id, generation) = (host_named(&name), route.id, route.generation) else {
                 continue;
@@ -98,19 +103,35 @@ impl SharedGateOwner {
             let has_moved =
                 old.listed_route(&name).is_none_or(|was| (was.generation, was.id) != (generation, id));
             if has_moved {
-                let source = digest(&self.fingerprinter, &[&route.origin(), &generation.to_string()]);
-                if !self.writer.lock().set_owner(&host, self.fingerprinter.publisher(id), source) {
-                    return self.overflow.cancel();
-                }
+                // A publisher's hosts come together, and seldom differ in their generations.
+                last.take_if(|(known, ..): &mut (_, _, _)| *known != (id, generation));
+                let (_, owner, source) = *last.get_or_insert_with(|| {
+                    let source = digest(&self.fingerprinter, &[&route.origin(), &generation.to_string()]);
+                    ((id, generation), self.fingerprinter.publisher(id), source)
+                });
+                moved.push((host.clone(), owner, source));
             }
-            if (has_new_bound(id) || has_moved && new.bound_since(id) > 0)
-                && let Some(entry) = new.entry(id)
-            {
+            let has_terms = has_new_bound(id) || has_moved && new.bound_since(id) > 0;
+            if (has_terms || moved.len() == HOSTS_AT_ONCE) && !self.set_owners(&mut moved) {
+                return;
+            }
+            if let Some(entry) = has_terms.then(|| new.entry(id)).flatten() {
                 let bound = entry.publisher.staleness_bound();
                 self.writer.lock().set_terms(&host, bound, entry.grace_after(old), now);
             }
         }
-        self.writer.lock().set_table_version(new.version());
+        if self.set_owners(&mut moved) {
+            self.writer.lock().set_table_version(new.version());
+        }
+    }
+
+    fn set_owners(&self, moved: &mut Vec<(Host, PublisherKeys, u64)>) -> bool {
+        let fits = self.writer.lock().set_owners(moved);
+        moved.clear();
+        if !fits {
+            self.overflow.cancel();
+        }
+        fits
     }
 }
 

@@ -4,11 +4,12 @@
 //! that read a half-written entry gets a dead stamp. Only after that purge does the agent mark the change as finished,
 //! so that its successor repeats any change that a crash or a checkpoint caught half done.
 //!
-//! Hosts that find no place go to further tables, which the agent opens one at a time. Each is twice as large as the
-//! last. No entry ever moves, so readers need no lock while they grow.
+//! Hosts that find no place go to further tables, which the agent opens one at a time. The least size of each is
+//! twice the last one's. No entry ever moves, so readers need no lock while they grow.
 
+use std::hint::black_box;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use larkspur_gate::raw::{Arena, GraceCap, PARTS};
@@ -51,22 +52,25 @@ impl HostEntry {
         PublisherKeys::from_bits(high << 64 | low)
     }
 
-    /// Calls `purge` if this is a change.
-    pub fn assign(&self, host: Fingerprint, owner: PublisherKeys, source: u64, purge: impl FnOnce()) {
+    /// Returns whether this is a change. Purge the tenure key then, and afterwards call [`Self::finish`].
+    pub fn assign(&self, host: Fingerprint, owner: PublisherKeys, source: u64) -> bool {
         self.grace.set(0, false);
         self.shorten(Duration::ZERO);
-        let (name, source) = (host.to_bits() | 1, source.max(1));
-        if (self.name.load(SeqCst), self.source.load(SeqCst)) == (name, source)
+        let name = host.to_bits() | 1;
+        if (self.name.load(SeqCst), self.source.load(SeqCst)) == (name, source.max(1))
             && self.owner().to_bits() == owner.to_bits()
         {
-            return;
+            return false;
         }
         self.source.store(0, SeqCst);
         self.owner[0].store(owner.to_bits() as u64, SeqCst);
         self.owner[1].store((owner.to_bits() >> 64) as u64, SeqCst);
         self.name.store(name, SeqCst);
-        purge();
-        self.source.store(source, SeqCst);
+        true
+    }
+
+    pub fn finish(&self, source: u64) {
+        self.source.store(source.max(1), SeqCst);
     }
 
     pub fn free(&self, purge: impl FnOnce()) {
@@ -85,14 +89,13 @@ impl HostEntry {
     }
 }
 
-/// The places of the two sets that a host may be in, taken in turn so that they fill evenly.
-fn places(host: Fingerprint, length: usize) -> impl Iterator<Item = usize> {
-    let start = |odd: u64| {
-        let mixed = u128::from((host.to_bits() >> 1).wrapping_mul(odd));
-        ((mixed * (length / WAYS) as u128) >> 64) as usize * WAYS
+/// The two sets that a host may be in.
+fn sets(host: Fingerprint, table: &[HostEntry]) -> [&[HostEntry; WAYS]; 2] {
+    let sets = table.as_chunks().0;
+    let set = |odd: u64| {
+        &sets[((u128::from((host.to_bits() >> 1).wrapping_mul(odd)) * sets.len() as u128) >> 64) as usize]
     };
-    let starts = [0x9e37_79b9_7f4a_7c15, 0xc2b2_ae3d_27d4_eb4f].map(start);
-    (0..WAYS).flat_map(move |way| starts.map(|start| start + way))
+    [set(0x9e37_79b9_7f4a_7c15), set(0xc2b2_ae3d_27d4_eb4f)]
 }
 
 #[derive(Clone, Copy)]
@@ -108,9 +111,26 @@ impl<'a> Hosts<'a> {
     }
 
     fn entry_named(self, host: Fingerprint, name: u64) -> Option<&'a HostEntry> {
-        self.tables().find_map(|table| {
-            places(host, table.len()).map(|place| &table[place]).find(|entry| entry.name.load(SeqCst) == name)
-        })
+        for table in self.tables() {
+            let [one, other] = sets(host, table);
+            // The sets are taken in turn, so that they fill evenly.
+            for way in 0..WAYS {
+                for entry in [&one[way], &other[way]] {
+                    if entry.name.load(SeqCst) == name {
+                        return Some(entry);
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    /// Brings the hosts' sets into the processor's cache. A loop that does nothing else has many reads under way at once.
+    pub fn prefetch(self, hosts: &[Fingerprint]) {
+        for table in self.tables() {
+            let sets = hosts.iter().flat_map(|&host| sets(host, table));
+            black_box(sets.map(|set| set.iter().fold(0, |all, entry| all | entry.name.load(Relaxed))).max());
+        }
     }
 
     pub fn find(self, host: Fingerprint) -> Option<&'a HostEntry> {
@@ -119,11 +139,24 @@ impl<'a> Hosts<'a> {
 
     /// Only the agent calls it. `None` if the file cannot grow.
     pub fn find_or_free(self, host: Fingerprint) -> Option<&'a HostEntry> {
-        self.find(host).or_else(|| self.entry_named(host, 0)).or_else(|| {
-            let open = self.tables().count();
-            let words = (FIRST_ENTRIES << open) * size_of::<HostEntry>() / 8;
-            (open < HOST_TABLES.len() && self.0.open(HOST_TABLES.start + open, words))
-                .then(|| self.entry_named(host, 0))?
-        })
+        let free = || self.entry_named(host, 0);
+        self.find(host).or_else(free).or_else(|| self.open(0).then(free)?)
+    }
+
+    /// Opens one table for all the hosts that the others lack room for. It takes less memory than a series of doublings,
+    /// and a lookup has fewer to try.
+    pub fn reserve(self, hosts: usize) {
+        let (room, wanted) = (self.tables().map(<[_]>::len).sum(), hosts + hosts / 8);
+        if hosts > room {
+            // If the file cannot grow by so much, the first host that finds no place will tell.
+            self.open(wanted - room);
+        }
+    }
+
+    fn open(self, least_entries: usize) -> bool {
+        let open = self.tables().count();
+        let entries = least_entries.next_multiple_of(FIRST_ENTRIES).max(FIRST_ENTRIES << open);
+        open < HOST_TABLES.len()
+            && self.0.open(HOST_TABLES.start + open, entries * size_of::<HostEntry>() / 8)
     }
 }

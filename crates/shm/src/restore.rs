@@ -121,7 +121,9 @@ impl SavedGate {
     /// Fills a new file. After an error that file must not be used.
     pub(crate) fn restore(self, region: &Region, layout: Layout) -> io::Result<()> {
         let (header, Self { commit, closing, sheets, .. }) = (region.header(), &self);
-        for row in sheets.get(Sheet::Hosts).as_chunks::<4>().0.iter().filter(|row| row[0] != 0) {
+        let hosts = sheets.get(Sheet::Hosts).as_chunks::<4>().0.iter().filter(|row| row[0] != 0);
+        region.hosts().reserve(hosts.clone().count());
+        for row in hosts {
             let entry = region.host_entry(Fingerprint::from_hash(row[0]))?;
             entry.words().into_iter().zip(row).for_each(|(word, &value)| word.store(value, Relaxed));
         }

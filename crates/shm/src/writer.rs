@@ -1,5 +1,6 @@
 //! The agent's side of the shared gate: it creates or adopts the file, and writes purges, leases and hosts to it.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io;
@@ -176,14 +177,35 @@ impl GateWriter {
     /// could not match, so this retires the gate and returns false.
     #[must_use]
     pub fn set_owner(&mut self, host: &Host, owner: PublisherKeys, source: u64) -> bool {
-        let tenure = self.region.tenure_key(host);
-        let Ok(entry) = self.region.host_entry(tenure) else {
+        self.set_owners(&[(host.clone(), owner, source)])
+    }
+
+    /// As [`Self::set_owner`] for each. Some hundreds at once are several times cheaper.
+    #[must_use]
+    pub fn set_owners(&mut self, hosts: &[(Host, PublisherKeys, u64)]) -> bool {
+        let tenures = Vec::from_iter(hosts.iter().map(|(host, ..)| self.region.tenure_key(host)));
+        let (region, mut changed) = (Arc::clone(&self.region), Vec::with_capacity(hosts.len()));
+        region.hosts().prefetch(&tenures);
+        let fits = hosts.iter().zip(tenures).all(|(&(_, owner, source), tenure)| {
+            let Ok(entry) = region.host_entry(tenure) else { return false };
+            self.waiting.remove(&tenure);
+            changed.extend(entry.assign(tenure, owner, source).then_some((entry, tenure, source)));
+            true
+        });
+        if !changed.is_empty() {
+            let now = boot_time();
+            self.purger.apply(changed.iter().map(|&(_, tenure, _)| Purge::new(tenure, false)), now, now);
+        }
+        changed.into_iter().for_each(|(entry, _, source)| entry.finish(source));
+        if !fits {
             self.retire();
-            return false;
-        };
-        self.waiting.remove(&tenure);
-        entry.assign(tenure, owner, source, || end_tenure(&self.purger, tenure));
-        true
+        }
+        fits
+    }
+
+    /// Call it before many hosts come at once, with the number that there will be in all.
+    pub fn reserve_hosts(&mut self, count: usize) {
+        self.region.hosts().reserve(count);
     }
 
     /// Kills its copies and fetches, even if the gate never knew that it had an owner.
@@ -198,7 +220,8 @@ impl GateWriter {
 
     /// Removes every other host that an earlier agent left.
     pub fn retain_hosts(&mut self, hosts: impl IntoIterator<Item = Host>) {
-        let kept: FxHashSet<_> = hosts.into_iter().map(|host| self.region.tenure_key(&host)).collect();
+        let tenures = hosts.into_iter().map(|host| self.region.tenure_key(&host));
+        let kept = LazyCell::new(|| FxHashSet::from_iter(tenures));
         for entry in self.region.hosts().iter() {
             if let Some((tenure, is_leaving)) = entry.tenant()
                 && (is_leaving || !kept.contains(&tenure))

@@ -11,6 +11,7 @@ mod history;
 mod intake_key;
 mod intakes;
 mod interleaved;
+mod large_table;
 mod machines;
 mod names;
 #[path = "../../../protocol/tests/network/mod.rs"]

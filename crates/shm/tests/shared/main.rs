@@ -274,6 +274,28 @@ fn the_smallest_gate_grows_to_the_most_hosts_that_intakes_accept_under_a_running
 }
 
 #[test]
+fn hosts_that_are_expected_take_less_room_and_a_batch_kills_only_the_copies_of_those_that_change() {
+    let [doubled, reserved] = [0, 105_000].map(|expected| {
+        let mut site = Site::new(ROOMY);
+        site.agent.reserve_hosts(expected);
+        site.add_hosts(105_000);
+        site
+    });
+    let bytes = |site: &Site| site.path.metadata().unwrap().len();
+    assert!(bytes(&reserved) + (4 << 20) < bytes(&doubled), "{:?}", [&reserved, &doubled].map(bytes));
+
+    let mut site = reserved;
+    let mut batch = [Host::parse("other.test").unwrap(), host()].map(|host| (host, keys("news"), 7));
+    assert!(site.agent.set_owners(&batch));
+    let copy = site.cache.fill("a");
+    for (changed, verdict) in [(0, Verdict::Serve), (1, Verdict::Refetch)] {
+        batch[changed].2 += 1;
+        assert!(site.agent.set_owners(&batch));
+        assert_eq!(site.cache.verdict(&copy), verdict);
+    }
+}
+
+#[test]
 fn a_new_agent_with_another_size_of_index_takes_over_from_a_dead_one_and_never_from_a_live_one() {
     let Site { agent, cache, path, _folder } = Site::new(ROOMY);
     let (copy, fetch) = (cache.fill("a"), cache.begin());
