@@ -7,6 +7,11 @@ own_network=(unshare --net)
 ((EUID == 0)) || own_network+=(--map-root-user)
 own_network+=(env no_proxy='*' sh -c 'PATH=$PATH:/usr/sbin ip link set lo up && exec "$@"' -)
 
+# Put after that, it keeps the command's temporary files in memory. The builds that run beside the tests can stall every
+# sync on the disk for longer than an intake waits to save a purge. Nodes name files in /dev/shm by their folders' inodes.
+own_folders=(unshare --mount env TMPDIR=/var/tmp)
+own_folders+=(sh -c 'mount -t tmpfs tests /var/tmp && mount -t tmpfs tests /dev/shm && exec "$@"' -)
+
 # Checks run side by side, so their installations wait for each other.
 in_turn() {
   { flock 9 && "$@"; } 9<scripts/setup.sh

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import python_tests
 import rust_tests
-from job import OWN_NETWORK, Job, Kind, sources, step
+from job import OWN_NETWORK_AND_FOLDERS, Job, Kind, sources, step
 
 USUAL = [
     "caches",
@@ -62,7 +62,9 @@ def caches(modules: Job) -> list[Job]:
         lanes[f"{lane}-tiers"] = f"--lane {lane} -- --cache mixed --shield london,frankfurt"
     commands = {name: f'tests/promises/run "$LARKSPUR" {how} --topics table' for name, how in lanes.items()}
     for name in "generate", "compare":
-        commands[name] = f"cd tests/caches; {OWN_NETWORK} python3 {name}.py ${{IS_PINNED:+--cases 1}}"
+        commands[name] = (
+            f"cd tests/caches; {OWN_NETWORK_AND_FOLDERS} python3 {name}.py ${{IS_PINNED:+--cases 1}}"
+        )
     # The workspace's own lint leaves this code out, since it needs Varnish's headers.
     clippy = f"{CLIPPY} --package larkspur-varnish --features module -- -D warnings"
     return [Job(f"caches/{name}", command, needs=(modules,)) for name, command in commands.items()] + [

@@ -9,8 +9,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
-# A prefix for a command, from scripts/setup.sh.
+# Prefixes for a command, from scripts/setup.sh.
 OWN_NETWORK = '"${own_network[@]}"'
+OWN_NETWORK_AND_FOLDERS = f'{OWN_NETWORK} "${{own_folders[@]}}"'
 
 
 def sources(*patterns: str) -> list[str]:

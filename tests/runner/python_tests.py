@@ -5,7 +5,7 @@ import shlex
 from collections.abc import Callable
 from pathlib import Path
 
-from job import OWN_NETWORK, Job, Kind, sources
+from job import OWN_NETWORK_AND_FOLDERS, Job, Kind, sources
 
 TIMED = {"caches/test_tiers.Outages"}
 
@@ -31,7 +31,9 @@ def listing(
         for group, tests in json.loads(file.read_text()).items():
             name = f"{check}/{group}"
             if chosen := [test for test in tests if wants(f"{check}/{test}")]:
-                command = f"cd tests/{suite}; {OWN_NETWORK} {python} -m strict {shlex.join(chosen)}"
+                command = (
+                    f"cd tests/{suite}; {OWN_NETWORK_AND_FOLDERS} {python} -m strict {shlex.join(chosen)}"
+                )
                 names = tuple(f"{check}/{test}" for test in chosen)
                 found.append(Job(name, command, Kind.TIMED if name in TIMED else Kind.LIVE, tests=names))
         return found

@@ -5,11 +5,13 @@ import re
 import shlex
 from pathlib import Path
 
-from job import OWN_NETWORK, Job, Kind, step
+from job import OWN_NETWORK, OWN_NETWORK_AND_FOLDERS, Job, Kind, step
 
 # These run on a simulated clock. Any other test may have a deadline.
 BATCH = re.compile(r"larkspur-(catch-up|model|protocol|sim|throttle)\b|larkspur::simulate:")
 TIMED = re.compile(r"larkspur::bench:|larkspur::disk:memory::")
+# These start intakes, and do not test a file system.
+IN_MEMORY = re.compile(r"larkspur-intake::|larkspur::(?!disk:)")
 
 
 def reuse(folder: Path) -> str:
@@ -40,7 +42,6 @@ def listed(folder: Path, check: str) -> list[Job]:
                 kind = Kind.BATCH if BATCH.match(name) else Kind.TIMED if TIMED.match(name) else Kind.LIVE
                 only = shlex.quote(f"binary_id(={binary}) & test(={test})")
                 options = f"{reuse(folder)} --run-ignored all --status-level fail --no-tests fail -E {only}"
-                jobs.append(
-                    Job(f"{check}/{name}", f"{OWN_NETWORK} cargo-nextest nextest run {options}", kind)
-                )
+                prefix = OWN_NETWORK_AND_FOLDERS if IN_MEMORY.match(name) else OWN_NETWORK
+                jobs.append(Job(f"{check}/{name}", f"{prefix} cargo-nextest nextest run {options}", kind))
     return jobs
