@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use fragments::MAX_MESSAGE_BYTES;
 use fragments::{Fragment, Reassembly};
-use probing::{Path, Size};
+use probing::{Path, RECHECK, Size};
 
 const FULL_BYTES: usize = MAX_DATAGRAM_BYTES - TAG_BYTES;
 /// What fits a packet of 576 bytes, under the headers of either version of IP.
@@ -27,6 +27,9 @@ const MARK: u8 = 0xff;
 /// More than a head's members and all other cities together. Further peers are always sent fragments.
 const MAX_PATHS: usize = 16_384;
 const FORGET_AFTER: Duration = Duration::from_secs(600);
+/// Readers leave a source and come back with a whole window of requests, which would be answered in four times the
+/// datagrams. If the path has shrunk meanwhile, they ask again for what is lost.
+const BULK_TRUSTED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 enum PathPacket {
@@ -64,6 +67,8 @@ pub struct Paths {
     address: SocketAddr,
     incarnation: u64,
     mark: u8,
+    /// For how long an idle path keeps its size.
+    trusted_for: Duration,
     paths: FxHashMap<SocketAddr, Path>,
     last_swept: Time,
     /// Starts at random, so that the fragments of different senders never mix.
@@ -79,6 +84,7 @@ impl Paths {
             address,
             incarnation,
             mark: MARK,
+            trusted_for: RECHECK,
             paths: FxHashMap::default(),
             last_swept: Time::ZERO,
             next_message: incarnation,
@@ -89,7 +95,11 @@ impl Paths {
 
     /// Paths of its own for the bulk thread, whose probes and fragments reach that of the peer.
     pub fn for_bulk(&self) -> Self {
-        Self { mark: *BULK_MARKS.end(), ..Self::new(self.address, self.incarnation) }
+        Self {
+            mark: *BULK_MARKS.end(),
+            trusted_for: BULK_TRUSTED_FOR,
+            ..Self::new(self.address, self.incarnation)
+        }
     }
 
     pub fn send(
@@ -117,7 +127,7 @@ impl Paths {
                 continue;
             }
             let path = self.paths.entry(peer).or_insert_with(|| Path::new(now));
-            probes.extend(path.take_probes(now).iter().map(|&size| (peer, size)));
+            probes.extend(path.take_probes(now, self.trusted_for).iter().map(|&size| (peer, size)));
             if !path.takes_full_size() {
                 narrow.push(peer);
             }

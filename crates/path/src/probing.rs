@@ -9,8 +9,8 @@ use std::time::Duration;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
-/// How often a path in use is checked. One that has been idle for as long must prove itself again.
-const RECHECK: Duration = Duration::from_millis(500);
+/// How often a path in use is checked.
+pub(super) const RECHECK: Duration = Duration::from_millis(500);
 /// A busy path has more to lose, and is also checked once in so many large messages.
 const BUSY_MESSAGES: u32 = 128;
 /// Fragments always get through, and for fewer messages than this they cost less than probes would.
@@ -70,9 +70,10 @@ impl Path {
         now - self.last_used
     }
 
-    /// Notes that a large message is leaving, and returns the probes to send with it.
-    pub fn take_probes(&mut self, now: Time) -> &'static [Size] {
-        self.takes_full_size &= self.idle(now) < RECHECK;
+    /// Notes that a large message is leaving, and returns the probes to send with it. A path that has been idle for
+    /// `trusted_for` must prove itself again.
+    pub fn take_probes(&mut self, now: Time, trusted_for: Duration) -> &'static [Size] {
+        self.takes_full_size &= self.idle(now) < trusted_for;
         self.last_used = now;
         self.messages_since_probe = self.messages_since_probe.saturating_add(1);
         let is_busy = self.messages_since_probe >= BUSY_MESSAGES;

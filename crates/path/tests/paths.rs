@@ -255,3 +255,19 @@ fn an_old_echo_proves_nothing() {
     assert!(goes_whole(7, Time::ZERO));
     assert!(!goes_whole(8, Time::ZERO) && !goes_whole(7, Time::ZERO + ONE_WAY));
 }
+
+#[test]
+fn a_bulk_path_keeps_its_size_through_a_pause_and_still_notices_that_it_has_shrunk() {
+    let mut network = Network::new(1500, 0.0);
+    network.nodes = network.nodes.map(|node| node.for_bulk());
+    network.run(100, 1);
+    let fragmented = network.nodes[0].counters().messages_fragmented;
+    for pause_ms in [1000, 5000] {
+        network.run(1, pause_ms);
+        assert_eq!(network.run(100, 1).messages, [0, 100, 100]);
+    }
+    assert_eq!(network.nodes[0].counters().messages_fragmented, fragmented);
+    network.run(1, 5000);
+    network.mtu = 1000;
+    assert!(network.run(1000, 2).messages[1] >= 900);
+}
