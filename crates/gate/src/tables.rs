@@ -79,14 +79,18 @@ pub struct KeyEditor<'a> {
 /// Calls `take` with as many at a time as [`Tables::record`] takes.
 #[inline]
 pub fn in_batches(purges: impl IntoIterator<Item = Purge>, mut take: impl FnMut(&[Purge])) {
-    let (mut purges, mut batch) = (purges.into_iter(), ArrayVec::<_, BATCH>::new());
-    loop {
-        batch.extend(purges.by_ref().take(BATCH));
-        if batch.is_empty() {
-            return;
+    let mut batch = [Purge::SWEEP; BATCH];
+    // A fold runs through each frame in a loop of its own, with the count in a register.
+    let left = purges.into_iter().fold(0, |count, purge| {
+        batch[count] = purge;
+        if count + 1 < BATCH {
+            return count + 1;
         }
         take(&batch);
-        batch.clear();
+        0
+    });
+    if left > 0 {
+        take(&batch[..left]);
     }
 }
 

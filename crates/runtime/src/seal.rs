@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, UnboundCipherKey};
 use aws_lc_rs::{constant_time, hmac};
 use larkspur_protocol::TAG_BYTES;
 
@@ -44,24 +45,29 @@ impl Keyring {
 
 /// Authenticates datagrams by a hash and then a cipher, as AES-GCM-SIV does (RFC 8452), but with both keys derived once.
 ///
-/// GMAC under a fixed nonce is a universal hash, which is sound while nobody sees its value. That value is the nonce
-/// of a second GMAC, of nothing and under another key, which is one block of AES. So the tag is pseudorandom, and
-/// needs no nonce of its own. Replays are harmless.
+/// GMAC under a fixed nonce is a universal hash, which is sound while nobody sees its value. The tag is that value,
+/// encrypted as one block of AES under another key. So it is pseudorandom, and needs no nonce of its own. Replays are
+/// harmless.
 #[derive(Clone)]
-struct PacketKey(Arc<[LessSafeKey; 2]>);
+struct PacketKey(Arc<(LessSafeKey, EncryptingKey)>);
 
 impl PacketKey {
     fn new(secret: &[u8; 32]) -> Self {
-        let derive = |purpose: &str| {
-            let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), purpose.as_bytes());
-            LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.as_ref()).expect("the key has 256 bits"))
-        };
-        Self(["packet hash", "packet cipher"].map(derive).into())
+        let [hash, cipher] = ["packet hash", "packet cipher"]
+            .map(|purpose| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), purpose.as_bytes()));
+        let hash = UnboundKey::new(&AES_256_GCM, hash.as_ref()).map(LessSafeKey::new);
+        let cipher = UnboundCipherKey::new(&AES_256, cipher.as_ref()).and_then(EncryptingKey::ecb);
+        Self(Arc::new(hash.ok().zip(cipher.ok()).expect("the keys have 256 bits")))
     }
 
     fn tag(&self, message: &[u8]) -> [u8; TAG_BYTES] {
-        let [hash, cipher] = &*self.0;
-        gmac(cipher, gmac(hash, [0; _], message), &[])
+        let ((hash, cipher), nonce) = (&*self.0, Nonce::assume_unique_for_key([0; _]));
+        let hash = hash.seal_in_place_separate_tag(nonce, Aad::from(message), &mut []);
+        // It ends in 1, as the first block of GCM's counter does.
+        let mut block = 1_u128.to_be_bytes();
+        block[..NONCE_LEN].copy_from_slice(&hash.expect("a datagram is short").as_ref()[..NONCE_LEN]);
+        cipher.encrypt(&mut block).expect("it is one block");
+        *block.first_chunk().expect("a tag is shorter than a block")
     }
 
     fn seal(&self, message: &[u8], datagram: &mut Vec<u8>) {
@@ -73,13 +79,6 @@ impl PacketKey {
         let (message, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
         constant_time::verify_slices_are_equal(&self.tag(message), tag).ok().map(|()| message)
     }
-}
-
-/// The first `N` bytes.
-fn gmac<const N: usize>(key: &LessSafeKey, nonce: [u8; NONCE_LEN], message: &[u8]) -> [u8; N] {
-    let tag =
-        key.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(message), &mut []);
-    *tag.expect("a datagram is short").as_ref().first_chunk().expect("a GMAC has 16 bytes")
 }
 
 #[cfg(test)]

@@ -109,13 +109,19 @@ impl<Name> Transfer<Name> {
             self.label = Some(label);
             self.pieces = label.pieces(limits.piece_bytes);
             self.missing = self.pieces;
-            self.bytes = vec![0; label.length as usize];
+            self.bytes = Vec::with_capacity(label.length as usize);
             self.received = vec![false; self.pieces as usize];
         }
         let place = label.place(index, limits.piece_bytes).filter(|place| place.len() == bytes.len());
         let Some(place) = place.filter(|_| self.label == Some(label)) else { return TransferStatus::Failed };
         if !std::mem::replace(&mut self.received[index as usize], true) {
-            self.bytes[place].copy_from_slice(bytes);
+            // Most pieces come in order, so only the gaps are written twice.
+            if place.start < self.bytes.len() {
+                self.bytes[place].copy_from_slice(bytes);
+            } else {
+                self.bytes.resize(place.start, 0);
+                self.bytes.extend_from_slice(bytes);
+            }
             self.missing -= 1;
         }
         if self.missing > 0 {
