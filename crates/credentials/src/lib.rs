@@ -35,6 +35,13 @@ pub fn digest(parts: &[&[u8]]) -> [u8; 32] {
     context.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
 
+/// The BLAKE3 of many kilobytes, for which it is several times as fast as [`digest`].
+pub fn long_digest(bytes: &[u8]) -> [u8; 32] {
+    let _timer = Work::Hash.time();
+    Work::HashedByte.count(bytes.len());
+    blake3::hash(bytes).into()
+}
+
 /// The bytes that a proof covers. The purpose goes with its length, so that none is the start of another.
 fn statement(purpose: &str, value: &(impl serde::Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_extend(&(purpose, value), Vec::with_capacity(1024)).expect("a Vec takes any write")

@@ -101,6 +101,9 @@ fn authenticate(
             evidence,
         });
     }
+    if let Some(evidence) = signatures.evidence_of_whole(&chunk, &frames, signer) {
+        return Some(CheckedChunk { signature: signatures.get(chunk.span.through), chunk, evidence });
+    }
     let mut last_signature = None;
     let evidence = walk_back(&frames, |tip| {
         let signature = signatures.get(tip.position).filter(|signature| match pool {
@@ -191,10 +194,12 @@ impl ChunkWorker {
                 let chunk = chunk::cut(name, &frames, self.credentials.intake().map(IntakeKeys::shared));
                 if let Some(chunk) = &chunk {
                     let signer = Signer { network: self.outbox.network.0, credentials: &self.credentials };
-                    let signatures = ChunkSignatures::gather(&Vec::from_iter(chunk::frames(chunk)), |tip| {
-                        let kept = signed.iter().find(|&&(signed, _)| signed == tip);
-                        kept.map(|&(_, signature)| signature).or_else(|| signer.sign(name.stream, tip))
-                    });
+                    let mut signatures =
+                        ChunkSignatures::gather(&Vec::from_iter(chunk::frames(chunk)), |tip| {
+                            let kept = signed.iter().find(|&&(signed, _)| signed == tip);
+                            kept.map(|&(_, signature)| signature).or_else(|| signer.sign(name.stream, tip))
+                        });
+                    signatures.sign_whole(chunk, signer);
                     self.signatures.insert(chunk.blob.label, signatures);
                 }
                 if self.swarm.handle_read(now, name, chunk.as_ref()) {

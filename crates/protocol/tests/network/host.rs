@@ -113,8 +113,9 @@ impl Network for Host {
         // and the signatures on a chunk's last piece.
         let largest_frames = [0, size_of::<Signature>()].map(|signed| 8 * MAX_STORED_FRAME_PURGES + signed);
         let is_largest_frame = largest_frames.iter().any(|&it| (it..it + 64).contains(&message.len()));
-        let signatures = larkspur_wire::Message::appended::<Vec<(Position, Signature)>>(message)
-            .filter(|it| it.len() <= 4 && larkspur_wire::message_kind(message) == Some("catch_up"));
+        let signatures =
+            larkspur_wire::Message::appended::<(Vec<(Position, Signature)>, Option<Signature>)>(message)
+                .filter(|it| it.0.len() <= 4 && larkspur_wire::message_kind(message) == Some("catch_up"));
         let mut appended = Vec::new();
         signatures.inspect(|signatures| larkspur_wire::append(signatures, &mut appended));
         let fits = message.len() - appended.len() + TAG_BYTES <= MAX_DATAGRAM_BYTES;

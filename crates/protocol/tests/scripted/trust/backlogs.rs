@@ -15,14 +15,14 @@ type Signatures = Vec<(Position, Signature)>;
 
 fn rewritten(packet: &Packet, rewrite: fn(&mut Signatures)) -> Vec<u8> {
     let (Message { from, body, tail }, network) = Message::decode(&packet.bytes, 3).unwrap();
-    let (Body::CatchUp(SwarmMessage::Piece(_)), Some(mut signatures)) =
-        (&body, Message::appended(&packet.bytes))
+    let (Body::CatchUp(SwarmMessage::Piece(_)), Some((mut signatures, whole))) =
+        (&body, Message::appended::<(_, Option<Signature>)>(&packet.bytes))
     else {
         return packet.bytes.to_vec();
     };
     rewrite(&mut signatures);
     let (mut outbox, mut appended) = (Outbox::new(from), Vec::new());
-    larkspur_wire::append(&signatures, &mut appended);
+    larkspur_wire::append(&(signatures, whole), &mut appended);
     outbox.network = network;
     outbox.encode_appending(false, &body, &appended, tail).to_vec()
 }
