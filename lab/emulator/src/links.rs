@@ -4,7 +4,8 @@
 //! delay in a header, and waits in the receiver: so it outlives its sender, and its real transit can count toward
 //! that delay. It takes the patient lane if its delay outlasts a rest, so that a busy receiver is woken only when
 //! it is due. Any other waits in the sender, where a single wake-up serves a relay's whole fan-out. The bulk thread's
-//! never do, since it may not run again for a long time.
+//! never do, since it may not run again for a long time. Nor do those of a thread that has lately woken late, since
+//! they would wait for a core once more than a deployed node's.
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
@@ -48,6 +49,10 @@ const RUN_WAIT: Duration = Duration::from_micros(500);
 /// A network card gathers a stream of datagrams for about so long before it interrupts.
 const BULK_WAIT: Duration = Duration::from_micros(500);
 
+/// A sender that releases a datagram this late holds none for [`CROWDED_FOR`].
+const CROWDED_AFTER: Duration = Duration::from_millis(2);
+const CROWDED_FOR: Duration = Duration::from_secs(1);
+
 #[derive(Clone)]
 enum Stage {
     BeforeCityQueue,
@@ -86,6 +91,7 @@ pub(crate) struct EmulatedLinks {
     prompt: DelayLine<Stage>,
     patient: DelayLine<Stage>,
     holding: bool,
+    crowded_until: Time,
 }
 
 impl EmulatedLinks {
@@ -121,6 +127,7 @@ impl EmulatedLinks {
             prompt: DelayLine::new(),
             patient: DelayLine::new(),
             holding: true,
+            crowded_until: Time::ZERO,
         };
         emulator.adopt(faults)?;
         Ok(emulator)
@@ -253,13 +260,14 @@ impl Transport for EmulatedLinks {
             };
             let wide = self.links.city_of(node as usize) != self.links.city_of(self.node);
             let crosses_machines = peer.ip() != self.machine;
+            let may_hold = !self.is_for_bulk && real >= self.crowded_until;
             match self.delay(
                 real,
                 node as usize,
                 wide,
                 datagram.len() + usize::from(peer.is_ipv6()) * IPV6_EXTRA_BYTES,
             ) {
-                Some(delay) if wide || self.is_for_bulk || (crosses_machines && self.absorb_transit) => {
+                Some(delay) if wide || !may_hold || (crosses_machines && self.absorb_transit) => {
                     let header =
                         Header { crosses_cities: wide, crosses_machines, delay, ..Header::default() };
                     self.enqueue(batch, peer, datagram, header);
@@ -275,6 +283,9 @@ impl Transport for EmulatedLinks {
             self.outgoing.pop(if self.holding { real } else { Time::NEVER })
         {
             self.gauges.note(Lag::Sending, real - due);
+            if real - due > CROWDED_AFTER {
+                self.crowded_until = real + CROWDED_FOR;
+            }
             let header = Header { crosses_machines: peer.ip() != self.machine, ..Header::default() };
             self.enqueue(batch, peer, &datagram, header);
         }
