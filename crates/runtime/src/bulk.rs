@@ -33,13 +33,7 @@ pub trait BulkMachine: Send + 'static {
 
     /// Called after each batch of messages, after [`BulkThread::wake`], and at the time that it last returned.
     fn poll(&mut self, outbox: &mut SocketOutbox) -> Time;
-
-    fn is_site(&self) -> bool {
-        true
-    }
 }
-
-pub(crate) static SPACING: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
 
 /// A handle on the thread. Clones share it.
 #[derive(Clone)]
@@ -117,26 +111,8 @@ impl BulkThread {
 
     fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: SocketOutbox) {
         let (mut inbox, mut last_began) = (ReceiveBatch::new(), Time::ZERO);
-        let (mut knob, mut knob_read) = (vec![3.0, 5.0, 0.0, 0.0, 4.0, 0.0, 0.0, 0.0, 5.0], Time::ZERO);
-        let stat = std::fs::File::open("/proc/thread-self/schedstat").unwrap();
-        let waited = || {
-            let mut text = [0; 64];
-            let n = std::os::unix::fs::FileExt::read_at(&stat, &mut text, 0).unwrap();
-            std::str::from_utf8(&text[..n]).unwrap().split(' ').nth(1).unwrap().parse::<f64>().unwrap()
-        };
-        let (mut last_wait, mut last_cpu, mut seen, mut active) = (0.0, 0.0, 0, Time::ZERO);
         while !self.0.stop.is_cancelled() {
             let began = boot_time();
-            if began - knob_read > std::time::Duration::from_millis(900) {
-                knob_read = began;
-                if let Ok(text) = std::fs::read_to_string(std::env::var("KNOB").unwrap_or_default()) {
-                    knob = text.split_whitespace().map(|it| it.parse::<f64>().unwrap()).collect();
-                    unsafe {
-                        libc::sched_setscheduler(0, knob[0] as i32, &std::mem::zeroed());
-                        libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as u32, knob[if machine.is_site() { 8 } else { 1 }] as i32);
-                    }
-                }
-            }
             let is_busy = began - std::mem::replace(&mut last_began, began) < 4 * BULK_BURST;
             self.visit_desk(&mut outbox);
             if let Some(transport) = &mut outbox.wire.transport {
@@ -157,25 +133,9 @@ impl BulkThread {
             let deadline = machine.poll(&mut outbox);
             outbox.wire.flush();
             let _timer = Work::Turn.time();
-            if outbox.wire.traffic.bytes_received > seen + 20_000 {
-                (seen, active) = (outbox.wire.traffic.bytes_received, began);
-            }
-            let on = began - active < std::time::Duration::from_millis(500);
-            SPACING.store(if on { (knob[6] * 1e6) as u64 } else { 0 }, std::sync::atomic::Ordering::Relaxed);
-            if knob[2] > 0.0 && !(knob[7] > 0.0 && machine.is_site()) {
-                let (wait, cpu) = (waited(), larkspur_clock::thread_cpu_ns() as f64);
-                let rest =
-                    (knob[2] * (wait - last_wait)).min(knob[3] * (cpu - last_cpu) + knob[5] * 1e6).min(60e6);
-                (last_wait, last_cpu) = (wait, cpu);
-                std::thread::sleep(std::time::Duration::from_nanos(rest as u64));
-            }
             if inbox.count < RECEIVE_BATCH {
                 // Waking costs more than a train does, and the transport loses no speed at one turn for two bursts.
-                let pause = || {
-                    std::thread::sleep(
-                        began + std::time::Duration::from_secs_f64(knob[4] / 1e3) - boot_time(),
-                    )
-                };
+                let pause = || std::thread::sleep(began + 2 * BULK_BURST - boot_time());
                 // Whichever is likely to end last comes first, so that the other need not sleep.
                 if is_busy {
                     pause();

@@ -114,10 +114,6 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
             driver.rest.rest_until(real, now, until);
         }
         let deadline = if has_more { now } else { deadline };
-        if !M::HAS_SENDER_THREAD && !has_more {
-            let spacing = Duration::from_nanos(crate::bulk::SPACING.load(std::sync::atomic::Ordering::Relaxed));
-            std::thread::sleep(real + spacing - boot_time());
-        }
         pause(&driver, deadline.min(now + driver.machine.turn_spacing()));
         ready = wait(&driver, protocol, deadline);
     }

@@ -33,7 +33,6 @@ const MOST_UNSIGNED_BYTES: usize = 2 << 20;
 /// [`Self::deliver`] and [`Self::poll`], and then takes the [`Note`]s and the spool's jobs.
 pub struct ChunkWorker {
     swarm: Swarm,
-    pub is_site: bool,
     /// As in the last round.
     daters: Vec<Option<Dater>>,
     incarnation: u64,
@@ -152,7 +151,6 @@ impl ChunkWorker {
         };
         Self {
             swarm: Swarm::new(settings),
-            is_site: true,
             daters: Vec::new(),
             incarnation: config.incarnation,
             credentials: config.credentials.clone(),
@@ -330,7 +328,6 @@ impl ChunkWorker {
             self.unsigned.0 = 0;
         }
         view.is_wary |= self.unsigned.0 > MOST_UNSIGNED_BYTES;
-        self.is_site = view.around.sites.is_some();
         self.swarm.set_view(now, view);
         (self.outbox.network, self.daters, self.credentials, self.is_busy) = (id, daters, credentials, true);
         self.last_heard.take_if(|heard| now - *heard > 2 * SOURCE_SILENT_AFTER);
