@@ -383,6 +383,32 @@ mod tests {
     }
 
     #[test]
+    fn after_a_late_release_datagrams_wait_in_their_receiver_for_the_whole_delay() {
+        let (folder, world) = (tempfile::tempdir().unwrap(), World::open(None, Some(300)).unwrap());
+        let peer = (1..).find(|&node| world.nodes()[node].city == world.nodes()[0].city).unwrap();
+        let (address, path) =
+            (|node| SocketAddr::from(([127, 0, 0, 1], node as u16)), folder.path().join("map"));
+        let city = world.nodes()[0].city;
+        let least = Duration::from_secs_f64(world.one_way_ms(city, city) / 1e3);
+        Map { world, addresses: (0..307).map(address).collect() }.write(&path).unwrap();
+        let lab = LabConfig { faults: folder.path().join("none"), ..LabConfig::default() };
+        let [mut sender, mut receiver] =
+            [0, peer].map(|it| EmulatedLinks::open(&path, &lab, address(it)).unwrap());
+        let sent_at_once = |sender: &mut EmulatedLinks, real| {
+            let mut batch = SendBatch::default();
+            sender.send(real, &[address(peer)], b"hello", &mut batch);
+            batch.bytes
+        };
+        let start = boot_time() + Duration::from_secs(3600);
+        assert!(sent_at_once(&mut sender, start).is_empty());
+        let late = start + 2 * CROWDED_AFTER;
+        sender.release_outgoing(late, &mut SendBatch::default());
+        assert_eq!(receiver.receive(late, &sent_at_once(&mut sender, late)), None);
+        assert!(receiver.deadline(false) >= late + least);
+        assert!(sent_at_once(&mut sender, late + CROWDED_FOR).is_empty());
+    }
+
+    #[test]
     fn real_transit_counts_toward_the_delay_and_never_shortens_it() {
         let slack = Duration::from_micros(200);
         for to_same_city in [false, true] {
