@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_protocol::{
     Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Holding, Network, NetworkId, Skip, TableContent,
@@ -76,6 +77,9 @@ impl Machine for EdgeMachine {
     type Command = FinishedWork;
 
     const DATAGRAMS_IN_A_TURN: usize = larkspur_runtime::DATAGRAMS_IN_A_SERVERS_TURN;
+
+    /// This saves about two fifths of the push's work. With twice as long, fresh purges would be late.
+    const CROWDED_TURN_SPACING: Duration = Duration::from_millis(10);
 
     fn handle_message(&mut self, now: Time, came: Time, message: &[u8], outbox: &mut SocketOutbox) {
         self.watch_for_freeze(now, outbox);

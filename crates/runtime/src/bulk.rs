@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_clock::{Clock, boot_time};
 use larkspur_protocol::BULK_BURST;
@@ -14,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::batch::{RECEIVE_BATCH, ReceiveBatch};
 use crate::bell::Bell;
+use crate::crowding::Crowding;
 use crate::outbox::{SocketOutbox, Traffic, Wire};
 use crate::rest::LONGEST_SLEEP;
 use crate::seal::Keyring;
@@ -43,6 +45,7 @@ struct BulkShared {
     bell: Bell,
     stop: CancellationToken,
     desk: Mutex<BulkMailbox>,
+    crowding: Crowding,
 }
 
 /// What the two threads leave for each other.
@@ -62,12 +65,20 @@ fn lower_priority() {
     _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }
 
+/// Returns how late it woke.
+fn sleep_until(until: Time) -> Duration {
+    let real = boot_time();
+    std::thread::sleep(until - real);
+    boot_time() - until.max(real)
+}
+
 impl BulkThread {
     pub fn new() -> io::Result<Self> {
         Ok(Self(Arc::new(BulkShared {
             bell: Bell::new()?,
             stop: CancellationToken::new(),
             desk: Mutex::default(),
+            crowding: Crowding::default(),
         })))
     }
 
@@ -109,11 +120,18 @@ impl BulkThread {
         self.0.desk.lock().work
     }
 
+    pub(crate) fn is_crowded(&self, real: Time) -> bool {
+        self.0.crowding.is_crowded(real)
+    }
+
     fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: SocketOutbox) {
-        let (mut inbox, mut last_began) = (ReceiveBatch::new(), Time::ZERO);
+        let (mut inbox, mut last_began, mut lateness) = (ReceiveBatch::new(), Time::ZERO, Duration::ZERO);
         while !self.0.stop.is_cancelled() {
             let began = boot_time();
-            let is_busy = began - std::mem::replace(&mut last_began, began) < 4 * BULK_BURST;
+            // Waking costs more than a train does, and the transport loses no speed at one turn for two bursts.
+            let spacing = if self.is_crowded(began) { 4 * BULK_BURST } else { 2 * BULK_BURST };
+            let is_busy = began - lateness - std::mem::replace(&mut last_began, began) < 2 * spacing;
+            let bytes_before = outbox.wire.traffic.bytes_received;
             self.visit_desk(&mut outbox);
             if let Some(transport) = &mut outbox.wire.transport {
                 transport.poll(boot_time());
@@ -130,12 +148,13 @@ impl BulkThread {
                 }
             }
             outbox.receive_delayed(&mut deliver);
+            let bytes = outbox.wire.traffic.bytes_received - bytes_before;
+            self.0.crowding.notice_turn(began, std::mem::take(&mut lateness), bytes);
             let deadline = machine.poll(&mut outbox);
             outbox.wire.flush();
             let _timer = Work::Turn.time();
             if inbox.count < RECEIVE_BATCH {
-                // Waking costs more than a train does, and the transport loses no speed at one turn for two bursts.
-                let pause = || std::thread::sleep(began + 2 * BULK_BURST - boot_time());
+                let mut pause = || lateness += sleep_until(began + spacing);
                 // Whichever is likely to end last comes first, so that the other need not sleep.
                 if is_busy {
                     pause();

@@ -32,6 +32,9 @@ pub trait Machine: Send + Sized + 'static {
     /// wake-up in each turn. So it suits only a node with cores of its own (journal/intake-turns.md).
     const HAS_SENDER_THREAD: bool = false;
 
+    /// The least time between the starts of two turns, while the node's download is short of cores.
+    const CROWDED_TURN_SPACING: Duration = Duration::ZERO;
+
     /// `message` is authentic. It reached the machine at about `came`, and `now` was read after that.
     fn handle_message(&mut self, now: Time, came: Time, message: &[u8], outbox: &mut SocketOutbox);
 

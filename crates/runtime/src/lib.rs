@@ -9,6 +9,7 @@
 mod batch;
 mod bell;
 mod bulk;
+mod crowding;
 mod driver;
 mod event_log;
 mod mailbox;

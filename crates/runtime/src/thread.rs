@@ -114,6 +114,9 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
             driver.rest.rest_until(real, now, until);
         }
         let deadline = if has_more { now } else { deadline };
+        if !has_more && driver.bulk.as_ref().is_some_and(|bulk| bulk.is_crowded(real)) {
+            std::thread::sleep(real + M::CROWDED_TURN_SPACING - boot_time());
+        }
         pause(&driver, deadline.min(now + driver.machine.turn_spacing()));
         ready = wait(&driver, protocol, deadline);
     }
