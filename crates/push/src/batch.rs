@@ -6,6 +6,7 @@
 //! ```text
 //! 0xf0 + stream | position | skipped | stamp | length | payload    a whole frame begins a run
 //! 0xe0 + stream | name, 4 bytes                                    or the name of a frame that was sent before
+//! 0xd0 + stream | position                                         or only word of frames that are left out
 //! purge count | low 16 bits of the stamp | purges | tag            each further frame
 //! 0                                                                ends the runs
 //! the frame's number in the batch, from 1 | its signature          for some frames, in order
@@ -29,8 +30,9 @@ use crate::packet::append;
 
 const WHOLE: u8 = 0xf0;
 const NAMED: u8 = 0xe0;
+const ANNOUNCED: u8 = 0xd0;
 const STREAM_BITS: u8 = 0x0f;
-const _: () = assert!(MAX_STORED_FRAME_PURGES < NAMED as usize && MAX_INTAKES <= STREAM_BITS as usize);
+const _: () = assert!(MAX_STORED_FRAME_PURGES < ANNOUNCED as usize && MAX_INTAKES <= STREAM_BITS as usize);
 
 /// A frame this large is sent whole if it begins a run. That costs little, and it can be read if the one before is
 /// lost.
@@ -63,6 +65,7 @@ impl FrameName {
 pub(crate) enum RunStart<'a> {
     Whole(FrameRef<'a>),
     After(FrameName),
+    Announced(Position),
 }
 
 #[derive(Clone, Debug)]
@@ -115,6 +118,10 @@ fn take_run<'a>(bytes: &mut &'a [u8], streams: usize) -> Option<FrameRun<'a>> {
         NAMED => {
             let (&name, rest) = fields.split_first_chunk()?;
             (RunStart::After(FrameName(u32::from_le_bytes(name))), rest)
+        }
+        ANNOUNCED => {
+            let (position, rest) = postcard::take_from_bytes(fields).ok()?;
+            (RunStart::Announced(position), rest)
         }
         _ => return None,
     };
@@ -235,6 +242,12 @@ impl Batches {
     /// Only a frame that is larger by itself makes a batch of over `most_bytes`.
     pub fn new(most_bytes: usize) -> Self {
         Self { most_bytes, all: Vec::new() }
+    }
+
+    /// Says how far a stream has come, in place of its frames. Call it before any frame is added.
+    pub(crate) fn announce(&mut self, stream: u8, position: Position) {
+        self.all.resize_with(1, OpenBatch::default);
+        append(&(ANNOUNCED | stream, position), &mut self.all[0].runs);
     }
 
     /// Adds a frame unabridged, and returns how many bytes it took. Its `signature` is asked for only if it is needed.

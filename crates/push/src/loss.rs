@@ -7,9 +7,17 @@ const LEAST_LOSS: f32 = 0.02;
 #[derive(Clone, Copy)]
 pub(crate) struct Loss(f32);
 
+#[allow(dead_code)]
 impl Loss {
     pub fn from_percent(percent: u8) -> Self {
         Self((f32::from(percent) / 100.0).max(LEAST_LOSS))
+    }
+
+    /// The sums for each of so many `batches`: enough for their mean loss, and a margin for bad luck. Among few batches
+    /// luck counts for more.
+    pub fn sums(self, batches: f32) -> f32 {
+        let deviation = (self.0 * (1.0 - self.0).max(0.0) / batches).sqrt();
+        ((self.0 + crate::knob!("Z", 2.0) * deviation) / (1.0 - self.0).max(LEAST_LOSS)).min(1.0)
     }
 
     /// The other way mends most losses sooner, so these only have to keep up while it stalls.

@@ -15,26 +15,23 @@ use larkspur_frame::trailer::Link;
 use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
 
-use crate::batch::{Batches, LARGE_BYTES, LastWhole};
+use crate::batch::{Batches, LastWhole};
 use crate::code::SumEncoder;
+use crate::knob;
 use crate::loss::Loss;
 use crate::packet::PACKET_HEADER_BYTES;
 use crate::room::Room;
-use crate::subscription::Spacing;
-use crate::timing::{FEEDER_RESTS_FOR, LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
+use crate::subscription::{Feed, Spacing};
+use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
 
-/// How many sums follow the last batch before a lull. No later packet would reveal its loss.
-const SUMS_IN_A_LULL: f32 = 3.0;
-/// Short sums go on for this long, which outlasts most spells of loss.
-const SHORT_SUMS_FOR: Duration = Duration::from_millis(64);
+/// Short sums go on for this long in a lull, which outlasts most spells of loss.
+const SUMS_IN_A_LULL_FOR: Duration = Duration::from_millis(64);
 
 /// What a link is like at the moment.
 pub(crate) struct Conditions {
     pub packet_bytes: usize,
     /// The link leads to another city, where bandwidth is scarce.
     pub is_far: bool,
-    /// All that it carries also comes by another way.
-    pub is_second: bool,
     pub loss: Loss,
     pub room: Room,
 }
@@ -56,13 +53,17 @@ pub(crate) struct WaitingRun {
     ripe: usize,
     /// The stamp of the last frame that ripened.
     ripened_us: u64,
+    announced: u64,
+    feed: Feed,
+    /// The feed's, as far as the link allows.
     spacing: Spacing,
     due: Time,
 }
 
 impl Default for WaitingRun {
     fn default() -> Self {
-        Self { frames: Vec::new(), ripe: 0, ripened_us: 0, spacing: Spacing::NONE, due: Time::NEVER }
+        let feed = Feed { spacing: Spacing::NONE, is_second: false, has_time: false };
+        Self { frames: Vec::new(), ripe: 0, ripened_us: 0, announced: u64::MAX, feed, spacing: Spacing::NONE, due: Time::NEVER }
     }
 }
 
@@ -81,6 +82,7 @@ pub(crate) struct SendQueue {
     mean_gap: Duration,
     /// The least spacing among the frames that left last.
     spacing: Spacing,
+    copies_until: Time,
     sum_due: Time,
     frames_due: Time,
 }
@@ -97,6 +99,7 @@ impl SendQueue {
             lone_sums: 0,
             mean_gap: Duration::ZERO,
             spacing: Spacing::NONE,
+            copies_until: Time::ZERO,
             sum_due: Time::NEVER,
             frames_due: Time::NEVER,
         }
@@ -114,7 +117,7 @@ impl SendQueue {
             other.frames.retain(|queued| run.frames.iter().all(|known| known.link != queued.link));
             if !other.frames.is_empty() {
                 run.frames.append(&mut other.frames);
-                (run.due, run.spacing) = (run.due.min(other.due), other.spacing);
+                (run.due, run.feed, run.spacing) = (run.due.min(other.due), other.feed, other.spacing);
                 self.frames_due = self.frames_due.min(run.due);
             }
         }
@@ -138,8 +141,9 @@ impl SendQueue {
     }
 
     /// A frame that finds the link idle leaves at once.
-    pub fn push(&mut self, now: Time, queued: QueuedFrame, spacing: Spacing) {
+    pub fn push(&mut self, now: Time, queued: QueuedFrame, feed: Feed, spacing: Spacing) {
         let run = &mut self.runs[usize::from(queued.frame.stream)];
+        run.feed = feed;
         (run.spacing, run.due) = (spacing, run.due.min(now.max(self.last_sent + spacing.duration())));
         let (stamp_us, is_signed, window_us) =
             (queued.frame.stamp_us, queued.signature.is_some(), spacing.window_us());
@@ -154,6 +158,13 @@ impl SendQueue {
         self.frames_due = self.frames_due.min(run.due);
     }
 
+    /// A subscriber that pulls as much as a whole announced run has lost its other way, and may well lose it again.
+    pub fn hear_pull(&mut self, now: Time, stream: u8, frames: u64) {
+        if self.runs.get(usize::from(stream)).is_some_and(|run| frames >= run.announced) {
+            self.copies_until = now + Duration::from_secs_f32(knob!("ROUSE", 1.0));
+        }
+    }
+
     /// Lets the frames that are waiting leave as soon as any may.
     pub fn hurry(&mut self, now: Time) {
         for run in self.runs.iter_mut().filter(|run| !run.frames.is_empty()) {
@@ -163,17 +174,17 @@ impl SendQueue {
     }
 
     /// Takes what is ripe, and all of each run that would not last until the next departure.
-    fn take_frames(&mut self, now: Time) -> Vec<QueuedFrame> {
+    fn take_runs(&mut self, now: Time) -> Vec<(Feed, Vec<QueuedFrame>)> {
         let waiting = self.runs.iter().filter(|run| !run.frames.is_empty());
         let Some(least) = waiting.map(|run| run.spacing).min() else { return Vec::new() };
         let to_next = if self.is_in_step { Duration::ZERO } else { least.duration() };
-        let mut frames = Vec::new();
+        let mut runs = Vec::new();
         (self.spacing, self.frames_due) = (least, Time::NEVER);
         for run in self.runs.iter_mut().filter(|run| !run.frames.is_empty()) {
             let is_due = run.due <= now + to_next || self.sum_due <= now;
             let is_whole = run.spacing.duration() <= 2 * to_next || run.ripe == 0 && is_due;
             let count = if is_whole { run.frames.len() } else { std::mem::take(&mut run.ripe) };
-            frames.extend(run.frames.drain(..count));
+            runs.extend((count > 0).then(|| (run.feed, run.frames.drain(..count).collect())));
             if run.frames.is_empty() {
                 (run.ripe, run.due) = (0, Time::NEVER);
             } else if count > 0 {
@@ -181,12 +192,12 @@ impl SendQueue {
             }
             self.frames_due = self.frames_due.min(run.due);
         }
-        frames
+        runs
     }
 
     pub fn take_packets(&mut self, now: Time, link: &Conditions) -> Vec<Vec<u8>> {
-        let frames = self.take_frames(now);
-        if frames.is_empty() {
+        let runs = self.take_runs(now);
+        if runs.is_empty() {
             self.lone_sums += 1;
         } else {
             self.mean_gap = (3 * self.mean_gap + (now - self.last_sent).min(LONGEST_QUEUE)) / 4;
@@ -195,8 +206,8 @@ impl SendQueue {
         self.sum_due = self.next_sum(now, link);
         let next_ms = (self.sum_due - now).as_micros().div_ceil(1000).try_into().unwrap_or(0);
         let packets = match self.lone_sums {
-            0 => self.pack(frames, next_ms, link),
-            _ => vec![self.packet(next_ms, true, Vec::new())],
+            0 => self.pack(now, runs, next_ms, link),
+            _ => vec![self.packet(next_ms, link.room.most_sums > 0.0, Vec::new())],
         };
         if self.sum_due == Time::NEVER {
             self.encoder.forget();
@@ -204,84 +215,72 @@ impl SendQueue {
         packets
     }
 
-    /// When a sum is to leave alone, unless a frame comes first.
+    /// When a sum is to leave alone, unless a frame comes first. No later packet would reveal a loss before a lull.
     fn next_sum(&self, now: Time, link: &Conditions) -> Time {
-        let (quiet, is_short) = (now - self.last_sent, self.encoder.sum_bytes() < LARGE_BYTES);
-        let is_cheap = is_short && link.room.most_sums >= 2.0 * SUMS_IN_A_LULL;
-        let share = if is_short { 1.0 } else { link.loss.sums_in_a_hurry() };
-        let has_next = self.lone_sums == 0
-            || is_cheap && quiet < SHORT_SUMS_FOR
-            || f32::from(self.lone_sums) < (share * SUMS_IN_A_LULL).min(link.room.most_sums);
-        // Where frames are few, none is likely to come and give the sum a ride.
-        let is_sparse = is_cheap && self.mean_gap > (3 * LULL).max(2 * self.spacing.duration());
-        let least = match () {
-            _ if is_sparse => 2 * LEAST_SPACING,
-            _ if link.is_far => 2 * LULL,
-            _ => LULL,
-        };
-        let lull = match self.lone_sums {
-            0 => least.max(self.spacing.duration() * if is_sparse { 1 } else { 3 } / 2),
-            _ => (quiet + least / 2).min(2 * LULL + quiet / 4),
-        };
-        // Without room, a stream of many short lulls must not have a sum in each.
-        let lull = if link.room.most_sums < 0.5 { 4 * lull } else { lull };
-        match has_next {
-            true if lull < LULL => now + lull,
-            true => nearest_beat(now + lull),
-            false => Time::NEVER,
+        let lull = (self.spacing.duration() * 3 / 2).max(LULL * if link.is_far { knob!("FARLULL", 2.0) as u32 } else { 1 });
+        let quiet = now - self.last_sent;
+        let is_spent = quiet >= SUMS_IN_A_LULL_FOR
+            || f32::from(self.lone_sums) >= (knob!("LONEBYTES", 1500.0) / self.encoder.sum_bytes() as f32).min(link.room.most_sums);
+        match self.lone_sums {
+            // Where frames are few, none is likely to come and give the sum a ride.
+            0 if self.mean_gap > lull.mul_f32(knob!("SPARSE", 1.5)) => now + (self.spacing.duration() / 2).max(2 * LEAST_SPACING),
+            0 => nearest_beat(now + lull),
+            _ if is_spent => Time::NEVER,
+            _ => now + quiet.min(2 * LULL),
         }
     }
 
     fn packet(&mut self, next_ms: u8, has_sum: bool, batch: Vec<u8>) -> Vec<u8> {
-        self.owed = (self.owed - f32::from(has_sum)).max(0.0);
+        self.owed -= f32::from(has_sum && self.owed >= 0.5);
         self.encoder.packet(next_ms, has_sum, batch)
     }
 
-    fn pack(&mut self, mut frames: Vec<QueuedFrame>, next_ms: u8, link: &Conditions) -> Vec<Vec<u8>> {
+    fn pack(&mut self, now: Time, mut runs: Vec<(Feed, Vec<QueuedFrame>)>, next_ms: u8, link: &Conditions) -> Vec<Vec<u8>> {
         let most_bytes = link.packet_bytes - PACKET_HEADER_BYTES;
         let mut batches = Batches::new(most_bytes);
-        frames.sort_by_key(|QueuedFrame { frame, .. }| (frame.stream, frame.position));
-        for QueuedFrame { frame, link, signature } in frames {
-            batches.add(frame.borrowed(), link, signature, &mut self.last_whole);
+        let ms = |it: f32| Duration::from_secs_f32(it / 1000.0);
+        let long = if link.is_far { knob!("FARLONG", 2.0) } else { knob!("NEARLONG", 2.0) };
+        let is_urgent = |feed: &Feed| feed.spacing.duration() < ms(if link.is_far { knob!("FARURG", 99.0) } else { knob!("NEARURG", 4.0) });
+        runs.retain_mut(|(feed, frames)| {
+            frames.sort_by_key(|it| it.frame.position);
+            let is_long = frames.iter().map(|it| it.frame.payload.len()).sum::<usize>() as f32 > long * most_bytes as f32;
+            let is_announced = feed.is_second && feed.has_time && is_long && self.copies_until <= now;
+            if let Some(QueuedFrame { frame, .. }) = frames.last().filter(|_| is_announced) {
+                batches.announce(frame.stream, frame.position);
+                self.runs[usize::from(frame.stream)].announced = frames.len() as u64;
+            }
+            !is_announced
+        });
+        for QueuedFrame { frame, link, signature } in runs.iter().flat_map(|(_, frames)| frames) {
+            batches.add(frame.borrowed(), *link, *signature, &mut self.last_whole);
         }
+        let batches = Vec::from_iter(batches.finish());
+        let is_doubled = knob!("DOUBLED", 0.0) >= if link.is_far { 1.0 } else { 2.0 } && link.room.has_second_ways && batches.len() == 1;
+        let needs_sums = |feed: &Feed| is_urgent(feed) && (link.is_far || batches.len() == 1 || !feed.is_second) || !feed.is_second && !is_doubled;
+        let time = runs.iter().filter(|(feed, _)| needs_sums(feed)).map(|(feed, _)| feed.spacing.duration()).min();
+        let departures = |time: Duration| time.max(ms(knob!("HORIZON", 8.0))).div_duration_f32(self.mean_gap.max(LEAST_SPACING)).max(1.0);
+        let sums = time.map_or(0.0, |time| link.loss.sums((batches.len() as f32 * departures(time)).min(knob!("NMAX", 8.0))));
+
         let mut packets = Vec::new();
-        for batch in batches.finish() {
-            let sums = self.sums_for(&batch, packets.is_empty(), link);
-            if self.owed >= 1.0 && self.encoder.sum_bytes() + batch.len() > most_bytes {
+        for (index, batch) in batches.into_iter().enumerate() {
+            while index % 12 == 11 && self.owed >= 1.0 {
                 packets.push(self.packet(next_ms, true, Vec::new()));
             }
             let is_oversized = batch.len() > most_bytes;
-            packets.push(self.packet(next_ms, self.owed >= 1.0, batch));
+            let has_sum = self.owed >= 0.5 && self.encoder.sum_bytes() + batch.len() <= most_bytes;
+            packets.push(self.packet(next_ms, has_sum, batch));
             // Only the logs of earlier releases have so large a frame, and no sum of it would fit a datagram.
             if is_oversized {
                 self.encoder.forget();
             }
-            self.owed += sums;
+            self.owed += sums.min(link.room.most_sums);
         }
-        // A long sum would not fit beside the next batch, so it gains nothing by waiting. A run counts only once it is
-        // whole, so it is sent before it is fully owed unless the next batch follows at once.
-        let least_owed = if self.spacing.duration() < FEEDER_RESTS_FOR { 1.0 } else { 0.25 };
-        if self.owed >= least_owed && self.encoder.sum_bytes() > most_bytes / 2 {
+        // A long sum would not fit beside the next batch, so it gains nothing by waiting.
+        while self.owed >= if self.encoder.sum_bytes() > most_bytes / 2 { 0.5 } else { 1.5 } {
             packets.push(self.packet(next_ms, true, Vec::new()));
         }
         form_train(&mut packets, link);
         packets
-    }
-
-    fn sums_for(&self, batch: &[u8], is_first: bool, link: &Conditions) -> f32 {
-        let is_cheap = batch.len() < if link.is_far { LARGE_BYTES } else { link.packet_bytes / 2 };
-        let wanted = if is_first && is_cheap && (!link.is_far || self.spacing.duration() < FEEDER_RESTS_FOR) {
-            link.loss.sums_in_a_hurry()
-        } else if !link.room.has_second_ways {
-            link.loss.sums_on_the_only_way()
-        } else if link.is_far && is_cheap {
-            link.loss.sums_for_small_frames()
-        } else if link.is_far || !link.is_second {
-            link.loss.sums_beside_another_way()
-        } else {
-            0.0
-        };
-        wanted.min(link.room.most_sums)
     }
 }
 

@@ -41,7 +41,7 @@ pub trait FrameConsumer {
     /// Returns the frame's link, whether or not it was new.
     fn take(&mut self, frame: FrameRef, signature: Option<Signature>) -> Link;
 
-    /// Frames have come that cannot be read until this one has.
+    /// This frame has been sent on its way, and may not have come.
     fn miss(&mut self, stream: u8, position: Position);
 }
 
@@ -140,6 +140,7 @@ impl Receiver {
                         read_further(stream, tip, frame.stamp_us, rest, signatures, payload, holder);
                         *last = frame.position;
                     }
+                    RunStart::Announced(position) => holder.miss(stream, position),
                     RunStart::After(name) => {
                         let Some(position) = name.position_near(*last).filter(|&it| !is_copy(it, it)) else {
                             continue;

@@ -24,7 +24,7 @@ impl Spacing {
     /// The windows of a stream's clock at which its runs are cut. The rest of the spacing is left for the frame that
     /// opens the next one to come.
     pub(crate) fn window_us(self) -> u64 {
-        (u32::from(self.0) * 3 / 4).checked_ilog2().map_or(1, |log| 1000 << log)
+        (u32::from(self.0) * crate::knob!("WIN", 3.0) as u32 / 4).checked_ilog2().map_or(1, |log| 1000 << log)
     }
 }
 
@@ -33,6 +33,8 @@ pub struct Feed {
     pub spacing: Spacing,
     /// The stream also comes by another way, so this one stops while there is no room for both.
     pub is_second: bool,
+    /// The subscriber has time to pull from this parent what the other way fails to bring.
+    pub has_time: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

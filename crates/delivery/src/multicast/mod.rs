@@ -261,6 +261,7 @@ impl Multicast {
         cx: &mut Context,
         network: &mut impl Network,
     ) {
+        pull.wanted.iter().for_each(|&(stream, span)| self.push.hear_pull(now, asker, stream, span.len()));
         let link = if self.push.is_near(asker) { &mut Pacer::default() } else { &mut self.push.site };
         self.responder.answer(now, (asker, link), pull, streams, cx, network);
     }

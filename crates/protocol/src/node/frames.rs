@@ -12,7 +12,7 @@ use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::{HashedFrame, Link, Tip};
 use larkspur_frame::{FRAME_TAG_BYTES, Frame, FrameRef, split_payload};
 use larkspur_push::batch::whole_frames;
-use larkspur_push::{FrameConsumer, PushPacket, Receiver};
+use larkspur_push::{FrameConsumer, PushPacket, Receiver, SHORT_GAP_FRAMES};
 use larkspur_streams::{Check, Suspect, Via};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
@@ -252,7 +252,9 @@ impl FrameConsumer for FrameSink<'_> {
     }
 
     fn miss(&mut self, stream: u8, through: Position) {
-        let gap = Span { after: self.node.streams.get(stream).held.highest(), through };
+        // A longer gap would not be pulled at all.
+        let oldest = Position(through.0.saturating_sub(SHORT_GAP_FRAMES));
+        let gap = Span { after: self.node.streams.get(stream).held.highest().max(oldest), through };
         self.node.multicast.notice_gap(self.now, self.from, stream, gap, &self.node.streams);
     }
 }

@@ -16,7 +16,8 @@ use larkspur_types::position::PerIntake;
 use super::{CityState, Membership};
 use crate::multicast::DueAsk;
 
-const TRIES_LEFT_TO_FELLOW: u8 = 3;
+
+const TRIES_LEFT_ON_A_THIN_LINK: u8 = 3;
 
 impl Membership {
     /// Those in the city.
@@ -78,7 +79,7 @@ impl Membership {
         // While the first way is on time, the second is read only when that wakes the member.
         let slower = |it: Duration| if is_second { (it * 8 / 5).min(BACKUP_SPACING).max(it) } else { it };
         let spacings = self.spacings().into_iter().map(|it| Spacing::new(slower(it.duration())));
-        let feeds = spacings.map(|spacing| Some(Feed { spacing, is_second }));
+        let feeds = spacings.map(|spacing| Some(Feed { spacing, is_second, has_time: spacing.duration().as_secs_f32() * 1e3 >= larkspur_push::knob!("NEARPULL", 8.0) }));
         Some(Subscription::new(feeds.collect(), None))
     }
 
@@ -150,8 +151,8 @@ impl Membership {
     /// Whom to ask on each try.
     pub fn repair_source(&self, now: Time, need: PullReason, tries: u8) -> Option<PullSource> {
         let view = self.view.as_ref()?;
-        let (stream, through) = match need {
-            PullReason::Gap { stream, through } => (stream, through),
+        let stream = match need {
+            PullReason::Gap { stream, .. } => stream,
             PullReason::Backlog { .. } => return self.overlay()?.repair_source(now, need, tries),
             PullReason::News { stream } => return self.news_source(now, stream, tries),
         };
@@ -166,14 +167,10 @@ impl Membership {
         };
         let is_fellow_awake = now - self.last_pushed < LATE_AFTER;
         // On a thin link one pacer must see all that is pulled.
-        let has_turn = if overlay.push_bytes_per_s().is_some() {
-            overlay.leads(stream)
-        } else {
-            view.way.has_turn(through)
-        };
+        let left_to_fellow = if overlay.push_bytes_per_s().is_some() { TRIES_LEFT_ON_A_THIN_LINK } else { 1 };
         match tries.checked_sub(1).and_then(|tries| overlay.repair_source(now, need, tries)) {
             // What both feeders lack need cross between cities only once, so the other is given its turn.
-            Some(far) if is_fellow_awake && tries <= TRIES_LEFT_TO_FELLOW && !has_turn => {
+            Some(far) if is_fellow_awake && tries <= left_to_fellow && !overlay.takes_first_way(stream) => {
                 Some(PullSource { address: fellow.address, ..far })
             }
             far => far.or(Some(fellow)),
