@@ -22,12 +22,21 @@ pub(crate) struct OwnLag {
     waits: [Duration; TICKS_OF_A_QUEUE],
     queue: Duration,
     behind_until: Time,
+    /// Until then a stall is remembered.
+    stalled_until: Time,
 }
 
 impl OwnLag {
     pub fn new(now: Time) -> Self {
         let zero = Duration::ZERO;
-        Self { mean: zero, last_tick: now, waits: [zero; _], queue: zero, behind_until: now }
+        Self {
+            mean: zero,
+            last_tick: now,
+            waits: [zero; _],
+            queue: zero,
+            behind_until: now,
+            stalled_until: now,
+        }
     }
 
     pub fn hear_input(&mut self, now: Time, input: &InputCursor) {
@@ -37,6 +46,9 @@ impl OwnLag {
 
     /// Takes a wake-up that came so much later than it was asked for.
     pub fn woke_late(&mut self, late: Duration) {
+        if late >= LATE_AFTER {
+            self.stalled_until = self.last_tick + late + LAG_AVERAGED_OVER;
+        }
         // One long pause says nothing of the future, so it counts as a common stall.
         let late = late.min(FROZEN_AFTER);
         // Input waits for half of a stall, on average.
@@ -68,9 +80,9 @@ impl OwnLag {
         now < self.behind_until
     }
 
-    /// The mean wait. The greatest value is left for those who ask to be spared.
+    /// The mean wait. It is zero only without a recent stall. The greatest value is left for those who ask to be spared.
     pub fn millis(&self) -> u8 {
-        self.mean.as_millis().min((u8::MAX - 1).into()) as u8
+        self.mean.as_millis().clamp((self.last_tick < self.stalled_until).into(), (u8::MAX - 1).into()) as u8
     }
 }
 
@@ -93,6 +105,7 @@ mod tests {
     fn it_is_the_mean_wait_through_stalls_and_queues() {
         assert_eq!(lag_ms(&[0, 1], 0), 0);
         assert_eq!(lag_ms(&[0], 50), 49);
+        assert_eq!(lag_ms(&[&[30], &[0; 99][..]].concat(), 0), 1, "rare stalls show too");
         // A third of the time passes in stalls, in which input waits 50 ms on average.
         assert!((15..=17).contains(&lag_ms(&[0, 0, 0, 0, 0, 0, 0, 0, 0, 100], 0)));
     }

@@ -41,11 +41,3 @@ pub use receiver::{FrameConsumer, Receiver};
 pub use sender::{Outgoing, PushSender, Subscriber, SubscriberKind};
 pub use stock::{FrameStock, LONG_GAP_FRAMES, SHORT_GAP_FRAMES};
 pub use subscription::{Feed, Spacing, Subscription};
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *V
-    }};
-}

@@ -6,6 +6,9 @@
 //! A stream's clock is divided into *windows*. The first frame of each *ripens* itself and all before it, and a run is
 //! cut there if it can be. Windows are powers of two, so a frame that ends a long one ends every shorter one too. The
 //! waits along a route therefore overlap and do not add up, and a second way brings the very runs that the first did.
+//!
+//! A run counts only once it is whole. One of several packets is *long*, and seldom comes whole by a plain copy. So the
+//! first way's sums mend it, and a second way with time to spare only *announces* it, until the first is seen to fail.
 
 use std::time::Duration;
 
@@ -17,15 +20,19 @@ use larkspur_types::position::MAX_INTAKES;
 
 use crate::batch::{Batches, LastWhole};
 use crate::code::SumEncoder;
-use crate::knob;
 use crate::loss::Loss;
 use crate::packet::PACKET_HEADER_BYTES;
 use crate::room::Room;
 use crate::subscription::{Feed, Spacing};
-use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
+use crate::timing::{BEAT, LEAST_SPACING, LONGEST_QUEUE, LULL, nearest_beat};
 
-/// Short sums go on for this long in a lull, which outlasts most spells of loss.
-const SUMS_IN_A_LULL_FOR: Duration = Duration::from_millis(64);
+/// Lone sums go on for this long, which outlasts most spells of loss, or until they have taken up to so many bytes.
+const LONE_SUMS_FOR: Duration = Duration::from_millis(64);
+const LONE_SUMS_BYTES: f32 = 2000.0;
+/// Sums follow so many batches at most, which keeps them all within reach.
+const BATCHES_BETWEEN_SUMS: usize = 12;
+/// How long runs are copied after a subscriber has had to pull one. A machine that stalls tends to do so again.
+const COPIED_FOR: Duration = Duration::from_secs(2);
 
 /// What a link is like at the moment.
 pub(crate) struct Conditions {
@@ -34,6 +41,12 @@ pub(crate) struct Conditions {
     pub is_far: bool,
     pub loss: Loss,
     pub room: Room,
+}
+
+impl Conditions {
+    fn batch_bytes(&self) -> usize {
+        self.packet_bytes - PACKET_HEADER_BYTES
+    }
 }
 
 /// A frame to send.
@@ -45,6 +58,8 @@ pub(crate) struct QueuedFrame {
     pub signature: Option<Signature>,
 }
 
+type LeavingRun = (Feed, Vec<QueuedFrame>);
+
 /// One stream's frames that wait for a link.
 #[derive(Clone)]
 pub(crate) struct WaitingRun {
@@ -53,6 +68,7 @@ pub(crate) struct WaitingRun {
     ripe: usize,
     /// The stamp of the last frame that ripened.
     ripened_us: u64,
+    /// How many frames the last run that was announced had.
     announced: u64,
     feed: Feed,
     /// The feed's, as far as the link allows.
@@ -62,8 +78,8 @@ pub(crate) struct WaitingRun {
 
 impl Default for WaitingRun {
     fn default() -> Self {
-        let feed = Feed { spacing: Spacing::NONE, is_second: false, has_time: false };
-        Self { frames: Vec::new(), ripe: 0, ripened_us: 0, announced: u64::MAX, feed, spacing: Spacing::NONE, due: Time::NEVER }
+        let (frames, ripe, ripened_us, feed, spacing) = Default::default();
+        Self { frames, ripe, ripened_us, announced: u64::MAX, feed, spacing, due: Time::NEVER }
     }
 }
 
@@ -82,6 +98,7 @@ pub(crate) struct SendQueue {
     mean_gap: Duration,
     /// The least spacing among the frames that left last.
     spacing: Spacing,
+    /// Until then no run is announced.
     copies_until: Time,
     sum_due: Time,
     frames_due: Time,
@@ -158,10 +175,10 @@ impl SendQueue {
         self.frames_due = self.frames_due.min(run.due);
     }
 
-    /// A subscriber that pulls as much as a whole announced run has lost its other way, and may well lose it again.
+    /// A subscriber that pulls as much as a whole announced run has lost its other way.
     pub fn hear_pull(&mut self, now: Time, stream: u8, frames: u64) {
         if self.runs.get(usize::from(stream)).is_some_and(|run| frames >= run.announced) {
-            self.copies_until = now + Duration::from_secs_f32(knob!("ROUSE", 1.0));
+            self.copies_until = now + COPIED_FOR;
         }
     }
 
@@ -174,7 +191,7 @@ impl SendQueue {
     }
 
     /// Takes what is ripe, and all of each run that would not last until the next departure.
-    fn take_runs(&mut self, now: Time) -> Vec<(Feed, Vec<QueuedFrame>)> {
+    fn take_runs(&mut self, now: Time) -> Vec<LeavingRun> {
         let waiting = self.runs.iter().filter(|run| !run.frames.is_empty());
         let Some(least) = waiting.map(|run| run.spacing).min() else { return Vec::new() };
         let to_next = if self.is_in_step { Duration::ZERO } else { least.duration() };
@@ -196,7 +213,7 @@ impl SendQueue {
     }
 
     pub fn take_packets(&mut self, now: Time, link: &Conditions) -> Vec<Vec<u8>> {
-        let runs = self.take_runs(now);
+        let mut runs = self.take_runs(now);
         if runs.is_empty() {
             self.lone_sums += 1;
         } else {
@@ -206,8 +223,16 @@ impl SendQueue {
         self.sum_due = self.next_sum(now, link);
         let next_ms = (self.sum_due - now).as_micros().div_ceil(1000).try_into().unwrap_or(0);
         let packets = match self.lone_sums {
-            0 => self.pack(now, runs, next_ms, link),
-            _ => vec![self.packet(next_ms, link.room.most_sums > 0.0, Vec::new())],
+            0 => {
+                let batches = self.batches(now, &mut runs, link);
+                let sums = self.sums_for(&runs, &batches, link);
+                self.pack(batches, sums, next_ms, link)
+            }
+            // Without room, a stream of many short lulls must not have a sum in each.
+            _ => {
+                self.owed = self.owed.min(0.0);
+                vec![self.packet(next_ms, link.room.most_sums >= 0.5, Vec::new())]
+            }
         };
         if self.sum_due == Time::NEVER {
             self.encoder.forget();
@@ -217,16 +242,22 @@ impl SendQueue {
 
     /// When a sum is to leave alone, unless a frame comes first. No later packet would reveal a loss before a lull.
     fn next_sum(&self, now: Time, link: &Conditions) -> Time {
-        let lull = (self.spacing.duration() * 3 / 2).max(LULL * if link.is_far { knob!("FARLULL", 2.0) as u32 } else { 1 });
-        let quiet = now - self.last_sent;
-        let is_spent = quiet >= SUMS_IN_A_LULL_FOR
-            || f32::from(self.lone_sums) >= (knob!("LONEBYTES", 1500.0) / self.encoder.sum_bytes() as f32).min(link.room.most_sums);
+        let (spacing, quiet) = (self.spacing.duration(), now - self.last_sent);
+        let least = match (link.is_far, link.room.has_second_ways) {
+            (false, _) => LULL,
+            (true, true) => 2 * LULL,
+            // Only the packet that fails to come reveals a spell of loss.
+            (true, false) => (3 * self.mean_gap).clamp(BEAT + LEAST_SPACING, 2 * LULL),
+        };
+        let lull = least.max(spacing * 3 / 2);
+        let bytes = LONE_SUMS_BYTES * link.loss.sums(1.0);
+        let most = (bytes / self.encoder.sum_bytes() as f32).min(link.room.most_sums);
         match self.lone_sums {
+            0 if self.mean_gap <= lull * 3 / 2 => nearest_beat(now + lull),
             // Where frames are few, none is likely to come and give the sum a ride.
-            0 if self.mean_gap > lull.mul_f32(knob!("SPARSE", 1.5)) => now + (self.spacing.duration() / 2).max(2 * LEAST_SPACING),
-            0 => nearest_beat(now + lull),
-            _ if is_spent => Time::NEVER,
-            _ => now + quiet.min(2 * LULL),
+            0 => now + (spacing / 2).max(2 * LEAST_SPACING),
+            sent if f32::from(sent) < most && quiet < LONE_SUMS_FOR => now + quiet.min(2 * LULL + quiet / 4),
+            _ => Time::NEVER,
         }
     }
 
@@ -235,16 +266,13 @@ impl SendQueue {
         self.encoder.packet(next_ms, has_sum, batch)
     }
 
-    fn pack(&mut self, now: Time, mut runs: Vec<(Feed, Vec<QueuedFrame>)>, next_ms: u8, link: &Conditions) -> Vec<Vec<u8>> {
-        let most_bytes = link.packet_bytes - PACKET_HEADER_BYTES;
-        let mut batches = Batches::new(most_bytes);
-        let ms = |it: f32| Duration::from_secs_f32(it / 1000.0);
-        let long = if link.is_far { knob!("FARLONG", 2.0) } else { knob!("NEARLONG", 2.0) };
-        let is_urgent = |feed: &Feed| feed.spacing.duration() < ms(if link.is_far { knob!("FARURG", 99.0) } else { knob!("NEARURG", 4.0) });
+    fn batches(&mut self, now: Time, runs: &mut Vec<LeavingRun>, link: &Conditions) -> Vec<Vec<u8>> {
+        let mut batches = Batches::new(link.batch_bytes());
         runs.retain_mut(|(feed, frames)| {
-            frames.sort_by_key(|it| it.frame.position);
-            let is_long = frames.iter().map(|it| it.frame.payload.len()).sum::<usize>() as f32 > long * most_bytes as f32;
-            let is_announced = feed.is_second && feed.has_time && is_long && self.copies_until <= now;
+            frames.sort_by_key(|queued| queued.frame.position);
+            let is_long =
+                frames.iter().map(|queued| queued.frame.payload.len()).sum::<usize>() > link.batch_bytes();
+            let is_announced = feed.may_announce && is_long && self.copies_until <= now;
             if let Some(QueuedFrame { frame, .. }) = frames.last().filter(|_| is_announced) {
                 batches.announce(frame.stream, frame.position);
                 self.runs[usize::from(frame.stream)].announced = frames.len() as u64;
@@ -254,18 +282,26 @@ impl SendQueue {
         for QueuedFrame { frame, link, signature } in runs.iter().flat_map(|(_, frames)| frames) {
             batches.add(frame.borrowed(), *link, *signature, &mut self.last_whole);
         }
-        let batches = Vec::from_iter(batches.finish());
-        let is_doubled = knob!("DOUBLED", 0.0) >= if link.is_far { 1.0 } else { 2.0 } && link.room.has_second_ways && batches.len() == 1;
-        let needs_sums = |feed: &Feed| is_urgent(feed) && (link.is_far || batches.len() == 1 || !feed.is_second) || !feed.is_second && !is_doubled;
-        let time = runs.iter().filter(|(feed, _)| needs_sums(feed)).map(|(feed, _)| feed.spacing.duration()).min();
-        let departures = |time: Duration| time.max(ms(knob!("HORIZON", 8.0))).div_duration_f32(self.mean_gap.max(LEAST_SPACING)).max(1.0);
-        let sums = time.map_or(0.0, |time| link.loss.sums((batches.len() as f32 * departures(time)).min(knob!("NMAX", 8.0))));
+        batches.finish().collect()
+    }
 
-        let mut packets = Vec::new();
-        for (index, batch) in batches.into_iter().enumerate() {
-            while index % 12 == 11 && self.owed >= 1.0 {
-                packets.push(self.packet(next_ms, true, Vec::new()));
-            }
+    /// The sums for each of these batches, by the run that has the least time to spare.
+    fn sums_for(&self, runs: &[LeavingRun], batches: &[Vec<u8>], link: &Conditions) -> f32 {
+        // A member puts both ways' packets together, so its second needs only the sums that take no datagram.
+        let can_ride = matches!(batches, [only] if only.len() <= link.batch_bytes() / 2);
+        let feeds =
+            runs.iter().map(|(feed, _)| feed).filter(|feed| link.is_far || !feed.is_second || can_ride);
+        let Some(spacing) = feeds.map(|feed| feed.spacing).min() else { return 0.0 };
+        // Other sums are too dear to follow every batch, however short the time.
+        let time = if can_ride { spacing.duration() } else { spacing.duration().max(LULL) };
+        let departures = time.div_duration_f32(self.mean_gap.max(LEAST_SPACING)).max(0.5);
+        link.loss.sums(batches.len() as f32 * departures).min(link.room.most_sums)
+    }
+
+    /// A sum that is half owed is sent, and leaves a credit.
+    fn pack(&mut self, batches: Vec<Vec<u8>>, sums: f32, next_ms: u8, link: &Conditions) -> Vec<Vec<u8>> {
+        let (most_bytes, count, mut packets) = (link.batch_bytes(), batches.len(), Vec::new());
+        for (packed, batch) in (1..).zip(batches) {
             let is_oversized = batch.len() > most_bytes;
             let has_sum = self.owed >= 0.5 && self.encoder.sum_bytes() + batch.len() <= most_bytes;
             packets.push(self.packet(next_ms, has_sum, batch));
@@ -273,11 +309,12 @@ impl SendQueue {
             if is_oversized {
                 self.encoder.forget();
             }
-            self.owed += sums.min(link.room.most_sums);
-        }
-        // A long sum would not fit beside the next batch, so it gains nothing by waiting.
-        while self.owed >= if self.encoder.sum_bytes() > most_bytes / 2 { 0.5 } else { 1.5 } {
-            packets.push(self.packet(next_ms, true, Vec::new()));
+            self.owed += sums;
+            // Sums that come last can mend any of the batches. One short sum may wait to ride beside the next batch.
+            let riders = f32::from(self.encoder.sum_bytes() <= most_bytes / 2);
+            while (packed == count || packed % BATCHES_BETWEEN_SUMS == 0) && self.owed >= 0.5 + riders {
+                packets.push(self.packet(next_ms, true, Vec::new()));
+            }
         }
         form_train(&mut packets, link);
         packets

@@ -238,8 +238,7 @@ impl PushSender {
         };
         let index = self.groups.iter().position(is_open).unwrap_or_else(|| {
             // On a thin link, streams wait for each other to share headers.
-            let is_in_step = wants.link_bytes_per_s.is_none()
-                && (is_far || kind != SubscriberKind::Member && (self.own_stream.is_some() || crate::knob!("STEP", 1.0) > 0.0));
+            let is_in_step = wants.link_bytes_per_s.is_none() && (is_far || kind != SubscriberKind::Member);
             let queue = SendQueue::new(self.random.u32(..), is_in_step);
             let ((addresses, members, is_fed), room) = (Default::default(), Room::AMPLE);
             let place = place.unwrap_or(usize::MAX).min(self.groups.len());
@@ -315,14 +314,6 @@ impl PushSender {
             if let Some(feed) = group.wants.feed(frame.stream)
                 && group.is_fed[usize::from(frame.stream)]
             {
-                if group.is_far && crate::knob!("HIST", 0.0) > 0.0 {
-                    static H: std::sync::Mutex<(u64, std::collections::BTreeMap<(bool, bool, u64), u64>)> = std::sync::Mutex::new((0, std::collections::BTreeMap::new()));
-                    let mut h = H.lock().unwrap();
-                    let w = if feed.is_second && feed.spacing.duration().as_millis() == 12 { 12 } else { feed.spacing.window_us() / 1000 };
-                    *h.1.entry((group.kind == SubscriberKind::Intake, feed.is_second, w)).or_default() += (group.addresses.len() * frame.words().len()) as u64;
-                    h.0 += 1;
-                    if h.0 % 100000 == 0 { let t: u64 = h.1.values().sum(); eprintln!("HIST {:?}", Vec::from_iter(h.1.iter().map(|(k, v)| (k, v * 1000 / t)))); }
-                }
                 let spacing = group.spacing(feed, frame, bytes_per_s, self.site_bytes_per_s.is_some());
                 group.queue.push(now, QueuedFrame { frame: frame.clone(), link, signature }, feed, spacing);
                 self.due = self.due.min(group.queue.due());
@@ -418,12 +409,7 @@ impl PushSender {
         for group in &mut self.groups {
             if group.queue.is_ready(now) {
                 let loss = Loss::from_percent(group.loss_percent());
-                let link = Conditions {
-                    packet_bytes,
-                    is_far: group.is_far,
-                    loss,
-                    room: group.room,
-                };
+                let link = Conditions { packet_bytes, is_far: group.is_far, loss, room: group.room };
                 let packets = group.queue.take_packets(now, &link);
                 let is_patient = group.is_patient();
                 for packet in &packets {

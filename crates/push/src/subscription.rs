@@ -6,7 +6,7 @@ use larkspur_types::position::PerIntake;
 use serde::{Deserialize, Serialize};
 
 /// How long a stream's frames may wait for each other, in milliseconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Spacing(u8);
 
 impl Spacing {
@@ -24,17 +24,17 @@ impl Spacing {
     /// The windows of a stream's clock at which its runs are cut. The rest of the spacing is left for the frame that
     /// opens the next one to come.
     pub(crate) fn window_us(self) -> u64 {
-        (u32::from(self.0) * crate::knob!("WIN", 3.0) as u32 / 4).checked_ilog2().map_or(1, |log| 1000 << log)
+        (u32::from(self.0) * 3 / 4).checked_ilog2().map_or(1, |log| 1000 << log)
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feed {
     pub spacing: Spacing,
     /// The stream also comes by another way, so this one stops while there is no room for both.
     pub is_second: bool,
-    /// The subscriber has time to pull from this parent what the other way fails to bring.
-    pub has_time: bool,
+    /// The subscriber has time to pull what the other way fails to bring, so a long run need only be announced.
+    pub may_announce: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use crate::*;
 
 const PACKET_BYTES: usize = 1180;
 const PARENT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
-const FIRST: Feed = Feed { spacing: Spacing::NONE, is_second: false };
+const FIRST: Feed = Feed { spacing: Spacing::NONE, is_second: false, may_announce: false };
 const SECOND: Feed = Feed { is_second: true, ..FIRST };
 
 #[derive(Default)]
@@ -23,6 +23,7 @@ struct Child {
     now_ms: u64,
     /// Each with the milliseconds that it took.
     frames: BTreeMap<Position, (Frame, u64)>,
+    missed: Position,
 }
 
 impl FrameConsumer for Child {
@@ -40,7 +41,9 @@ impl FrameConsumer for Child {
         frame.tip().link
     }
 
-    fn miss(&mut self, _: u8, _: Position) {}
+    fn miss(&mut self, _: u8, position: Position) {
+        self.missed = position;
+    }
 }
 
 struct Hop {
@@ -119,6 +122,30 @@ fn sums_follow_the_loss() {
         copies
     });
     assert!(sound < 1.2 && (1.3..1.7).contains(&lossy), "{sound} and {lossy} copies");
+}
+
+#[test]
+fn a_second_way_with_time_announces_long_runs_until_one_is_pulled() {
+    let spacing = Spacing::new(Duration::from_millis(24));
+    let mut hop = Hop::new(Feed { spacing, may_announce: true, ..SECOND }, None);
+    assert!(hop.run(500, 10, 0) > 1.0, "short runs are copied");
+    hop.run(500, 100, 0);
+    assert!(hop.run(1000, 100, 0) < 0.01);
+    assert!(hop.child.missed > hop.sealed[hop.sealed.len() - 26].position);
+
+    let mut copies_after_pull = |frames| {
+        hop.sender.hear_pull(at_ms(hop.child.now_ms), PARENT, 0, frames);
+        hop.run(2000, 100, 0)
+    };
+    let [hole, run, later] = [2, 30, 0].map(&mut copies_after_pull);
+    assert!(hole < 0.01 && run > 1.0 && later < 0.01, "{hole}, {run} and {later} copies");
+}
+
+#[test]
+fn sums_mend_nearly_every_long_run_at_once() {
+    let mut hop = Hop::new(Feed { spacing: Spacing::new(Duration::from_millis(24)), ..FIRST }, None);
+    let copies = hop.run(20_000, MAX_FRAME_PURGES, 10);
+    assert!(copies < 1.45 && hop.within(24) > 0.995, "{copies} copies bring {}", hop.within(24));
 }
 
 #[test]
@@ -273,7 +300,9 @@ fn at_ms(ms: u64) -> Time {
 }
 
 fn sender_of(feeds: &[(u64, bool)], is_far: bool) -> PushSender {
-    let feed = |&(ms, is_second)| Some(Feed { spacing: Spacing::new(Duration::from_millis(ms)), is_second });
+    let feed = |&(ms, is_second)| {
+        Some(Feed { spacing: Spacing::new(Duration::from_millis(ms)), is_second, ..FIRST })
+    };
     let (mut sender, wants) = (PushSender::new(1), Subscription::new(feeds.iter().map(feed).collect(), None));
     sender.subscribe(
         Subscriber {

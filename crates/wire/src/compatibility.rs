@@ -118,7 +118,9 @@ fn ask() -> Body {
         table: 21,
         table_voucher: Some(larkspur_credentials::Mac([5; 16])),
         subscribe: Some(Subscription {
-            feeds: [None, Some(Feed { spacing: spacing(), is_second: true })].into_iter().collect(),
+            feeds: [None, Some(Feed { spacing: spacing(), is_second: true, may_announce: true })]
+                .into_iter()
+                .collect(),
             link_bytes_per_s: Some(3_000_000),
             limit_bytes_per_s: Some(3_100_000),
             has_backlog: true,

@@ -1,6 +1,5 @@
 //! What a node asks a parent to push to it.
 
-use larkspur_types::position::Position;
 use serde::{Deserialize, Serialize};
 
 /// How many feeders a city has, and so how many parents each edge. A third way overloaded real machines: see
@@ -27,14 +26,9 @@ impl Way {
         self.index < self.of && usize::from(self.of) <= WAYS
     }
 
-    /// Whether this is the way that brings a stream into the city with this tag while there is room for only one.
-    pub fn leads(self, [city, _]: [u8; 2], stream: u8) -> bool {
-        city.wrapping_add(stream) % self.of == self.index
-    }
-
-    /// Whether it is this way's turn to pull the frame.
-    pub fn has_turn(self, position: Position) -> bool {
-        position.0 % u64::from(self.of) == u64::from(self.index)
+    /// Whether this is the stream's first way. It is the same in every city, so frames need not change feeders on their route.
+    pub fn leads(self, stream: u8) -> bool {
+        stream % self.of == self.index
     }
 
     /// Whether this way, in one city, is the one that follows on from `upstream` in another.

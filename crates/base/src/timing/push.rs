@@ -28,7 +28,7 @@ fits!(LOAD_INTERVAL, LOAD_INTERVAL => BACKPRESSURE_LAG);
 pub const AIM: Duration = ms(120);
 /// By then a frame should have reached every server. The rest of the 150 ms is for real machines' delays.
 pub const DEADLINE: Duration = ms(142);
-/// The spacing of a spare, and the most that a second way inside a city is slowed to.
+/// The least spacing of a spare, and the most that a second way inside a city is slowed to.
 pub const BACKUP_SPACING: Duration = ms(12);
 /// Another city that falls silent may only be cut off. Its subscription lasts this long, so that the first
 /// frames after a heal wait for no probe and no round trip.

@@ -16,8 +16,9 @@ use larkspur_types::position::PerIntake;
 use super::{CityState, Membership};
 use crate::multicast::DueAsk;
 
-
 const TRIES_LEFT_ON_A_THIN_LINK: u8 = 3;
+/// A member whose feed has this spacing can pull a run from its other parent, and still be on time.
+const LEAST_TIME_FOR_A_PULL: Duration = Duration::from_millis(8);
 
 impl Membership {
     /// Those in the city.
@@ -79,7 +80,10 @@ impl Membership {
         // While the first way is on time, the second is read only when that wakes the member.
         let slower = |it: Duration| if is_second { (it * 8 / 5).min(BACKUP_SPACING).max(it) } else { it };
         let spacings = self.spacings().into_iter().map(|it| Spacing::new(slower(it.duration())));
-        let feeds = spacings.map(|spacing| Some(Feed { spacing, is_second, has_time: spacing.duration().as_secs_f32() * 1e3 >= larkspur_push::knob!("NEARPULL", 8.0) }));
+        let is_prompt = self.lag.millis() == 0;
+        let may_announce = |it: Spacing| is_second && is_prompt && it.duration() >= LEAST_TIME_FOR_A_PULL;
+        let feeds =
+            spacings.map(|spacing| Some(Feed { spacing, is_second, may_announce: may_announce(spacing) }));
         Some(Subscription::new(feeds.collect(), None))
     }
 
@@ -169,7 +173,7 @@ impl Membership {
         // On a thin link one pacer must see all that is pulled.
         let left_to_fellow = if overlay.push_bytes_per_s().is_some() { TRIES_LEFT_ON_A_THIN_LINK } else { 1 };
         match tries.checked_sub(1).and_then(|tries| overlay.repair_source(now, need, tries)) {
-            // What both feeders lack need cross between cities only once, so the other is given its turn.
+            // What both feeders lack need cross between cities only once, so the one on the first way has a head start.
             Some(far) if is_fellow_awake && tries <= left_to_fellow && !overlay.takes_first_way(stream) => {
                 Some(PullSource { address: fellow.address, ..far })
             }

@@ -29,8 +29,6 @@ use super::Overlay;
 use super::peers::{OverlayPeer, is_stub};
 use super::routes::{ParentChoice, RouteOffer, Seeker, parents_city, weight};
 
-use larkspur_push::knob;
-fn kms(it: f32) -> Duration { Duration::from_micros((it * 1000.0) as u64) }
 /// Acknowledgements wait for an intake, so it weighs as much as this many near cities.
 const INTAKE_WEIGHT: f32 = 20.0;
 /// How many of the best offers are checked at once for a way that has a parent, and for one that has none.
@@ -97,7 +95,7 @@ impl Overlay {
         (0..).zip(&self.choices).map(route).collect()
     }
 
-    /// Whether this node takes the stream's first way into its site.
+    /// Whether this node brings the stream's first way into its site, if only because the other feeder cannot.
     pub(crate) fn takes_first_way(&self, stream: u8) -> bool {
         self.leads(stream) || self.fellows_route(stream).is_none()
     }
@@ -284,7 +282,7 @@ impl Overlay {
             let is_spare = slot > 0 && way != Way::ONLY;
             let least_weight = SPARE_FROM_WEIGHTS[usize::from(old.parent.is_some())];
             let is_needed = || {
-                weight >= least_weight * knob!("SPW", 1.0) && is_short_of_time
+                weight >= least_weight && is_short_of_time
                     || self.is_remote(now, stream, old.parent.is_some())
             };
             let is_worthwhile = is_spare && is_needed() && self.link.bytes_per_s().is_none();
@@ -339,7 +337,7 @@ impl Overlay {
 
     /// Whether a pull from the best stand-in would be too late if it took two tries. A spare is kept a little longer.
     fn is_remote(&self, now: Time, stream: u8, has_spare: bool) -> bool {
-        let latest = DEADLINE + kms(knob!("REMOTE", 0.0)) + 2 * BEAT * u32::from(!has_spare);
+        let latest = DEADLINE + 2 * BEAT * u32::from(!has_spare);
         self.stand_ins(now, stream).first().is_none_or(|&(source, here)| here + source.round_trip > latest)
     }
 
@@ -396,8 +394,8 @@ impl Overlay {
                 let is_near = self.source(now, self.intake_address(stream)).is_some_and(is_near);
                 [LEAST_SPACING * u32::from(!is_near); _]
             }
-            _ if in_city < FEEDER_RESTS_FOR / 2 => [in_city, in_city.max(kms(knob!("SEC0", 0.0)))],
-            _ => [in_city, in_city.max(kms(knob!("SEC", 6.0))).mul_f32(knob!("SECX", 1.0))],
+            _ if in_city < FEEDER_RESTS_FOR / 2 => [in_city; _],
+            _ => [in_city, in_city.max(FEEDER_RESTS_FOR)],
         };
         let wanted = self.childrens_spacing(now, stream);
         own.map(|own| wanted.map_or(own, |wanted| wanted.min(own)))
@@ -405,7 +403,7 @@ impl Overlay {
 
     /// Whether this feeder's way is the stream's first in its city. At a stub one hub brings all first ways.
     pub(crate) fn leads(&self, stream: u8) -> bool {
-        if self.is_stub() { self.way.index == 0 } else { self.way.leads(if knob!("LEAD", 0.0) > 0.0 { [0; 2] } else { self.city.tag() }, stream) }
+        if self.is_stub() { self.way.index == 0 } else { self.way.leads(stream) }
     }
 
     pub(super) fn is_stub(&self) -> bool {
@@ -415,6 +413,13 @@ impl Overlay {
     fn renew_subscriptions(&mut self, now: Time) {
         let spacings = PerIntake::from_iter((0..self.choices.len() as u8).map(|it| self.spacings(now, it)));
         self.flows.iter_mut().zip(&spacings).for_each(|(flow, [first, _])| flow.spacing = *first);
+        // Where machines stall, runs would be pulled at one hop after another. A thin link has no room for that.
+        let is_prompt = |peer: &OverlayPeer| {
+            peer.profile.as_ref().is_some_and(|it| it.lag_ms == 0 && it.link_bytes_per_s.is_none())
+        };
+        let fellow = self.fellow.and_then(|fellow| self.peers.all.get(&fellow));
+        let is_site_prompt =
+            self.lag.millis() == 0 && self.link.bytes_per_s().is_none() && fellow.is_none_or(is_prompt);
         let subscription = |peer: &OverlayPeer| {
             let address = Some(peer.contact.address);
             let feed = |(stream, ways): (u8, &[ParentChoice; WAYS])| {
@@ -428,14 +433,17 @@ impl Overlay {
                     || successor.is_some_and(|it| it.counts_us[usize::from(stream)])
                     || !self.takes_first_way(stream);
                 let is_spare = slot > 0 && self.way != Way::ONLY;
-                let spacing = if is_spare {
-                    BACKUP_SPACING.max(kms(knob!("SPARE", 22.0))).max(spacings[usize::from(stream)][1])
-                } else {
-                    spacings[usize::from(stream)][usize::from(is_second)]
+                let [first, second] = spacings[usize::from(stream)];
+                let spacing = match (is_spare, is_second) {
+                    // It is needed only while two ways stall together.
+                    (true, _) => (2 * second).clamp(BACKUP_SPACING, second.max(2 * BACKUP_SPACING)),
+                    (false, true) => second,
+                    (false, false) => first,
                 };
-                let round_trip = peer.contact.round_trip() + BEAT;
-                let has_time = is_second && (spacings[usize::from(stream)][0].mul_f32(if is_spare { knob!("SPARERTT", 1.0) } else { knob!("RTT", 1.0) }) >= round_trip);
-                Some(Feed { spacing: Spacing::new(spacing), is_second, has_time })
+                // About two spacings are left when a run has been announced.
+                let has_time = is_spare || is_second && peer.contact.round_trip() + BEAT <= 2 * first;
+                let may_announce = has_time && is_site_prompt && is_prompt(peer);
+                Some(Feed { spacing: Spacing::new(spacing), is_second, may_announce })
             };
             let new =
                 Subscription::new((0..).zip(&self.choices).map(feed).collect(), self.push_bytes_per_s());

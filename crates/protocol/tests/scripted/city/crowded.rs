@@ -76,6 +76,8 @@ fn no_role_moves_while_every_machine_is_behind_and_drops_most_datagrams() {
             .for_each(|(machine, gain_ms)| starve(&mut net, machine, ms(step * gain_ms)));
         net.run_with_purges(ms(20), 0, ms(4));
     }
+    // The first head fell behind before the others did, and reads late that it has been relieved.
+    net.run_until(secs(1), |net| feeders_by_machine(net, &city) == [0, 1, 1]);
     let (before, mut random) = (role_changes(&net, &city), fastrand::Rng::with_seed(1));
     net.drop_if(move |packet| packet.to >= 3 && random.f32() < 0.4);
     net.run_with_purges(secs(10), 0, ms(4));
