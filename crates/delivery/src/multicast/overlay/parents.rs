@@ -327,6 +327,10 @@ impl Overlay {
                 });
                 new.former.take_if(|&mut it| is_proven || is_best && !may_be_cut_off(it));
             }
+            // A thin link carries no second way for others, even while that has no successor.
+            let is_shunned =
+                |it| self.peers.all.get(&it).and_then(|it| seeker.offer(it)).is_some_and(|it| it.is_shunned);
+            new.former.take_if(|&mut it| slot > 0 && is_shunned(it));
             for address in to_ask {
                 self.peers.all.entry(address).and_modify(|peer| peer.refresh(now));
             }
