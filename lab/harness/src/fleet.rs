@@ -206,7 +206,7 @@ impl Fleet {
         self.heals.send_replace(());
         let mut emulated = self.emulated.lock();
         emulated.links.clear();
-        Ok(emulated.write(&self.blueprint.faults_path())?)
+        emulated.write(&self.blueprint.faults_path())
     }
 
     /// Returns once every process has ended.
