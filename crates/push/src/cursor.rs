@@ -47,7 +47,7 @@ impl BacklogCursor {
         if self.stuck.0 != held.prefix() || self.orders.is_empty() && now - self.stuck.1 > OFFER_KEPT_FOR {
             self.stuck = (held.prefix(), now);
         }
-        (now - self.stuck.1).div_duration_f32(LONGEST_QUEUE) as u8
+        (now - self.stuck.1).div_duration_f32(LONGEST_QUEUE * 3 / 2) as u8
     }
 
     /// The oldest spans that are not `wanted` otherwise, with so many `frames` in all. They are on order until `due`.

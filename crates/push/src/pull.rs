@@ -31,14 +31,16 @@ const MAX_SPANS_IN_A_PULL: usize = 48;
 const MAX_TRIES: u8 = 8;
 /// The most bytes on order. Each step of backoff halves it, and doubles every wait.
 const WINDOW_BYTES: usize = 192 << 10;
-/// The share of a thin link that the push and pulls may fill. The rest is for gossip and leases.
-const LINK_SHARE: f32 = 0.95;
+/// The least and the most of a thin link that the push and pulls may fill. The rest is for gossip and leases.
+const LINK_SHARES: [f32; 2] = [0.6, 0.95];
 /// A pull is counted as this share of what it asks for, since some asks and answers are lost on the way.
 const ANSWERED_SHARE: f32 = 0.85;
 /// What a repair takes on the link beside its frame: the headers and a signature.
 const REPAIR_HEADER_BYTES: usize = 100;
-/// A queue this long halves a thin link's pace. That corrects whatever the pacer does not see.
-const HALVING_QUEUE: Duration = Duration::from_millis(24);
+/// A queue this long halves a thin link's pace. With less the pace would swing, since a change shows only after a round trip.
+const HALVING_QUEUE: Duration = Duration::from_millis(96);
+/// A longer queue slowly lowers the share, and a shorter one raises it. That corrects whatever the pacer does not see.
+const AIMED_QUEUE: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: u32 = 4;
 /// A parent that is heard this soon after a probe was only late, as on a machine whose threads wait for cores. Each
 /// such probe lengthens the waits, by up to this, and each review shortens them. That leaves about two a second.
@@ -135,6 +137,8 @@ pub struct Puller {
     newest_stale: [Position; MAX_INTAKES],
     /// The link from other cities, if this node pulls across it and it is thin.
     link: Option<Pacer>,
+    /// What is taken off the link's greatest share.
+    withheld: f32,
     cursors: [BacklogCursor; MAX_INTAKES],
     next_order: Time,
     /// The least by which a frame of a backlog has been late since the last tick.
@@ -155,17 +159,17 @@ impl Puller {
         self.spacings = spacings;
     }
 
-    /// Takes the capacity of the link from other cities, if it is thin, and how long the push has just queued on it.
+    /// Call it on each tick, with the capacity of the link from other cities, if it is thin, and how long the push has just queued on it.
     pub fn set_link(&mut self, bytes_per_s: Option<u32>, queue: Duration) {
         // A backlog may be all that crosses the link.
         let queue = queue.max(self.backlog_queue.take().unwrap_or_default());
         self.queue = queue;
+        let excess = queue.min(2 * LATE_AFTER).as_secs_f32() - AIMED_QUEUE.as_secs_f32();
+        self.withheld = (self.withheld + excess / 3.0).clamp(0.0, LINK_SHARES[1] - LINK_SHARES[0]);
+        let share = (LINK_SHARES[1] - self.withheld) / (1.0 + queue.div_duration_f32(HALVING_QUEUE));
         self.link = bytes_per_s.map(|bytes_per_s| {
             let mut link = self.link.unwrap_or_default();
-            link.set_rate(
-                LINK_SHARE * bytes_per_s as f32 / (1.0 + queue.div_duration_f32(HALVING_QUEUE)),
-                1.0,
-            );
+            link.set_rate(share * bytes_per_s as f32, 1.0);
             link
         });
     }
