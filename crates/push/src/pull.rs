@@ -31,8 +31,8 @@ const MAX_SPANS_IN_A_PULL: usize = 48;
 const MAX_TRIES: u8 = 8;
 /// The most bytes on order. Each step of backoff halves it, and doubles every wait.
 const WINDOW_BYTES: usize = 192 << 10;
-/// The least and the most of a thin link that the push and pulls may fill. The rest is for gossip and leases.
-const LINK_SHARES: [f32; 2] = [0.6, 0.95];
+/// The least and the most of a thin link that the push and pulls are counted for. In spells of loss much of it never comes.
+const LINK_SHARES: [f32; 2] = [0.6, 1.05];
 /// A pull is counted as this share of what it asks for, since some asks and answers are lost on the way.
 const ANSWERED_SHARE: f32 = 0.85;
 /// What a repair takes on the link beside its frame: the headers and a signature.

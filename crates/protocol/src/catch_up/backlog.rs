@@ -25,6 +25,8 @@ pub(crate) struct CatchUpBacklog {
     pub(super) has_thin_link: bool,
     /// What the node lacks may then lie in its socket, so no catch-up begins.
     pub(super) has_unread_input: bool,
+    /// For each stream, how far it is held without a gap, and when that last moved on.
+    prefixes: [(Position, Option<Time>); MAX_INTAKES],
     is_long: bool,
     keeps_up: bool,
 }
@@ -35,14 +37,9 @@ struct Unreached {
     since: Time,
     /// Whether the backlog was long then.
     was_far: bool,
-    /// The goal before it had just been reached, so the gap has grown while it was being filled. That is a thin link's
-    /// backlog and no outage, and chunks would come no sooner.
-    is_being_filled: bool,
     /// The fewest positions that the node has lacked of it.
     lacking: u64,
-    /// The sum of the prefixes of the streams that fall short of it.
-    filled: u64,
-    /// Since the node last came nearer. They are counted and not timed, so that a stall of this node starts no catch-up.
+    /// Since that last fell. They are counted and not timed, so that a stall of this node starts no catch-up.
     idle_ticks: u32,
 }
 
@@ -105,6 +102,17 @@ impl CatchUpBacklog {
     }
 
     fn compare(&mut self, now: Time, streams: &Streams) {
+        for ((_, stream), (prefix, moved)) in streams.iter().zip(&mut self.prefixes) {
+            let before = std::mem::replace(prefix, stream.held.prefix());
+            // A start, or one repair after an outage, is no steady filling.
+            let is_steady = !is_still(now, *moved) || stream.held.highest().0 - prefix.0 <= LONG_GAP_FRAMES;
+            if is_steady
+                && before > Position(0)
+                && (1..=LONG_GAP_FRAMES).contains(&prefix.0.saturating_sub(before.0))
+            {
+                *moved = Some(now);
+            }
+        }
         self.goal.take_if(|(_, heard)| now - *heard > WORD_TRUSTED_FOR);
         let Some((goal, _)) = self.goal.as_ref().filter(|(goal, _)| !streams.covers(goal)) else {
             (self.unreached, self.catching_up_since, self.is_long) = (None, None, false);
@@ -113,43 +121,45 @@ impl CatchUpBacklog {
         if self.has_unread_input && self.catching_up_since.is_none() {
             return;
         }
-        let mut lacking = [0; MAX_INTAKES];
-        self.is_long = gaps(streams, goal).any(|(stream, gap)| {
-            lacking[usize::from(stream)] += gap.len();
-            lacking[usize::from(stream)] > LONG_GAP_FRAMES
-        });
+        let mut lacked = [0; MAX_INTAKES];
+        gaps(streams, goal).for_each(|(stream, gap)| lacked[usize::from(stream)] += gap.len());
+        self.is_long = lacked.iter().any(|&lacked| lacked > LONG_GAP_FRAMES);
         let is_awaited =
             self.is_urgent(now) && gaps(streams, goal).any(|(_, gap)| gap.len() > AWAITED_GAP_FRAMES);
         let reached = self.unreached.take_if(|unreached| streams.covers(&unreached.goal));
-        self.keeps_up = !self.is_long && (self.keeps_up || reached.as_ref().is_some_and(|it| !it.was_far));
+        self.keeps_up = !self.is_long && (self.keeps_up || reached.is_some_and(|it| !it.was_far));
         let unreached = self.unreached.get_or_insert_with(|| Unreached {
             goal: goal.clone(),
             since: now,
             was_far: self.is_long,
-            is_being_filled: reached.is_some(),
             lacking: u64::MAX,
-            filled: 0,
             idle_ticks: 0,
         });
         unreached.goal.lower_to(goal);
         let lacking = gaps(streams, &unreached.goal).map(|(_, gap)| gap.len()).fold(0, u64::saturating_add);
-        // What is held of a backlog is proven only when a later vouch is reached, so filling on towards that counts too.
-        let unproven = streams
-            .iter()
-            .zip(unreached.goal.iter())
-            .filter(|&((_, it), &goal)| it.proof.proven().prefix() < goal);
-        let filled = unproven.fold(0, |sum: u64, ((_, it), _)| sum.wrapping_add(it.held.prefix().0));
-        let is_filling = std::mem::replace(&mut unreached.filled, filled) != filled && self.is_long;
         unreached.idle_ticks += 1;
-        if lacking < unreached.lacking || is_filling {
+        if lacking < unreached.lacking {
             (unreached.idle_ticks, unreached.lacking) = (0, lacking);
         }
-        let patience = GAP_NEEDS_CATCH_UP_AFTER * if self.has_thin_link || self.is_long { 3 } else { 1 };
-        let is_outage = self.is_long && unreached.was_far && !unreached.is_being_filled;
-        if is_outage || is_awaited || TICK * unreached.idle_ticks >= patience {
+        let is_stuck = match self.is_long {
+            // A long gap that is being filled from its start is a thin link's backlog, and chunks would come no sooner.
+            true => lacked
+                .iter()
+                .zip(self.prefixes)
+                .any(|(&lacked, (_, moved))| lacked > LONG_GAP_FRAMES && is_still(now, moved)),
+            false => {
+                TICK * unreached.idle_ticks
+                    >= GAP_NEEDS_CATCH_UP_AFTER * if self.has_thin_link { 3 } else { 1 }
+            }
+        };
+        if is_stuck || is_awaited {
             self.catching_up_since.get_or_insert(now);
         }
     }
+}
+
+fn is_still(now: Time, moved: Option<Time>) -> bool {
+    moved.is_none_or(|moved| now - moved >= 3 * GAP_NEEDS_CATCH_UP_AFTER)
 }
 
 fn gaps(streams: &Streams, goal: &Positions) -> impl Iterator<Item = (u8, Span)> {
