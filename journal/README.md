@@ -70,7 +70,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [city-failover](city-failover.md) | Subscribe to a spare when the head or a relay falls silent. | **Wholly**, by [two-ways](two-ways.md). |
 | [city-health](city-health.md) | Give roles by health, and hand them over before a stop. | **Wholly**, by [two-ways](two-ways.md), and its hand-over of leases by [leases-from-end-to-end](leases-from-end-to-end.md). |
 | [going-round-a-slow-head](going-round-a-slow-head.md) | Take a spare at the first late answer. | **Wholly**, by [two-ways](two-ways.md). |
-| [one-estimate-of-a-link](one-estimate-of-a-link.md) | One capacity for each link, handed to leases, the push, pulls and catch-up in that order. | |
+| [one-estimate-of-a-link](one-estimate-of-a-link.md) | One capacity for each link, handed to leases, the push, pulls and catch-up in that order. | **Partly**, by [pacers-and-the-cursor](pacers-and-the-cursor.md): how it is handed out. |
+| [pacers-and-the-cursor](pacers-and-the-cursor.md) | Pace each link by strict priority, and let a thin site pull its backlog oldest first. | |
 | [a-stream-that-runs-dry](a-stream-that-runs-dry.md) | Find a cable cut by the frames that fail to come. | |
 | [winning-back-the-tail](winning-back-the-tail.md) | Routes that settle, spares for remote cities, an auction that lost, and what each saving costs the last server. | **Partly**, by [waiting-by-slack](waiting-by-slack.md): the spacings. |
 | [waiting-by-slack](waiting-by-slack.md) | Each stream waits by its farthest site's time to spare, and is cut by its own clock. | |

@@ -167,6 +167,8 @@ impl Puller {
         let excess = queue.min(2 * LATE_AFTER).as_secs_f32() - AIMED_QUEUE.as_secs_f32();
         self.withheld = (self.withheld + excess / 3.0).clamp(0.0, LINK_SHARES[1] - LINK_SHARES[0]);
         let share = (LINK_SHARES[1] - self.withheld) / (1.0 + queue.div_duration_f32(HALVING_QUEUE));
+        // Catch-up is paced apart, and its chunks bring most gaps anyway.
+        let share = if self.leaves_backlog { share / 8.0 } else { share };
         self.link = bytes_per_s.map(|bytes_per_s| {
             let mut link = self.link.unwrap_or_default();
             link.set_rate(share * bytes_per_s as f32, 1.0);
@@ -337,7 +339,8 @@ impl Puller {
             + self.loss_delay();
         let lacking = stock.holes(index, span).into_iter().flat_map(|hole| settled.gaps(hole));
         // Chunks leave no short gaps, and a backlog that is being pushed on does.
-        let is_short = |span: Span| !self.leaves_backlog && span.len() <= SHORT_GAP_FRAMES;
+        let is_short =
+            |span: Span| self.is_confirmed && !self.leaves_backlog && span.len() <= SHORT_GAP_FRAMES;
         let lacking =
             lacking.map(|it| if is_short(it) { it } else { Span { after: it.after.max(left), ..it } });
         let wants = lacking.filter(|span| !span.is_empty()).map(|span| WantedSpan {
