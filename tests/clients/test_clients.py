@@ -299,17 +299,18 @@ def invalidation(reference: str, *paths: str) -> dict[str, Any]:
     return {"Paths": {"Quantity": len(paths), "Items": list(paths)}, "CallerReference": reference}
 
 
-class Boto3(unittest.TestCase):
-    def client(self, intake: int = 0) -> Any:
-        keys = {
-            "aws_access_key_id": "any",
-            "aws_secret_access_key": "any",
-            "aws_session_token": cluster.token,
-        }
-        return import_module("boto3").client("cloudfront", endpoint_url=cluster.intakes[intake], **keys)
+def boto3_client(intake: int = 0) -> Any:
+    keys = {
+        "aws_access_key_id": "any",
+        "aws_secret_access_key": "any",
+        "aws_session_token": cluster.token,
+    }
+    return import_module("boto3").client("cloudfront", endpoint_url=cluster.intakes[intake], **keys)
 
+
+class Boto3(unittest.TestCase):
     def call(self, method: str, **arguments: Any) -> Any:
-        client = self.client()
+        client = boto3_client()
         if method == "wait":
             waiter = client.get_waiter("invalidation_completed")
             return waiter.wait(WaiterConfig={"Delay": 0.05, "MaxAttempts": 1200}, **arguments) or {}
@@ -383,10 +384,8 @@ class AwsCli(Boto3):
 
 
 class CloudFrontAcrossIntakes(unittest.TestCase):
-    client = Boto3.client
-
     def create(self, intake: int, batch: dict[str, Any]) -> str:
-        reply = self.client(intake).create_invalidation(DistributionId="p0", InvalidationBatch=batch)
+        reply = boto3_client(intake).create_invalidation(DistributionId="p0", InvalidationBatch=batch)
         return str(reply["Invalidation"]["Id"])
 
     def test_a_repeated_reference_names_the_first_invalidation(self) -> None:
@@ -412,7 +411,7 @@ class CloudFrontAcrossIntakes(unittest.TestCase):
     def test_pages_list_each_invalidation_once_and_newest_first(self) -> None:
         made = [self.create(number % 3, invalidation(f"page-{number}", "/a")) for number in range(5)]
         javascript("cloudflare", "purge", {"zone_id": "p0", "tags": ["another-api"]})
-        paginator = self.client(1).get_paginator("list_invalidations")
+        paginator = boto3_client(1).get_paginator("list_invalidations")
 
         def listed() -> list[list[str]]:
             pages = paginator.paginate(DistributionId="p0", PaginationConfig={"PageSize": 2, "MaxItems": 5})
@@ -421,7 +420,7 @@ class CloudFrontAcrossIntakes(unittest.TestCase):
         eventually("all are listed", lambda: listed() == [made[:2:-1], made[2:0:-1], made[:1]])
 
     def test_it_is_in_progress_while_a_server_may_still_serve_the_old_page(self) -> None:
-        client = self.client()
+        client = boto3_client()
         os.kill(cluster.edge_pids[0], signal.SIGSTOP)
         try:
             made = self.create(0, invalidation("paused", "/paused"))
