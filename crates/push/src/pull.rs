@@ -255,6 +255,14 @@ impl Puller {
         due
     }
 
+    /// A parent's packet shows that earlier ones were lost, so any probe was needed.
+    pub fn hear_loss(&mut self, from: SocketAddr) {
+        self.watches
+            .iter_mut()
+            .filter(|it| it.parent == Some(from))
+            .for_each(|it| it.first_probed = Time::ZERO);
+    }
+
     /// A pull has brought a new frame.
     pub fn hear_repaired(&mut self, now: Time, from: SocketAddr, frame: &Frame, is_fresh: bool) {
         let Frame { stream, position, .. } = *frame;

@@ -202,6 +202,98 @@ fn a_thin_transit_city_is_soon_rid_of_its_children() {
     assert!(took < secs(1), "{took:?}");
 }
 
+#[test]
+fn a_thin_city_feeds_others_only_while_nobody_else_can() {
+    let mut world = World::new(1);
+    let World { hub, bypass, .. } = world;
+    world.net.throttle(hub, 3.0);
+    world.net.run_until(secs(20), |net| measured_kbit_s(net, hub).is_some());
+    world.net.run(ms(300));
+    assert_eq!((world.fed_by(hub), world.fed_by(bypass)), (0, 5));
+    for head in world.far.clone() {
+        [0, bypass].into_iter().for_each(|node| world.net.cut(head, node));
+    }
+    world.net.run_with_purges(secs(3), 0, ms(10));
+    assert!(world.fed_by(hub) > 0);
+}
+
+/// Each stream is fastest straight from its own intake.
+#[test]
+fn a_thin_city_takes_all_streams_from_its_nearest_hub_and_their_second_ways_from_another_city() {
+    let mut net = Net::starting(3, Tuning::default());
+    let ([first, second], standby, stub) =
+        (net.add_city("hub"), net.add_edge("standby"), net.add_edge("stub"));
+    for intake in 0..3 {
+        net.set_delay(intake, stub, ms(20));
+        [first, second, standby].into_iter().for_each(|node| net.set_delay(intake, node, ms(25)));
+    }
+    net.set_delay(stub, standby, ms(4));
+    net.throttle(stub, 3.0);
+    net.run_until(secs(20), |net| {
+        let parents = net.status(stub).parents;
+        parents.len() == 2
+            && parents.contains(&address(standby))
+            && [first, second].iter().any(|&hub| parents.contains(&address(hub)))
+    });
+}
+
+/// The stream is too late for the hub, so the thin city takes it from its intake.
+#[test]
+fn a_thin_city_pulls_from_a_near_city_and_not_from_its_far_parent() {
+    let mut net = Net::starting(1, Tuning { parents: 1, ..Tuning::default() });
+    let [hub, stub] = ["hub", "stub"].map(|city| net.add_edge(city));
+    [(0, stub, 100), (0, hub, 110), (hub, stub, 5)]
+        .into_iter()
+        .for_each(|(a, b, it)| net.set_delay(a, b, ms(it)));
+    net.throttle(stub, 3.0);
+    net.run_until(secs(20), |net| {
+        measured_kbit_s(net, stub).is_some() && net.status(stub).parents == [address(0)]
+    });
+    net.run_with_purges(secs(2), 0, ms(5));
+    // The packets that get through show the gaps, and come before a probe is due.
+    let mut pushes = 0;
+    net.drop_if(move |it| {
+        (it.kind(), it.from, it.to) == (kind::PUSH, 0, stub) && {
+            pushes += 1;
+            pushes % 40 < 3
+        }
+    });
+    let sent = net.record(|net| drop(net.run_with_purges(secs(2), 0, ms(5))));
+    let pulls = |to| sent.iter().filter(|it| (it.kind(), it.from, it.to) == (kind::PULL, stub, to)).count();
+    assert!(pulls(hub) > 0 && pulls(0) == 0, "{} and {}", pulls(hub), pulls(0));
+}
+
+/// Its last answer is fresh, and offers the fastest route.
+#[test]
+fn a_city_does_not_return_to_a_parent_from_which_it_has_just_been_cut() {
+    let mut world = World::tuned(Tuning { parents: 1, city_spacing_us: 1000, ..Tuning::default() });
+    let (hub, far) = (world.hub, world.far.clone());
+    [0, hub].into_iter().for_each(|node| world.net.set_delay(node, world.bypass, ms(30)));
+    world.net.run(secs(10));
+    world.burst(secs(1));
+    world.net.drop_if(|packet| packet.kind() == kind::PULL);
+    // A pause in the stream has each city ask all its peers.
+    let is_answer = |it: &Packet| it.from == hub && far.contains(&it.to) && it.kind() == kind::ANSWER;
+    let mut answers = 0;
+    while answers < far.len() {
+        answers += world.net.record(|net| net.run(ms(1))).iter().filter(|it| is_answer(it)).count();
+    }
+    world.burst(ms(20));
+    far.iter().for_each(|&head| world.net.cut(hub, head));
+    let returns = |net: &Net| {
+        let events = |&head: &NodeId| net[head].edge().unwrap().events().read(&mut EventCursor::default()).1;
+        let is_to_hub =
+            |it: &Event| matches!(it, Event::RouteChanged { parent, .. } if *parent == Some(address(hub)));
+        far.iter().flat_map(events).filter(|(_, it)| is_to_hub(it)).count()
+    };
+    let before = returns(&world.net);
+    world.burst(secs(1));
+    for e in world.net[far[0]].edge().unwrap().events().read(&mut EventCursor::default()).1 {
+        eprintln!("{e:?}");
+    }
+    assert_eq!((returns(&world.net), world.fed_by(world.bypass)), (before, 5));
+}
+
 /// The stream needs over four fifths of the link, so its parent leaves it to the city's cursor.
 #[test]
 fn a_city_that_has_room_only_for_the_purges_keeps_up() {
