@@ -255,12 +255,9 @@ impl Puller {
         due
     }
 
-    /// A parent's packet shows that earlier ones were lost, so any probe was needed.
+    /// A parent's packet shows that earlier ones were lost. So it was not merely late, and any probe was needed.
     pub fn hear_loss(&mut self, from: SocketAddr) {
-        self.watches
-            .iter_mut()
-            .filter(|it| it.parent == Some(from))
-            .for_each(|it| it.first_probed = Time::ZERO);
+        self.watches.iter_mut().filter(|it| it.parent == Some(from)).for_each(|it| it.probes = 0);
     }
 
     /// A pull has brought a new frame.
@@ -686,6 +683,18 @@ mod tests {
         assert!(probes(0..4000, 20) < 20);
         assert_eq!(probes(4000..8000, 8), 0);
         assert_eq!(probes(8000..8012, 1000), 1, "it still hesitates long after the parent was last late");
+    }
+
+    #[test]
+    fn short_spells_of_loss_do_not_put_off_later_probes() {
+        let (parent, stock) = (SocketAddr::from(([127, 0, 0, 1], 1)), SpanSet::default());
+        let (at, mut puller) = (|ms| Time::ZERO + Duration::from_millis(ms), Puller::default());
+        for ms in (0..400).step_by(20) {
+            puller.hear_loss(parent);
+            puller.hear_packet(at(ms), parent, 8, &stock);
+            let source = |_, _| Some(PullSource { address: parent, round_trip: BEAT });
+            assert_eq!(puller.take_due(at(ms + 11), &stock, source).len(), 1, "at {ms} ms");
+        }
     }
 
     #[test]

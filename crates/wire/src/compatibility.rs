@@ -420,7 +420,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
 
     let signature = larkspur_credentials::Signature([6; 64]);
     let plain = [
-        ("pull", Body::Pull(Pull { wanted: vec![(1, SPAN)], stands: true })),
+        ("pull", Body::Pull(Pull { wanted: vec![(1, SPAN)] })),
         ("ask", ask()),
         ("answer_with_view", answer(view())),
         ("answer_with_redirect", answer(Placement::Redirect(address(2)))),

@@ -97,8 +97,6 @@ pub enum Body {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Pull {
     pub wanted: Vec<(u8, Span)>,
-    /// Where a span reaches past the newest frame, the next few are wanted too, as they come.
-    pub stands: bool,
 }
 
 /// Asks whether the repeat of the request with this ID has been saved. An intake that does not know so is silent.

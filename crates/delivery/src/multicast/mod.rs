@@ -193,7 +193,6 @@ impl Multicast {
             let (count, newest) = &mut self.new_frames[usize::from(arrival.frame.stream)];
             (*count, *newest) = (*count + 1, arrival.frame.position.max(*newest));
             self.push.enqueue(now, &arrival.frame, link, signature, from);
-            self.responder.enqueue(now, &arrival.frame, signature);
             if from.is_none() || !self.is_intake {
                 self.direct.enqueue(now, &arrival.frame, signature);
             }
@@ -232,14 +231,12 @@ impl Multicast {
         if self.puller.is_in_overlay && !self.push.is_near(from) {
             let (sent, bytes) = self.receiver.last_packet;
             self.puller.hear_bytes(now, self.overflow.hear_packet(from, sent, bytes));
+            if sent > 1 {
+                self.puller.hear_loss(from);
+            }
         }
         // The other feeder probes for itself, and a thin link has no room for both answers.
         let next_ms = if self.spare_bytes_per_s.is_some() && self.push.is_near(from) { 0 } else { next_ms };
-        let next_ms =
-            if self.spare_bytes_per_s.is_some() && overlay::lv("fast") { next_ms.min(6) } else { next_ms };
-        if self.receiver.last_packet.0 > 1 && overlay::lv("hes") {
-            self.puller.hear_loss(from);
-        }
         self.announced.pop_if(|&mut (_, last, _)| last == from);
         self.announced.push((now, from, next_ms));
     }
@@ -299,17 +296,9 @@ impl Multicast {
             frames.iter().for_each(|(frame, signature)| _ = packer.add(frame, |_| *signature));
             pushed_bytes += packer.finish();
         }
-        self.responder.send(now, cx, network);
         self.puller.unread = cx.input.lag();
         for (source, wanted) in self.puller.take_due(now, &HeldFrames(streams), repair_source) {
-            cx.outbox.send(
-                source,
-                &Body::Pull(Pull {
-                    wanted,
-                    stands: self.spare_bytes_per_s.is_some() && overlay::lv("stand"),
-                }),
-                network,
-            );
+            cx.outbox.send(source, &Body::Pull(Pull { wanted }), network);
             cx.counters.repair_requests_sent += 1;
         }
         pushed_bytes + std::mem::take(&mut self.responder.bytes_sent)

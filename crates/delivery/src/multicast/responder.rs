@@ -9,8 +9,6 @@ use std::net::SocketAddr;
 use larkspur_base::timing::{LATE_AFTER, REPAIR_BURST};
 use larkspur_base::{MAX_WHOLE_BYTES, Network, Tuning};
 use larkspur_push::{Pacer, Precedence, SHORT_GAP_FRAMES};
-use larkspur_frame::Frame;
-use larkspur_frame::signature::Signature;
 use larkspur_streams::Streams;
 use larkspur_types::span::{Span, SpanSet};
 use larkspur_types::{Time, TokenBucket};
@@ -24,17 +22,8 @@ pub(super) struct Responder {
     budget: TokenBucket,
     /// What has been sent since the last pull came, oldest first.
     answered: VecDeque<AnsweredSpan>,
-    standing: Vec<StandingPull>,
     /// Since it was last taken.
     pub bytes_sent: usize,
-}
-
-/// A city whose only way has fallen silent would otherwise wait a round trip for each few frames.
-struct StandingPull {
-    asker: SocketAddr,
-    stream: u8,
-    until: Time,
-    unsent: Vec<(Frame, Option<Signature>)>,
 }
 
 struct AnsweredSpan {
@@ -49,28 +38,8 @@ impl Responder {
         Self {
             budget: TokenBucket::with_mbit_s(tuning.repair_mbit_s, REPAIR_BURST),
             answered: VecDeque::new(),
-            standing: Vec::new(),
             bytes_sent: 0,
         }
-    }
-
-    pub fn enqueue(&mut self, now: Time, frame: &Frame, signature: Option<Signature>) {
-        for pull in self.standing.iter_mut().filter(|it| it.stream == frame.stream && now < it.until) {
-            pull.unsent.push((frame.clone(), signature));
-        }
-    }
-
-    pub fn send(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
-        self.standing.retain_mut(|pull| {
-            let to = [pull.asker];
-            let mut packer = cx.outbox.pack(&to, &Body::Repair, network);
-            pull.unsent.drain(..).for_each(|(frame, signature)| _ = packer.add(&frame, |_| signature));
-            let bytes = packer.finish();
-            self.budget.spend(now, bytes);
-            self.bytes_sent += bytes;
-            cx.counters.repair_bytes_sent += bytes as u64;
-            now < pull.until && self.budget.is_ready(now)
-        });
     }
 
     /// What is over budget is dropped, and the asker tries elsewhere. The newest go first, as they can still be on time.
@@ -91,18 +60,6 @@ impl Responder {
         let (mut packer, mut is_over_budget) = (outbox.pack(&to, &Body::Repair, network), false);
         let mut made = Vec::new();
         for &(stream, wanted) in &pull.wanted {
-            if pull.stands && wanted.through > streams.get(stream).held.highest() {
-                let until =
-                    now + std::time::Duration::from_millis(if super::overlay::lv("long") { 40 } else { 24 });
-                match self.standing.iter_mut().find(|it| (it.asker, it.stream) == (asker, stream)) {
-                    // What it lacks is on its way.
-                    Some(pull) => {
-                        pull.until = until;
-                        continue;
-                    }
-                    None => self.standing.push(StandingPull { asker, stream, until, unsent: Vec::new() }),
-                }
-            }
             let (mut repeated, mut given) = (SpanSet::default(), None::<Span>);
             let earlier = self.answered.iter().filter(|it| (it.asker, it.stream) == (asker, stream));
             earlier.for_each(|it| repeated.insert(it.span));

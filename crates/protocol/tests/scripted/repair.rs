@@ -142,7 +142,7 @@ fn a_node_that_is_behind_sends_no_backlog_and_nothing_twice() {
     let mut outbox = Outbox::new(address(north));
     outbox.network = net.status(0).network;
     let wanted = vec![(0, Span { after: Position(0), through: Position(u64::MAX) })];
-    let pull = outbox.encode(&Body::Pull(Pull { wanted, stands: false }), &[]).to_vec();
+    let pull = outbox.encode(&Body::Pull(Pull { wanted }), &[]).to_vec();
     let mut frames_for = |pulls, waited| {
         net.run(secs(1));
         let sent = net.record(|net| {

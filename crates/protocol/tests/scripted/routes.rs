@@ -272,14 +272,23 @@ fn a_city_does_not_return_to_a_parent_from_which_it_has_just_been_cut() {
     world.net.run(secs(10));
     world.burst(secs(1));
     world.net.drop_if(|packet| packet.kind() == kind::PULL);
-    // A pause in the stream has each city ask all its peers.
+    // Each city asks its peers when the push pauses.
+    world.net.hold_if(move |it| (it.kind(), it.from) == (kind::PUSH, hub));
     let is_answer = |it: &Packet| it.from == hub && far.contains(&it.to) && it.kind() == kind::ANSWER;
     let mut answers = 0;
     while answers < far.len() {
-        answers += world.net.record(|net| net.run(ms(1))).iter().filter(|it| is_answer(it)).count();
+        answers += world.record_burst(ms(2)).iter().filter(|it| is_answer(it)).count();
     }
+    world.net.heal();
+    world.net.release();
     world.burst(ms(20));
+    world.net.drop_if(|packet| packet.kind() == kind::PULL);
     far.iter().for_each(|&head| world.net.cut(hub, head));
+    // The new parent is slow to start, and meanwhile the cities keep looking.
+    let bypass = world.bypass;
+    world
+        .net
+        .filter(move |it| Fate::Delay(ms(if (it.kind(), it.from) == (kind::PUSH, bypass) { 80 } else { 0 })));
     let returns = |net: &Net| {
         let events = |&head: &NodeId| net[head].edge().unwrap().events().read(&mut EventCursor::default()).1;
         let is_to_hub =
@@ -288,10 +297,7 @@ fn a_city_does_not_return_to_a_parent_from_which_it_has_just_been_cut() {
     };
     let before = returns(&world.net);
     world.burst(secs(1));
-    for e in world.net[far[0]].edge().unwrap().events().read(&mut EventCursor::default()).1 {
-        eprintln!("{e:?}");
-    }
-    assert_eq!((returns(&world.net), world.fed_by(world.bypass)), (before, 5));
+    assert_eq!((returns(&world.net), world.fed_by(bypass)), (before, 5));
 }
 
 /// The stream needs over four fifths of the link, so its parent leaves it to the city's cursor.

@@ -97,18 +97,13 @@ impl Overlay {
             PullReason::Backlog { stream } if self.fellow.is_some() && !self.leads(stream) => None,
             PullReason::Gap { stream, .. } | PullReason::Backlog { stream } => {
                 let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
-                let nearest = self
-                    .is_stub()
-                    .then(|| self.stand_in(now, stream, 0))
-                    .flatten()
-                    .filter(|_| !super::routes::lv("farpull"));
+                let nearest = self.is_stub().then(|| self.stand_in(now, stream, 0)).flatten();
                 // A stub has no other way, and its parent for a far stream may be far too.
                 if nearest.is_some_and(|near| parent.is_none_or(|it| near.round_trip < it.round_trip)) {
                     return self.stand_in(now, stream, turn % 3);
                 }
                 parent.filter(|_| turn % 2 == 0).or_else(|| self.stand_in(now, stream, turn / 2))
             }
-            PullReason::News { .. } if self.is_stub() && super::routes::lv("noprobe") => None,
             PullReason::News { stream } => self.stand_in(now, stream, turn % 4),
         }
     }

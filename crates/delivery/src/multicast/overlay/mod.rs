@@ -29,7 +29,6 @@ use heads::Heads;
 use link::SiteLink;
 use peers::OverlayPeers;
 use routes::ParentChoice;
-pub(crate) use routes::lv;
 
 /// The most that a node sends for all who ask.
 const TRAINS_PER_S: u64 = 10;

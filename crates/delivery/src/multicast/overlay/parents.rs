@@ -27,7 +27,7 @@ use larkspur_wire::{Context, OverlayRole, Profile, Route, WAYS, Way};
 
 use super::Overlay;
 use super::peers::{OverlayPeer, is_stub};
-use super::routes::{ParentChoice, RouteOffer, Seeker, lv, parents_city, weight};
+use super::routes::{ParentChoice, RouteOffer, Seeker, parents_city, weight};
 
 /// Acknowledgements wait for an intake, so it weighs as much as this many near cities.
 const INTAKE_WEIGHT: f32 = 20.0;
@@ -293,7 +293,7 @@ impl Overlay {
             let latest_us = if slot == 0 { latest_us } else { u32::MAX };
             // A node that is behind would gain nothing by a faster route, and pay for the move.
             let gain_us = if self.is_behind(now) { f32::INFINITY } else { gain_us };
-            let hub = self.hubs[slot].filter(|_| !lv("nohub")).map(|hub| (hub, detour_us));
+            let hub = self.hubs[slot].map(|hub| (hub, detour_us));
             let seeker = Seeker { weight, latest_us, beside: beside.as_ref(), gain_us, hub, ..seeker };
             let peers =
                 self.peers.all.values().enumerate().filter(|(_, it)| Some(it.contact.address) != taken);
@@ -447,9 +447,6 @@ impl Overlay {
                 // About two spacings are left when a run has been announced.
                 let has_time = is_spare || is_second && peer.contact.round_trip() + BEAT <= 2 * first;
                 let may_announce = has_time && is_site_prompt && is_prompt(peer);
-                if is_second && self.is_stub() && lv("nosecond") {
-                    return None;
-                }
                 Some(Feed { spacing: Spacing::new(spacing), is_second, may_announce })
             };
             let new =
@@ -513,8 +510,7 @@ fn pick<'a>(
     };
     let far_better = offers.iter().take_while(|it| it.score_us + LARGE_GAIN_US < present.score_us).count();
     offers.truncate(far_better.clamp(OFFERS_CHECKED[0], OFFERS_CHECKED[1]));
-    let stands =
-        |it: &&RouteOffer| is_fresh(it) && it.peer.contact.is_current() && (!it.is_in_doubt || lv("doubt"));
+    let stands = |it: &&RouteOffer| is_fresh(it) && it.peer.contact.is_current() && !it.is_in_doubt;
     let best = offers.iter().copied().find(stands).filter(|_| {
         present.peer.is_lagging() || present.is_shunned || is_fresh(&present) && rng.f32() < MOVE_CHANCE
     });

@@ -17,7 +17,7 @@ use super::peers::OverlayPeer;
 const HOP_US: u32 = 1000;
 /// Counts against a site where one stalled machine would stop both ways. It counts less for a seeker of over this
 /// weight, which has a spare, and no time for a detour.
-const FRAIL_US: u32 = 5000;
+const FRAIL_US: f32 = 5000.0;
 const FRAIL_UP_TO_WEIGHT: f32 = 20.0;
 /// Counts against a second way that shares a city with the first, and twice if that is the parent's.
 const SHARED_US: u32 = 4000;
@@ -124,31 +124,26 @@ impl Seeker<'_> {
         let (route, is_in_city) = (self.usable_route(profile)?, profile.city == self.city);
         // No route avoids the stream's own city.
         let is_transit = !route.transit.is_empty();
-        let hop_us = HOP_US
-            + LOSSY_US * u32::from(is_transit && profile.is_lossy && !self.is_lossy)
-            + FRAIL_US * u32::from(lv("frail") && is_transit && profile.is_one_machine);
-        let frail_us = FRAIL_US * u32::from(!lv("frail") && is_transit && profile.is_one_machine);
+        let hop_us = HOP_US + LOSSY_US * u32::from(is_transit && profile.is_lossy && !self.is_lossy);
         let round_trip = peer.contact.round_trip();
         let one_way_us = u32::try_from(round_trip.as_micros() / 2).unwrap_or(u32::MAX);
         let cost_us = route.cost_us.saturating_add(one_way_us).saturating_add(hop_us);
 
-        let is_shared = |city| self.beside.is_some_and(|first| first.transit.contains(city));
-        let shared = if is_in_city {
-            0
-        } else {
-            u32::from(route.transit.iter().any(is_shared))
-                + u32::from(route.transit.last().is_some_and(is_shared))
-        };
+        // A spell of loss on the path from the first way's parent would stop both.
+        let beside = self.beside.filter(|_| !is_in_city);
+        let is_same_path = beside.is_some_and(|first| parents_city(first).as_ref() == route.transit.last());
+        let is_shared = |city| beside.is_some_and(|first| first.transit.contains(city));
+        let is_on_first = is_same_path || route.transit.last().is_some_and(is_shared);
+        let shared = if is_on_first { 2 } else { route.transit.iter().any(is_shared).into() };
+        let frail_us = FRAIL_US * f32::from(is_transit && profile.is_one_machine);
         let is_shunned = self.shuns_stubs && peer.is_stub() && !is_in_city && is_transit;
-        // A spell of loss on the path from one city would stop both of a stub's ways.
-        let is_same_path = self.is_stub && self.beside.and_then(parents_city) == Some(profile.city.tag());
         let off_hub_us = self.hub.filter(|it| it.0 != peer.contact.address).map_or(0, |it| it.1);
         let handicap_us = OTHER_WAY_US
             * u32::from(self.way != Way::ONLY && !self.way.continues(profile.way()))
             + INTAKE_US * u32::from(profile.intake().is_some_and(|own| own != self.stream))
             + SHARED_US * shared
-            + (frail_us as f32 * (FRAIL_UP_TO_WEIGHT / self.weight).min(1.0)) as u32
-            + LAST_RESORT_US * u32::from(is_shunned || is_same_path)
+            + (frail_us * (FRAIL_UP_TO_WEIGHT / self.weight).min(1.0)) as u32
+            + LAST_RESORT_US * u32::from(is_shunned || is_same_path && self.is_stub)
             + off_hub_us;
         // No route avoids the stream's own intake.
         let lag = Duration::from_millis(profile.lag_ms.into()).saturating_sub(LAG_ALLOWANCE);
@@ -218,10 +213,4 @@ pub(super) fn parents_city(route: &Route) -> Option<[u8; 2]> {
 pub(super) fn weight(cost_us: u32) -> f32 {
     let (cost_ms, aim_ms) = (cost_us as f32 / 1000.0, AIM.as_millis() as f32);
     1.0 + 6.0 * (cost_ms / aim_ms).min(1.0).powi(6) + (cost_ms - aim_ms).clamp(0.0, 30.0).powi(3) / 20.0
-}
-
-pub(crate) fn lv(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("LV").unwrap_or_default());
-    ON.contains(name)
 }
