@@ -99,10 +99,9 @@ impl CRequest {
             let mut all = SmallVec::<[_; 4]>::new();
             for url in slice(urls, url_count).iter().map(spelling) {
                 // It goes before its own URL, so that the last stays last.
-                let query = url.target.get(url.without_query().target.len() + 1..);
-                if ignores_query
-                    || query.is_some_and(|it| !it.is_empty() && it == self.needless_query.bytes())
-                {
+                let (needless, query) =
+                    (self.needless_query.bytes(), || url.target.get(url.without_query().target.len() + 1..));
+                if ignores_query || !needless.is_empty() && query() == Some(needless) {
                     all.push(url.without_query());
                 }
                 all.push(url);

@@ -119,7 +119,7 @@ impl SharedGate {
         let region = self.region.read();
         // A confirmation that is new enough for any bound shows that this file's agent is alive.
         let least = [rule::shortening(Duration::ZERO)];
-        if region.as_ref().is_some_and(|region| rule::covers(region.confirmed_for(now), least))
+        if region.as_ref().is_some_and(|region| rule::covers(region.unchecked_lease_end() - now, least))
             || now.as_nanos() < self.next_look.load(Relaxed)
         {
             return region;

@@ -368,6 +368,11 @@ impl Region {
     pub fn confirmed_until(&self) -> Time {
         // Reads that queued during a freeze may be handled before the agent has run.
         self.freezes.check(|| self.withdraw_confirmation());
+        self.unchecked_lease_end()
+    }
+
+    /// It may not show a freeze yet, so no copy may be served by it.
+    pub fn unchecked_lease_end(&self) -> Time {
         Time::from_nanos(self.header().confirmed_until.load(Acquire))
     }
 

@@ -102,7 +102,13 @@ fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
     if had_tags || served != Served::Bypass || is_assembled || req.restarts > 0 {
         unsafe { http_SetHeader(reply.0, c"Larkspur-Tags: hidden".as_ptr()) };
     }
-    reply.add(c"\x0dCache-Status:", task.visit.cache_status(served).as_bytes());
+    match &*task.visit.cache_status(served) {
+        // A constant needs no workspace.
+        "larkspur; hit" if reply.has_spare_line() => unsafe {
+            http_SetHeader(reply.0, c"Cache-Status: larkspur; hit".as_ptr())
+        },
+        status => _ = reply.add(c"\x0dCache-Status:", status.as_bytes()),
+    }
     let (visit, request) = task.visit();
     if served == Served::Hit {
         visit.count_hit(gate, &request, || object.stamp());

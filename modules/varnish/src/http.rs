@@ -88,11 +88,15 @@ impl Http {
         fits.then_some(Ptr(start.cast()))
     }
 
+    pub fn has_spare_line(self) -> bool {
+        self.nhd + SPARE_LINES < self.shd
+    }
+
     /// Returns whether there was room.
     pub fn add(self, name: VarnishHeaderName, value: &[u8]) -> bool {
         let parts = [&name.to_bytes()[1..], b" ", value, b"\0"];
         let size = parts.iter().map(|part| part.len()).sum();
-        let Some(line) = (self.nhd + SPARE_LINES < self.shd).then(|| self.allocate(size)).flatten() else {
+        let Some(line) = self.has_spare_line().then(|| self.allocate(size)).flatten() else {
             return false;
         };
         parts.into_iter().fold(line.0, |place, part| unsafe {

@@ -108,7 +108,10 @@ impl Ctx {
         make: impl FnOnce() -> *mut T,
     ) -> Option<Ptr<T>> {
         self.is_in(methods).then_some(())?;
-        let mut slot = self.allocated(unsafe { VRT_priv_task(self.0, (&raw const kind.0).cast()) })?;
+        // The call that can make a slot reserves workspace each time, and costs five times as much.
+        let name = (&raw const kind.0).cast();
+        let known = some(unsafe { VRT_priv_task_get(self.0, name) });
+        let mut slot = known.or_else(|| self.allocated(unsafe { VRT_priv_task(self.0, name) }))?;
         if slot.priv_.is_null() {
             (slot.priv_, slot.methods) = (make().cast(), &kind.0);
         }
