@@ -46,3 +46,31 @@ Instructions that the module adds to a hit, by callgrind:
 
 Prefetching all of a copy's buckets before reading any added 200 instructions, which the third row leaves out. No gain could be shown, so it was taken back.
 A bit for each key that has never been purged would spare the cold slot. But only the slot has the whole key, so one unindexed key in about sixty would pass for another, and its purge would be missed.
+
+## A second attempt, with twins
+
+**The goal is still missed.** These are medians of 20 rounds, by `run BIN agent --cores 2 --pages 100000 --seconds 1 --runs 20`, on cores of their own in a virtual machine whose others were overloaded.
+They are from before the trims below, and include the check for observed hosts.
+
+| Percent of the cache alone, under 40,000 purges a second | Varnish | nginx | Traffic Server |
+|---|---|---|---|
+| A twin with no module | 103 (84 to 123) | 98 (81 to 117) | |
+| The module | 84 (66 to 101) | 81 (65 to 120) | 70 (52 to 90) |
+
+So the loss is real, and no artefact of comparing two processes. One run of `perf` on both nginxes' workers, divided by their hits and not scaled, places it:
+
+| ns a hit | Alone | Guarded |
+|---|---|---|
+| The module. Of that, the index takes 950 | 0 | 2,840 |
+| nginx, libc and the vDSO | 11,040 | 12,570 |
+| The kernel. Of the rise, 1,340 is in unlocking, which is probably where wake-ups show | 16,820 | 19,800 |
+
+The guess was that the hooks cost most. But only two fifths of the loss is in the module, and most of the kernel's functions take longer for the same work.
+Even a module whose own code took no time would keep about 86%. The longer reply, a fuller processor cache and the agent's sharing the cores may each have a part, and were not told apart.
+
+| Trim | Instructions saved, of the 13,300 and 7,100 that Varnish's and nginx's modules add |
+|---|---|
+| Varnish looks a task's state up before asking for it, and sends the usual `Cache-Status` as a constant | About 1,100 |
+| No check for a freeze when deciding whether to reopen the gate, and no search for a query that no rule needs | About 100 in Varnish, and 200 to 400 in nginx |
+
+Both are about 1% of a hit, which these rounds cannot show. Reading the stamp from the end of Varnish's packed headers was dropped, since those end in padding that is not cleared.
