@@ -66,11 +66,11 @@ So the loss is real, and no artefact of comparing two processes. One run of `per
 | The kernel. Of the rise, 1,340 is in unlocking, which is probably where wake-ups show | 16,820 | 19,800 |
 
 The guess was that the hooks cost most. But only two fifths of the loss is in the module, and most of the kernel's functions take longer for the same work.
-Even a module whose own code took no time would keep about 86%. The longer reply, a fuller processor cache and the agent's sharing the cores may each have a part, and were not told apart.
+By these figures, a module whose own code took no time would keep about 86%. The longer reply, a fuller processor cache and the agent's sharing the cores may each have a part, and were not told apart.
 
 | Trim | Instructions saved, of the 13,300 and 7,100 that Varnish's and nginx's modules add |
 |---|---|
 | Varnish looks a task's state up before asking for it, and sends the usual `Cache-Status` as a constant | About 1,100 |
 | No check for a freeze when deciding whether to reopen the gate, and no search for a query that no rule needs | About 100 in Varnish, and 200 to 400 in nginx |
 
-Both are about 1% of a hit, which these rounds cannot show. Reading the stamp from the end of Varnish's packed headers was dropped, since those end in padding that is not cleared.
+They were counted together, and split by function. Both are about 1% of a hit, which these rounds cannot show. Reading the stamp from the end of Varnish's packed headers was dropped, since those end in padding that is not cleared.

@@ -7,7 +7,9 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, ClassVar
 from urllib.parse import urlsplit
@@ -201,6 +203,49 @@ class Pilot(Site):
         self.stop("agent", signal.SIGTERM)
         self.await_counts()
         self.assertEqual(self.fetches(stock + stamped), 0)
+
+    def test_conditions_and_ranges_get_the_stock_answers_from_purged_copies(self) -> None:
+        asks = [
+            {"If-None-Match": '"1"'},
+            {"If-Modified-Since": "Sat, 02 Jan 2021 00:00:00 GMT"},
+            {"Range": "bytes=0-0"},
+            {"Surrogate-Capability": "front=ESI/1.0"},
+        ]
+
+        def answers(path: str) -> list[object]:
+            replies = [send(self.port, "GET", path, {"Host": HOSTS[0]} | ask) for ask in asks]
+            return [(reply.status, reply.body) for reply in replies]
+
+        date = "Fri, 01 Jan 2021 00:00:00 GMT"
+        wanted = answers(self.warm("stock", Last_Modified=date)[0])
+        self.load_module()
+        path = self.warm("stamped", Last_Modified=date)[0]
+        self.change_and_wait([path], soft=True)
+        fetches = len(PAGES[path].requests)
+        self.assertEqual((answers(path), len(PAGES[path].requests)), (wanted, fetches))
+
+    def test_a_fetch_or_a_304_that_a_purge_and_the_switch_overtake_leaves_no_old_page(self) -> None:
+        self.load_module()
+        self.await_counts(observing=1)
+        paths = fetched, renewed = [f"/{self.id()}/{name}" for name in ("fetched", "renewed")]
+        PAGES[renewed].headers = {"Cache-Control": "max-age=2"}
+        self.read([renewed])
+        release = threading.Event()
+        for path in paths:
+            PAGES[path].headers, PAGES[path].hold = {"Surrogate-Key": path}, release
+
+        def read_until_asked() -> None:
+            eventually("it is revalidated", lambda: self.read([renewed]) and len(PAGES[renewed].requests) > 1)
+
+        with ThreadPoolExecutor() as pool:
+            first, second = pool.submit(self.read, [fetched]), pool.submit(read_until_asked)
+            eventually("both are held", lambda: PAGES[fetched].requests and len(PAGES[renewed].requests) > 1)
+            self.change_and_wait(paths)
+            self.observe(False)
+            release.set()
+            first.result()
+            second.result()
+        self.assertEqual(self.stale(paths), [])
 
     def test_only_the_listed_hosts_are_observed(self) -> None:
         stock = self.warm("stock")
