@@ -1,0 +1,94 @@
+# A crowded catch-up
+
+**Problem.** `short.toml` on `crowded-europe` has 132 real servers read 100 MB each, on 32 cores. It took 14.9 s at best against a goal of 6, all 132 missed `fast`, and `accepts` failed.
+
+## Where the cores went
+
+52ce1356 on 31 Intel cores, by `perf record -a`, with `lto = "off"`. That setting also stops inlining inside a crate, so it overstates all small functions. The run took 17.4 s.
+
+| During the catch-up | Cores |
+|---|---|
+| Bulk threads | 11.5 |
+| Protocol threads | 11 |
+| Intakes' other threads, and the harness | 4.5 |
+| Idle, although threads were waiting | 3.5 |
+
+A feeder's protocol thread ran for 11% of the time and waited for a core for 86%. The profile and the counters showed four things.
+
+1. **The push is as large as the catch-up.** It took 14 to 16 cores whenever it could get them, and 11 or fewer when waiting made its turns longer.
+2. **A seventh of the pieces went as four fragments each.** A path that had been idle for half a second had to prove its size again, and readers come back to a source with a whole window.
+3. **SHA-256 was the largest single part** of a reader's work, at 120 of 1,300 ms, and about a sixth once the rest is inlined.
+4. **The emulator made each hop in a city wait for a core twice.** A datagram waited out its 0.1 ms in the sender, which then had to wake again. That lag had a p95 of 32 ms.
+
+## The roofline
+
+| Limit | Seconds |
+|---|---|
+| One copy at 1 Gbit/s | 0.9 |
+| Learning the goal, and the first chunks' way across the ocean and down | About 1.5 |
+| 132 readers at 0.7 core-seconds, on the 20 cores that the push leaves | 4.6 |
+| The same at 0.25, which is about what the kernel's calls, the tags, the hash and the gate take | 1.7 |
+
+The last two rows each come on top of the second. So 6 s is about the limit at today's cost for a reader.
+
+## Less work for a reader
+
+These were built together. Each is judged by its own counter or symbols, on a leaf, for the whole backlog.
+
+| Change | Before | After |
+|---|---|---|
+| A bulk path keeps its size for 30 s | 10,000 to 16,000 messages in fragments; 128,000 to 148,000 datagrams | About 1,000; 101,000 |
+| An intake signs a chunk as a whole, by BLAKE3 | 102 to 112 ms of hashing, in checks of chunks | 44 |
+| The gate copies a frame's purges in one loop | 72 to 78 ms to apply | 55 to 59 |
+| A tag's second step is one block of AES, and a blob is not zeroed first | Not measured apart | |
+| The bulk thread in all, with the longer turns below | 917 to 1,105 ms | 727 to 777 |
+
+Those are the last two pairs of runs [below](#old-against-new). **The aim of a third was missed:** the saving is a quarter, and the rest of the profile is flat.
+
+**The whole chunk's signature** covers the network, the stream, the chunk's bytes and its last frame's signature. An intake makes it only if that one signature proves every frame, which means that each frame names the one before.
+So a reader takes each link from the next frame. If the signature is missing or false, it follows the links as before. A model that had not written it reviewed it, and found it sound.
+
+## Who yields, and how
+
+One build read its settings from a file (c075fa7b, taken out by 266aa4bd). It had the savings above and the emulator's mended hop. Each row is one run on 32 quiet AMD cores, with thin link-time optimisation, seed 1, the load cut to 60 s, and the logs in memory.
+`accepts` held in all.
+
+| The bulk thread | Its turns, ms apart | A reader's protocol turns | Catch-up, s | Miss | Europe's p95 meanwhile, ms | A leaf's bulk thread, ms |
+|---|---|---|---|---|---|---|
+| Niceness 5 | 4 | As ever | 9.9 | 0 | 91 | 930 |
+| Niceness 5, and a member rests for eight times its wait for a core | 8 | As ever | 10.5 | 0 | 88 | 737 |
+| **Niceness 5** | **8** | **12 ms apart** | **6.8** | 0 | 125 | 693 |
+| With the rests | 8 | 12 ms apart | 7.7 | 0 | 127 | 680 |
+| The idle class | 8 | 12 ms apart | 8.0 | 0 | 119 | 707 |
+| Niceness 12 on members | 8 | 20 ms apart | 8.4 | **34** | 156 | 715 |
+
+**Wrong guess:** that catch-up should yield more. The rests were a budget of CPU that would also work between control groups, which do not see each other's niceness. They and the idle class left cores unused, and gained fresh purges next to nothing.
+What helped was to make the push cheaper: with turns 12 ms apart a leaf's thread took 3% of a core for 5, and a feeder's 10 for 14.
+
+The kept rule has 10 ms, for some margin. It applies only while a server's bulk thread is downloading and wakes over 2 ms late, so a machine with cores to spare loses nothing. A server that only supplies others is not slowed, nor is an intake's push.
+The cost is about 30 ms at p95 in the returning region, for as long as it reads. A far region has less to spare, and I did not try one. The simulator does not model the rule.
+
+The emulator now lets datagrams wait in their receiver once a sender has woken 2 ms late. No delay is shortened. I did not measure that alone, so **some of the misses that ended may have been the lab's.**
+
+## Old against new
+
+e8cef07a and 8c62eb50 in turn, with full link-time optimisation and the whole of `short.toml`. The machine was not sound in any run.
+
+| Seed | Build | Lost to the hypervisor | Catch-up, s | Miss | `accepts` | Europe's p95 meanwhile, ms |
+|---|---|---|---|---|---|---|
+| 811 | Old | 42% | Unfinished | 142 | Fails | 851 |
+| | New | 46% | 16.8 | 142 | Fails | 335 |
+| 812 | Old | 35% | 21.8 | 132 | Fails | 413 |
+| | New | 36% | 13.0 | 135 | Holds | 274 |
+| 813 | Old | 15% | 13.6 | 131 | Fails | 306 |
+| | New | 18% | 9.1 | 0 | Holds | 128 |
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Datagrams of 9,000 bytes in a city | It would divide the cost for each datagram by seven, but rests on jumbo frames that the lab's world does not promise |
+| SHA-256 of sixteen frames at once | It needs no new signature, but I know of no kept library for it |
+| An idle thread that hands over to an ordinary one when it starves | It may hold the shared gate's lock meanwhile, and the idle class lost anyway |
+
+The [needless fetch](where-the-time-goes.md#what-stands-in-the-way) did not come again, in sixteen runs of that test's scenario at a load of about 75, or in any run here. It is still untraced.
