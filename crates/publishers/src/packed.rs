@@ -61,13 +61,13 @@ impl HashedValue {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn hash_of(name: &str) -> u32 {
     let hash = FxBuildHasher.hash_one(name);
     (hash >> 32 ^ hash) as u32 % ((SHARDS as u32) << u16::BITS)
 }
 
-#[inline]
+#[inline(always)]
 fn shard_of(hash: u32) -> usize {
     (hash >> u16::BITS) as usize
 }
@@ -77,7 +77,7 @@ fn hash_in(shard: usize, word: ShardWord) -> u32 {
 }
 
 /// Where a shard has this hash. Hashes are spread evenly, so the first guess is seldom a cache line off.
-#[inline]
+#[inline(always)]
 fn places(words: &[ShardWord], hash: u32) -> Range<usize> {
     let (tag, tag_at) = (hash as u16, |place: usize| words.get(place).map(|word| word.0));
     let mut start = (usize::from(tag) * words.len()) >> u16::BITS;
@@ -95,7 +95,7 @@ impl RecordShard {
         (0..self.words.len()).map(|place| PackedEntry(self, place))
     }
 
-    #[inline]
+    #[inline(always)]
     fn with_hash(&self, hash: u32) -> impl Iterator<Item = PackedEntry<'_>> {
         places(&self.words, hash).map(|place| PackedEntry(self, place))
     }
@@ -106,13 +106,13 @@ impl<'a> PackedEntry<'a> {
         hash_in(self.0.number, self.0.words[self.1])
     }
 
-    #[inline]
+    #[inline(always)]
     fn text(self) -> &'a str {
         let end = |place: usize| self.0.words[place].1 as usize;
         &self.0.text[self.1.checked_sub(1).map_or(0, end)..end(self.1)]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn record(self) -> PackedRecord<'a> {
         PackedRecord::read(self.text())
     }
@@ -130,13 +130,13 @@ impl<'a> PackedEntry<'a> {
 }
 
 impl PackedPublishers {
-    #[inline]
+    #[inline(always)]
     fn with_hash(&self, hash: u32) -> impl Iterator<Item = PackedEntry<'_>> {
         self.records.get(shard_of(hash)).with_hash(hash)
     }
 
     /// The hashes of the IDs of those who list a host with this hash.
-    #[inline]
+    #[inline(always)]
     fn listers(&self, hash: u32) -> impl Iterator<Item = u32> {
         let words = self.hosts.get(shard_of(hash));
         places(words, hash).map(|place| words[place].1)
@@ -147,7 +147,7 @@ impl PackedPublishers {
     }
 
     /// Who lists exactly this name, and the name's generation.
-    #[inline]
+    #[inline(always)]
     pub fn lister(&self, host: &str) -> Option<(PackedEntry<'_>, PackedRecord<'_>, u64)> {
         if self.len == 0 {
             return None;
@@ -155,7 +155,7 @@ impl PackedPublishers {
         for hash in self.listers(hash_of(host)) {
             for entry in self.with_hash(hash) {
                 let record = entry.record();
-                if let Some((_, generation)) = record.hosts().find(|(name, _)| name.is(host)) {
+                if let Some(generation) = record.generation_of(host) {
                     return Some((entry, record, generation));
                 }
             }

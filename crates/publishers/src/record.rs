@@ -5,6 +5,8 @@
 //!
 //! A record has flags; the first host; the ID; the origin's authority; `since`; the place in the order of addition; and the
 //! other hosts. If any host's generation is not `since`, each host is followed by the difference.
+//!
+//! Reading is always inlined. With calls between the steps, a lookup took over twice as long.
 
 use crate::route::{HostRoute, SplicedName};
 
@@ -98,21 +100,24 @@ fn write_name(text: &mut String, name: &str, first: &str) {
 }
 
 #[derive(Clone, Copy)]
-struct RecordReader<'a>(&'a str);
+struct RecordReader<'a> {
+    text: &'a str,
+    at: usize,
+}
 
 impl<'a> RecordReader<'a> {
-    #[inline]
+    #[inline(always)]
     fn take(&mut self, length: usize) -> &'a str {
-        let taken;
-        (taken, self.0) = self.0.split_at(length);
-        taken
+        self.at += length;
+        &self.text[self.at - length..self.at]
     }
 
-    #[inline]
+    #[inline(always)]
     fn number(&mut self) -> u64 {
         let (mut number, mut shift) = (0, 0);
         loop {
-            let digit = u64::from(self.take(1).as_bytes()[0]);
+            let digit = u64::from(self.text.as_bytes()[self.at]);
+            self.at += 1;
             number |= (digit % BASE) << shift;
             if digit < BASE {
                 return number;
@@ -121,29 +126,29 @@ impl<'a> RecordReader<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn text(&mut self) -> &'a str {
         let length = self.number();
         self.take(length as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     fn name(&mut self, first: &'a str) -> SplicedName<'a> {
         let code = self.number() as usize;
         let start = self.take(code / 2);
         SplicedName(start, if code % 2 == 1 { first } else { &first[first.len() - self.number() as usize..] })
     }
 
-    #[inline]
+    #[inline(always)]
     fn age(&mut self, flags: u64) -> u64 {
         if flags & HAS_AGES == 0 { 0 } else { self.number() }
     }
 }
 
 impl<'a> PackedRecord<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn read(text: &'a str) -> Self {
-        let mut reader = RecordReader(text);
+        let mut reader = RecordReader { text, at: 0 };
         let (flags, first) = (reader.number(), reader.text());
         let first_age = reader.age(flags);
         let id = match flags & ID_IS_WITHIN {
@@ -155,16 +160,27 @@ impl<'a> PackedRecord<'a> {
     }
 
     /// Each with its generation.
-    #[inline]
+    #[inline(always)]
     pub fn hosts(self) -> impl Iterator<Item = (SplicedName<'a>, u64)> + Clone {
         let Self { first, flags, first_age, since, mut hosts, .. } = self;
-        let others =
-            std::iter::from_fn(move || (!hosts.0.is_empty()).then(|| (hosts.name(first), hosts.age(flags))));
+        let others = std::iter::from_fn(move || {
+            (hosts.at < hosts.text.len()).then(|| (hosts.name(first), hosts.age(flags)))
+        });
         let all = std::iter::once((SplicedName("", first), first_age)).chain(others);
         all.map(move |(name, age)| (name, since.wrapping_sub(age)))
     }
 
-    #[inline]
+    /// As a search of [`Self::hosts`], but quicker.
+    #[inline(always)]
+    pub fn generation_of(&self, host: &str) -> Option<u64> {
+        let (mut hosts, mut is_found, mut age) = (self.hosts, self.first == host, self.first_age);
+        while !is_found && hosts.at < hosts.text.len() {
+            (is_found, age) = (hosts.name(self.first).is(host), hosts.age(self.flags));
+        }
+        is_found.then_some(self.since.wrapping_sub(age))
+    }
+
+    #[inline(always)]
     pub fn route(&self, generation: u64, lineage: u64) -> HostRoute<'a> {
         let scheme = if self.flags & IS_HTTPS == 0 { "http" } else { "https" };
         HostRoute { id: self.id, generation, lineage, scheme, authority: self.authority }

@@ -11,7 +11,8 @@ pub(crate) struct SplicedName<'a>(pub &'a str, pub &'a str);
 impl<'a> SplicedName<'a> {
     #[inline]
     pub fn is(self, name: &str) -> bool {
-        name.strip_prefix(self.0) == Some(self.1)
+        let (start, end) = (self.0.as_bytes(), self.1.as_bytes());
+        name.len() == start.len() + end.len() && name.as_bytes().split_at(start.len()) == (start, end)
     }
 
     pub fn joined(self) -> Cow<'a, str> {

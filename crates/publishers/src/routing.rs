@@ -15,7 +15,6 @@ impl Publishers {
     }
 
     /// As [`Self::listed`].
-    #[inline]
     pub fn listed_route(&self, host: &str) -> Option<HostRoute<'_>> {
         match self.packed.lister(host) {
             Some((_, record, generation)) => Some(record.route(generation, self.lineage)),
