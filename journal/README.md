@@ -140,7 +140,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [publishers-file](publishers-file.md) | Take a file whole against its version, or refuse it. | |
 | [first-files-and-backups](first-files-and-backups.md) | Have every first file with a token approved, checksum backups, and let intakes write them. | |
 | [table-format](table-format.md) | Store the table in a format that can grow, and fit a million publishers on every node. | |
-| [a-million-publishers](a-million-publishers.md) | Compress large tables, and index them cheaply. | |
+| [a-million-publishers](a-million-publishers.md) | Compress large tables, and index them cheaply. | **Partly**, by [packed-publishers](packed-publishers.md): servers. |
+| [packed-publishers](packed-publishers.md) | Keep a server's publishers as short records in shards, and fill the gate in batches. | |
 | [restores](restores.md) | Take no purge after a restore until an operator approves it. | |
 | [servers-are-the-backup](servers-are-the-backup.md) | Keep sealed copies of the table on servers, and take lost changes back from them. | |
 | [changes-made-at-once](changes-made-at-once.md) | Let changes that are made at once share a version. | |

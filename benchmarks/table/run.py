@@ -68,7 +68,11 @@ class Network:
         try:
             with urllib.request.urlopen(f"http://{self.admin(node)}/status", timeout=5) as reply:
                 status = json.load(reply)
-            is_up = status["edge"].get("confirmation_age_ms") is not None if node.startswith("agent") else status["ready"]
+            is_up = (
+                status["edge"].get("confirmation_age_ms") is not None
+                if node.startswith("agent")
+                else status["ready"]
+            )
             return bool(is_up and status["publishers"] >= publishers)
         except OSError:
             return False
