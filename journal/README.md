@@ -125,6 +125,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [next-js](next-js.md) | Leave `_rsc` out of a URL's key, and judge older copies by today's keys. | |
 | [hosts-and-plugins](hosts-and-plugins.md) | Answer plugins' look-ups, and purge both names of a site. | |
 | [history](history.md) | Keep the text of purges at two intakes, outside the frames. | **Partly**, by [witnesses](witnesses.md): the reply waits for a copy. |
+| [feed](feed.md) | Read the log, take only text from the history, and say to flush for any purge that has none. | |
 | [witnesses](witnesses.md) | Send each record to the two nearest intakes while its purge is being saved. | |
 | [intake-threads](intake-threads.md) | Give each HTTP thread its own listener and runtime. | **Partly**, by [intake-roofline](intake-roofline.md): the section on memory. |
 | [intake-turns](intake-turns.md) | Space an intake's turns, answer leases in slices, and send from another thread. | |

@@ -16,7 +16,7 @@ import tempfile
 import threading
 import time
 import zlib
-from collections import Counter
+from collections import Counter, deque
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -38,7 +38,9 @@ def checksum(urls: list[str]) -> int:
     return zlib.crc32(" ".join(urls).encode())
 
 
-async def publish(url: str, tokens: list[str], rate: float, options: argparse.Namespace) -> list[Acknowledged]:
+async def publish(
+    url: str, tokens: list[str], rate: float, options: argparse.Namespace
+) -> list[Acknowledged]:
     """Open-loop. Publishers are Zipf-distributed, and sizes exponential."""
     address, began = urlsplit(url), time.monotonic()
     idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
@@ -50,7 +52,9 @@ async def publish(url: str, tokens: list[str], rate: float, options: argparse.Na
         head = f"POST /v1/purges{'?wait=connected' * is_probe} HTTP/1.1\r\nHost: intake\r\n"
         head += f"Authorization: Bearer {tokens[publisher]}\r\nContent-Length: {len(body)}\r\n\r\n"
         try:
-            reader, writer = idle.pop() if idle else await asyncio.open_connection(address.hostname, address.port)
+            reader, writer = (
+                idle.pop() if idle else await asyncio.open_connection(address.hostname, address.port)
+            )
             writer.write((head + body).encode())
             reply = await reader.readuntil(b"\r\n\r\n")
             answered = time.monotonic()
@@ -66,7 +70,9 @@ async def publish(url: str, tokens: list[str], rate: float, options: argparse.Na
         while (due := due + random.expovariate(requests_per_s)) < began + options.seconds:
             await asyncio.sleep(due - time.monotonic())
             is_probe = random.random() < PROBES_PER_S / requests_per_s
-            count = 1 if is_probe or options.urls == 1 else 1 + round(random.expovariate(1 / (options.urls - 1)))
+            count = (
+                1 if is_probe or options.urls == 1 else 1 + round(random.expovariate(1 / (options.urls - 1)))
+            )
             requests.create_task(send(int(PUBLISHERS ** random.random()), count, is_probe))
     return acknowledged
 
@@ -83,6 +89,7 @@ class Follower:
         self.is_checked = is_checked
         # When each purge first came, by its ID and the checksum of its URLs.
         self.arrivals: dict[tuple[str, int], float] = {}
+        self.unparsed: deque[tuple[float, bytes]] = deque()
         self.counts: Counter[str] = Counter()
         self.start()
         while not cursor.exists():
@@ -98,14 +105,23 @@ class Follower:
         self.process.wait()
 
     def read(self) -> None:
-        for text in self.process.stdout or []:
-            line = json.loads(text) if text.endswith(b"\n") else {}
-            if "id" in line:
-                name = line["id"], checksum(line["urls"])
-                self.counts["duplicates"] += name in self.arrivals
-                self.arrivals.setdefault(name, time.monotonic())
-            elif "flush" in line:
-                self.counts[f"flush: {line['cause']}"] += 1
+        """Parsing waits until the load is over, since it would delay the follower."""
+        output, rest = self.process.stdout, b""
+        while output and (more := os.read(output.fileno(), 1 << 20)):
+            lines, _, rest = (rest + more).rpartition(b"\n")
+            self.unparsed.append((time.monotonic(), lines))
+
+    def parse(self) -> dict[tuple[str, int], float]:
+        for _ in range(len(self.unparsed)):
+            came, lines = self.unparsed.popleft()
+            for line in map(json.loads, lines.splitlines()):
+                if "id" in line:
+                    name = line["id"], checksum(line["urls"])
+                    self.counts["duplicates"] += name in self.arrivals
+                    self.arrivals.setdefault(name, came)
+                elif "flush" in line:
+                    self.counts[f"flush: {line['cause']}"] += 1
+        return self.arrivals
 
 
 def apply(options: argparse.Namespace, folder: str, fault: dict[str, Any]) -> None:
@@ -157,33 +173,42 @@ def measure(options: argparse.Namespace, folder: str, followers: list[Follower])
         shares = [index == options.through for index in range(len(intakes))]
     urls, tokens = [node["http"] for node in intakes], [it["token"] for it in cluster["publishers"]]
     if options.loss:
-        apply(options, folder, {"fault": "loss", "where": "all", "percent": options.loss, "for_ms": 3_600_000})
+        apply(
+            options, folder, {"fault": "loss", "where": "all", "percent": options.loss, "for_ms": 3_600_000}
+        )
     with ProcessPoolExecutor(len(intakes)) as pool:
         # The workers are forked now, before there are threads.
         pool.submit(int).result()
         for number in range(options.followers):
             first = (options.at + number * options.spread) % len(urls)
             order, cursor = urls[first:] + urls[:first], Path(folder, f"cursor-{number}")
-            followers.append(Follower(options.larkspur, order, cluster["operator_token"], cursor, number == 0))
+            followers.append(
+                Follower(options.larkspur, order, cluster["operator_token"], cursor, number == 0)
+            )
         warm = time.monotonic() + WARM_UP_S
         rates = [options.rate * share / sum(shares) for share in shares]
-        loads = [pool.submit(publisher_process, *it, options) for it in zip(urls, [tokens] * len(urls), rates, strict=True)]
+        loads = [
+            pool.submit(publisher_process, *it, options)
+            for it in zip(urls, [tokens] * len(urls), rates, strict=True)
+        ]
         if options.faults:
             strike(options, folder, [node["city"] for node in intakes], followers[0])
         purges = [purge for load in loads for purge in load.result()]
+    copied_after_s = await_copies(folder)
     timed = [purge for purge in purges if purge[3] > warm]
     report: dict[str, Any] = {
         "purges_per_s": round(sum(purge[2] for purge in purges) / options.seconds),
         "through": None if options.through is None else intakes[options.through]["city"],
         "requests": len(purges),
-        "history_copied_after_s": await_copies(folder),
+        "history_copied_after_s": copied_after_s,
         "acknowledged_ms": percentiles([end - sent for *_, sent, end, is_probe in timed if not is_probe]),
         "connected_ms": percentiles([end - sent for *_, sent, end, is_probe in timed if is_probe]),
     }
     if followers:
-        arrivals, deadline, missed = followers[0].arrivals, time.monotonic() + CATCH_UP_LIMIT_S, purges
+        arrivals, deadline, missed = followers[0].parse(), time.monotonic() + CATCH_UP_LIMIT_S, purges
         while (missed := [it for it in missed if it[:2] not in arrivals]) and time.monotonic() < deadline:
             time.sleep(0.5)
+            followers[0].parse()
         lags = [arrivals.get(it[:2], deadline) - it[4] for it in timed if not it[5]]
         report |= {"at": intakes[options.at]["city"], "feed_ms": percentiles(lags), "missed": len(missed)}
         report |= followers[0].counts
