@@ -121,6 +121,8 @@ An entry's decision still stands unless the last column says otherwise.
 | [fingerprints](fingerprints.md) | Carry a purge as a keyed hash of one normal spelling. | |
 | [what-a-purge-means](what-a-purge-means.md) | Purge every reading of a key, and refuse one that cannot be expressed. | |
 | [one-reading-of-keys](one-reading-of-keys.md) | Read a page's tags and a purge's with one function. | |
+| [wildcards](wildcards.md) | Widen a final `*` to its folder or host, since keys for parts of names cost hits too much. | |
+| [cloudfront](cloudfront.md) | Keep invalidations in the history, and purge again if a repeat is in doubt. | |
 | [keys-from-faulty-scripts](keys-from-faulty-scripts.md) | Purge the page that a mangled key still names, and refuse a key that has lost it. | |
 | [next-js](next-js.md) | Leave `_rsc` out of a URL's key, and judge older copies by today's keys. | |
 | [hosts-and-plugins](hosts-and-plugins.md) | Answer plugins' look-ups, and purge both names of a site. | |
