@@ -42,15 +42,15 @@ An intake with followers uses about 15% of a core and 210 MiB more.
 With 8 URLs in the mean request, the feed's p95 was 303 and 196 on 12 cores. On 8 it was 1,093, when acknowledgements took 1,381, and 240 with the data in memory. With single URLs it was 220
 at 25,000 a second. The script cannot offer 100,000 of those.
 
-Three runs of 62 to 110 s killed, wiped and cut off intakes, and killed the follower, for 5 s each. None missed any of 120,000 to 213,000 acknowledged requests, counting lines
-alone and no flush. Each had one flush, and under 1% of lines came twice.
+Four runs of 62 to 110 s killed, wiped and cut off intakes, and killed the follower, for 5 s each. None missed any of 120,000 to 213,000 acknowledged requests, counting lines
+alone and no flush. Three had one flush each, and under 1% of lines came twice.
 
 **The flush is the main cost.** A frame leaves up to 8 ms before its records do, so an intake that dies under load often leaves purges in the log whose text nobody has. They were never acknowledged.
 The line could say so, and let a follower spare its cache, if every other voter answered that it had run and lost nothing since before those frames. That is not built.
 
 ## Wrong guesses
 
-- **That the script could parse each line as it came.** With small requests that gave a p95 of 3 to 4 s, while the feed's thread was 14% busy. It now parses afterwards. The table and the runs with faults are from before that.
+- **That the script could parse each line as it came.** With small requests that gave a p95 of 3 to 4 s, while the feed's thread was 14% busy. It now parses afterwards. The table is from before that.
 - **That the keeper copies only 40,000 URLs a second across an ocean.** With all the load through Tokyo, the copy was whole 1.1 s after 15 s at 300,000 a second, and 2.3 s after 100,000
   at 10% loss. These URLs have 48 random bits, and longer ones will be slower. So it was left alone. The feed does not wait for it in any case.
 - **That the history's spelling would do.** It sorts a query, so Squid would keep `/list?b=2&a=1`. A record now also has the sender's spelling, where that differs.
