@@ -84,6 +84,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [loss-timer](loss-timer.md) | Every sign of a missing frame starts one timer, with one backoff. | |
 | [repair-under-load](repair-under-load.md) | A late node pulls less and answers less, and a backlog stays out of the way of fresh frames. | |
 | [repair-after-a-split](repair-after-a-split.md) | Keep the repair of a long gap from starving that of fresh frames. | |
+| [a-crowded-catch-up](a-crowded-catch-up.md) | Sign a chunk as a whole, and space the push's turns while a download waits for cores. | |
 | [catch-up-as-a-swarm](catch-up-as-a-swarm.md) | Readers ask who has what, and take turns at each link, so that none waits for one source. | |
 | [catch-up-on-full-cores](catch-up-on-full-cores.md) | Tell a wait for a core from a queue, and give catch-up a share of a full machine. | **Partly**, by [who-gets-the-core](who-gets-the-core.md): the share. |
 | [a-day-away](a-day-away.md) | Keep a day in the logs, and empty no cache for a stall. | |

@@ -92,3 +92,5 @@ e8cef07a and 8c62eb50 in turn, with full link-time optimisation and the whole of
 | An idle thread that hands over to an ordinary one when it starves | It may hold the shared gate's lock meanwhile, and the idle class lost anyway |
 
 The [needless fetch](where-the-time-goes.md#what-stands-in-the-way) did not come again, in sixteen runs of that test's scenario at a load of about 75, or in any run here. It is still untraced.
+
+**No test guards the crowded case on real processes.** The simulator's `crowded_machines_catch_up_…` failed on the code before [repair under load](repair-under-load.md). But 23fc18e8's own binary, with its own simulator, passed a copy of that scenario with seed 0.

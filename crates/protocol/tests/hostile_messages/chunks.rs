@@ -61,7 +61,7 @@ fn piece(random: &mut Rng, network: NetworkId, fetch: PieceRequest<ChunkName>) -
         index: random.choice([0, 0, 0, 400, u32::MAX]).unwrap(),
         waited_us: random.u32(..),
     };
-    let whole = (label.checksum % 2 == 0).then_some(Signature([7; _]));
+    let whole = label.checksum.is_multiple_of(2).then_some(Signature([7; _]));
     [encode((CATCH_UP, SwarmMessage::Piece(piece), encode((signatures, whole)))), bytes].concat()
 }
 
