@@ -53,3 +53,19 @@ A stub also turned to another stub, if that was the first to answer that the str
 
 Perth's floor is 142 ms, and its routes took 144.7. The 5 ms against a site of one machine now fade for a heavy seeker, but that gave Perth another route of the same length.
 Perhaps it has not met the best peer: a feeder meets about 200 of 600 in the warm-up. That was not tested.
+
+## Results
+
+These runs also have the pacers and the backlog's cursor, so they do not show stubs alone. The last two have the later rule for sums as well.
+
+| | Before | After |
+|---|---|---|
+| `large`, 1,400 servers: misses; unconfirmed | 8; 13, in seed 406 | 6; 3, in seed 2, which cuts the Atlantic in the burst. `not-hiding` passes |
+| `lossy`, `stalls` and `burst`, 250 servers: p95 | 124.4, 125.5, 122.0 | 124.6, 125.3, 122.2 |
+| `cable-cut` there, for 4 s: misses; p99.9 | 7; 242 | 4; 261 |
+| Four thin sites among eleven, with the large world's burst: misses; unconfirmed | 2; 2 | 1; 1, at 28 Mbit/s with spells |
+| All of Europe shrinks to 28 Mbit/s, 500 servers: misses | 19, at 23fc18e8 | 7 |
+
+Five of the six misses in `large` waited in sockets for a processor, and one was on 30 Mbit/s with spells. In Europe the late purges had queued on their way out of a thin city, so transit still ends too slowly when a whole region shrinks at once.
+
+`crates/delivery` grew by about 70 lines, since the hub took more than the tolls gave back.
