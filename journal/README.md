@@ -51,7 +51,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [two-ways](two-ways.md) | Every frame travels two ways, through different machines. | |
 | [one-code-for-the-push](one-code-for-the-push.md) | One sliding-window code on each link, in place of copies, repeats and parity. | **Partly**, by [one-estimate-of-a-link](one-estimate-of-a-link.md): the rules for a full link. |
 | [routes-by-tolls](routes-by-tolls.md) | Feeders choose parents by delay and a toll for load, in place of the intakes' plans. | |
-| [a-second-way-left-unread](a-second-way-left-unread.md) | A member reads its second way only when it is awake anyway, or the first is late. | |
+| [stubs](stubs.md) | A thin site feeds nobody, takes its streams from one hub, and mends spells of loss from the nearest city. | || [a-second-way-left-unread](a-second-way-left-unread.md) | A member reads its second way only when it is awake anyway, or the first is late. | |
 | [calm-gossip](calm-gossip.md) | Ask few peers while all is well, and plan in steps. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): the alert. |
 | [a-million-a-second](a-million-a-second.md) | Fit a flood to the links, and take no beat or brief gap for a queue. | |
 | [back-pressure](back-pressure.md) | Admit no more than the push can carry, and hold back the reply, not the purge. | **Partly**, by [a-million-a-second](a-million-a-second.md): the thresholds and the limit. |
