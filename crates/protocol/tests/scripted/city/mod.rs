@@ -3,6 +3,7 @@
 mod crowded;
 mod failures;
 mod hand_over;
+mod heavy;
 mod large;
 mod stalls;
 
