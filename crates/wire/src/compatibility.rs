@@ -94,6 +94,7 @@ fn profile(role: OverlayRole) -> Option<Profile> {
         weight: 300,
         is_borrowed: true,
         is_dry: false,
+        is_shaky: true,
     };
     Some(Profile {
         city: CityId::of(&city()),

@@ -96,6 +96,8 @@ pub struct Route {
     pub is_borrowed: bool,
     /// The stream has stopped coming, and it is not yet known whether this route is to blame.
     pub is_dry: bool,
+    /// A node on it lags, has stalled lately, or has a thin link.
+    pub is_shaky: bool,
 }
 
 impl Route {

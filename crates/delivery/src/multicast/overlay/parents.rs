@@ -90,7 +90,10 @@ impl Overlay {
                 if self.own_stream == Some(stream) { Route::default() } else { own.or_else(borrowed)? };
             let (children, places_x8) = (self.children[usize::from(stream)], self.places_x8(stream));
             let is_dry = route.is_dry || self.flows[usize::from(stream)].is_dry();
-            (!self.is_leaving).then_some(Route { children, places_x8, is_dry, ..route })
+            // No way avoids the stream's own intake.
+            let lags = self.lag.millis() > 0 && self.own_stream != Some(stream);
+            let is_shaky = route.is_shaky || lags || self.link.bytes_per_s().is_some();
+            (!self.is_leaving).then_some(Route { children, places_x8, is_dry, is_shaky, ..route })
         };
         (0..).zip(&self.choices).map(route).collect()
     }
@@ -367,6 +370,7 @@ impl Overlay {
                 (Some(new), Some(old)) => {
                     new.transit != old.transit
                         || old.is_dry && !new.is_dry && self.flows[usize::from(stream)].ran_dry(now).is_some()
+                        || new.is_shaky && !old.is_shaky
                         || new.cost_us.abs_diff(old.cost_us) > NEWS_US
                         || new.fullness(0) > 1.0 && new.places_x8 < old.places_x8 - old.places_x8 / 4
                 }
@@ -417,13 +421,6 @@ impl Overlay {
     fn renew_subscriptions(&mut self, now: Time) {
         let spacings = PerIntake::from_iter((0..self.choices.len() as u8).map(|it| self.spacings(now, it)));
         self.flows.iter_mut().zip(&spacings).for_each(|(flow, [first, _])| flow.spacing = *first);
-        // Where machines stall, runs would be pulled at one hop after another. A thin link has no room for that.
-        let is_prompt = |peer: &OverlayPeer| {
-            peer.profile.as_ref().is_some_and(|it| it.lag_ms == 0 && it.link_bytes_per_s.is_none())
-        };
-        let fellow = self.fellow.and_then(|fellow| self.peers.all.get(&fellow));
-        let is_site_prompt =
-            self.lag.millis() == 0 && self.link.bytes_per_s().is_none() && fellow.is_none_or(is_prompt);
         let subscription = |peer: &OverlayPeer| {
             let address = Some(peer.contact.address);
             let feed = |(stream, ways): (u8, &[ParentChoice; WAYS])| {
@@ -446,7 +443,13 @@ impl Overlay {
                 };
                 // About two spacings are left when a run has been announced.
                 let has_time = is_spare || is_second && peer.contact.round_trip() + BEAT <= 2 * first;
-                let may_announce = has_time && is_site_prompt && is_prompt(peer);
+                // Otherwise many runs would be pulled, at one hop after another.
+                let routes = [
+                    self.announced[usize::from(stream)].as_ref(),
+                    self.fellows_route(stream),
+                    ways[slot].route(),
+                ];
+                let may_announce = has_time && routes.into_iter().flatten().all(|route| !route.is_shaky);
                 Some(Feed { spacing: Spacing::new(spacing), is_second, may_announce })
             };
             let new =

@@ -191,6 +191,7 @@ impl Seeker<'_> {
             transit,
             weight: self.weight.ceil() as u16,
             is_dry: offer.is_in_doubt,
+            is_shaky: offer.route.is_shaky,
             ..Route::default()
         }
     }
