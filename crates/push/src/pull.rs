@@ -430,7 +430,11 @@ impl Puller {
         }
         if self.link.is_some() && self.next_order <= now {
             self.next_order = next_beat(now);
-            for stream in (0..stock.streams() as u8).filter(|_| !self.leaves_backlog).collect::<Vec<_>>() {
+            // A lease needs every stream, so a few frames of one must not wait for the whole backlog of another.
+            let mut streams =
+                PerIntake::from_iter((0..stock.streams() as u8).filter(|_| !self.leaves_backlog));
+            streams.sort_by_cached_key(|&stream| self.backlog_frames(now, stream, stock.held(stream)));
+            for stream in streams {
                 self.pull_backlog(now, stream, stock, &source, &mut pulls);
             }
         }
@@ -641,6 +645,17 @@ mod tests {
         let pulls =
             puller.take_due(at(12), &stock, |_, _| Some(PullSource { address: neighbour, round_trip: BEAT }));
         assert!(matches!(pulls[&neighbour][..], [(0, _)]));
+    }
+
+    #[test]
+    fn a_short_backlog_does_not_wait_for_a_long_one() {
+        let (now, stock) = (Time::ZERO + LONGEST_QUEUE, SpanSet::through(Position(1)));
+        let hub = PullSource { address: ([127, 0, 0, 1], 1).into(), round_trip: LATE_AFTER };
+        let mut puller = Puller { is_confirmed: true, ..Puller::default() };
+        puller.set_link(Some(100_000), Duration::ZERO);
+        let spans = [1000, 3].map(|through| Span { after: Position(1), through: Position(through) });
+        (0..).zip(spans).for_each(|(stream, span)| puller.hear_offer(now, hub, stream, span, &stock));
+        assert!(puller.take_due(now, &stock, |_, _| Some(hub))[&hub.address].contains(&(1, spans[1])));
     }
 
     #[test]
