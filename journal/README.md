@@ -75,6 +75,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [a-stream-that-runs-dry](a-stream-that-runs-dry.md) | Find a cable cut by the frames that fail to come. | |
 | [winning-back-the-tail](winning-back-the-tail.md) | Routes that settle, spares for remote cities, an auction that lost, and what each saving costs the last server. | **Partly**, by [waiting-by-slack](waiting-by-slack.md): the spacings. |
 | [waiting-by-slack](waiting-by-slack.md) | Each stream waits by its farthest site's time to spare, and is cut by its own clock. | |
+| [redundancy-by-slack](redundancy-by-slack.md) | One rule for sums, and a second way that only announces long runs where there is time for a pull. | |
 | [where-the-cpu-went](where-the-cpu-went.md) | An intake's rise is its commits, and a feeder's its wake-ups. Two measured changes would close most of the gap. | |
 
 ## Repair and catch-up

@@ -31,6 +31,8 @@ const LONE_SUMS_FOR: Duration = Duration::from_millis(64);
 const LONE_SUMS_BYTES: f32 = 2000.0;
 /// Sums follow so many batches at most, which keeps them all within reach.
 const BATCHES_BETWEEN_SUMS: usize = 12;
+/// What the only way fails to mend must be pulled across a full link, so it counts on less luck.
+const POOLED_ON_THE_ONLY_WAY: f32 = 6.0;
 /// How long runs are copied after a subscriber has had to pull one. A machine that stalls tends to do so again.
 const COPIED_FOR: Duration = Duration::from_secs(2);
 
@@ -295,7 +297,8 @@ impl SendQueue {
         // Other sums are too dear to follow every batch, however short the time.
         let time = if can_ride { spacing.duration() } else { spacing.duration().max(LULL) };
         let departures = time.div_duration_f32(self.mean_gap.max(LEAST_SPACING)).max(0.5);
-        link.loss.sums(batches.len() as f32 * departures).min(link.room.most_sums)
+        let pooled = if link.room.has_second_ways { f32::INFINITY } else { POOLED_ON_THE_ONLY_WAY };
+        link.loss.sums(pooled.min(batches.len() as f32 * departures)).min(link.room.most_sums)
     }
 
     /// A sum that is half owed is sent, and leaves a credit.

@@ -128,7 +128,7 @@ fn sums_follow_the_loss() {
 fn a_second_way_with_time_announces_long_runs_until_one_is_pulled() {
     let spacing = Spacing::new(Duration::from_millis(24));
     let mut hop = Hop::new(Feed { spacing, may_announce: true, ..SECOND }, None);
-    assert!(hop.run(500, 10, 0) > 1.0, "short runs are copied");
+    assert!(hop.run(500, 2, 0) > 1.0, "short runs are copied");
     hop.run(500, 100, 0);
     assert!(hop.run(1000, 100, 0) < 0.01);
     assert!(hop.child.missed > hop.sealed[hop.sealed.len() - 26].position);
