@@ -30,10 +30,11 @@ A pacer is a count of how long the link's queue would be. Each precedence may ad
 | Thin world, seed 0 | Sofia's p95 / p99.9, ms | Dubai's p95 | Leases lost |
 |---|---|---|---|
 | 23fc18e8 | 366 / 3,994 | 536 | 2 |
-| Before this work | 133 / under 1,000 | 299 | Some |
+| Before this work | 133 / under 1,000 | 299 | `not-hiding` failed |
 | The cursor and the pacers | 95 / 5,555 | 221 | 1 |
-| And the end of a backlog is pulled first | No miss | | 1 |
+| And the end of a backlog is pulled first, and second ways by stream | No miss | Missed | 1 |
 | And stubs, and one feeder pulls for the site | 97 | 177 | 0 |
+| And the slow correction, the new sums, and a short backlog before a long one | 100 | 155 | 1 |
 
 | Thin sites, seed 1 | Misses | Leases lost | Brisbane's link: full, drops |
 |---|---|---|---|
@@ -43,12 +44,15 @@ A pacer is a count of how long the link's queue would be. Each precedence may ad
 
 The last row has three changes, which were not run apart.
 
+With the other changes of that day, seed 1 of thin world has no miss, and Dubai is without a lease from 11.6 s. `large` on 600 servers, seed 0, has no miss and no lost lease.
+`thin-cities` on 500 servers had no miss with the first version alone. Later it had 7 in seed 0 and 1 in seed 1, slowest just after the links shrink. Which change did that was not traced.
+
 ## Wrong guesses
 
 - **That a pace can follow the queue at once.** The queue integrates the pace, and shows a change only after a round trip and two ticks. A pace that halves at 24 ms is stable only under about 38 ms of such delay, so the link both overflowed and stood idle.
 - **That several packets missing in a row are a spell.** Jitter reorders a train, so a busy feed reported no scattered loss and got no sums. A spell must also be a silence.
 - **That the push shows the queue.** With one stream left out nothing is pushed, and a link that was measured a quarter too high was overdriven. The backlog's own answers now count too.
-- **That a backlog's progress shows against the lease's goals.** Those pause and leap, and frames are proven only at the next vouch. Two rules on goals each still began a catch-up in Dubai. The rule is now whether the prefix moves.
+- **That Dubai's needless catch-ups came from the lease's goals,** which pause and leap. I changed the rule that starts one twice, and it is now whether the prefix moves. Then the lease stood still for 13 s: the burst's cursor took all the room, and seven frames were never pulled. Streams are now read shortest backlog first, which most likely was the cause all along.
 - **That max-min shares say which streams fit.** Three equal streams were all left out. They are now taken lightest first.
 - **That the cursor can also read an outage.** Four cities behind one link each pulled at its whole rate, until catch-up began. A node with no lease leaves a long gap alone.
 - A stream that was left out seemed to have run dry, and its route changed about ten times a second. Each new path sent fragments, up to 740 kB in a second.
@@ -63,4 +67,6 @@ The last row has three changes, which were not run apart.
 
 - `overflow.rs` and the trains stay. A pacer knows what it sent and not what the link carries, so something must still find a link that has shrunk. `crates/push` grew by about 400 lines.
 - Catch-up is not under the pacer. It gets half of a thin link by a fixed rule.
+- While a backlog is being read, a short gap that no pull can fill starts no catch-up until the backlog is short.
+- `a_whole_city_on_a_link_that_the_push_half_fills_…` has about 3 s of 30 to spare, and failed in several builds on the way. Catch-up's room still follows the queue at once, and swings between 5 and 38 kB a second.
 - 28 Mbit/s with long spells and a hub 77 ms away is at the edge of both promises: the second ways that make it fast take the room that keeps its lease.
