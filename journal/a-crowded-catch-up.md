@@ -83,6 +83,22 @@ e8cef07a and 8c62eb50 in turn, with full link-time optimisation and the whole of
 | 813 | Old | 15% | 13.6 | 131 | Fails | 306 |
 | | New | 18% | 9.1 | 0 | Holds | 128 |
 
+52ce1356 and 74a9b80b then ran in turn on a sound machine, with thin link-time optimisation. The newer also has other changes to the push and routes. `accepts` held in all, and no check failed but those shown.
+
+| `short.toml`, seeds 78477 to 78479 | Catch-up, s | Miss | Europe's p95 meanwhile, ms |
+|---|---|---|---|
+| Old | 11.9, 11.3, 10.6 | 112, 47, 60 | 255, 175, 201 |
+| New | **8.2, 8.1, 8.4** | 0, 0, 0 | 114, 125, 114 |
+
+**The goal of 6 s is missed.** The trial's 6.8 s was one run on another machine, with turns 12 ms apart whether or not a thread woke late. I did not trace the difference.
+
+Each run was followed by `large --servers 40` with the same seed.
+
+| `large` | Miss | Lose their lease | p95 (floors 97, 87, 84) | p99.9, ms | Leaf; relay; feeder, % of a core | Intakes' busiest thread, % | MB/s for each server: usual; burst |
+|---|---|---|---|---|---|---|---|
+| Old | 3, 3, 1 | 0, 0, 1, which fails `not-hiding` | 117, 110, 101 | 9,984, 4,301, 9,344 | 6.7 to 7.2; 12.8 to 13.4; 26 to 30 | 46, 44, 41 | 3.1 to 3.2; 10.8 to 10.9 |
+| New | 1, 3, 0 | 0, 0, 0 | 115, 114, 98 | 7,450, 1,184, 3,328 | 5.9 to 6.6; 10.0 to 10.9; 24 to 30 | 46, 43, 36 | 2.5 to 2.6; 7.8 to 8.7 |
+
 ## Not built
 
 | Option | Why not |
