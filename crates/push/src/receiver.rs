@@ -41,8 +41,13 @@ pub trait FrameConsumer {
     /// Returns the frame's link, whether or not it was new.
     fn take(&mut self, frame: FrameRef, signature: Option<Signature>) -> Link;
 
-    /// This frame has been sent on its way, and may not have come.
+    /// Frames have come that cannot be read until this one has.
     fn miss(&mut self, stream: u8, position: Position);
+
+    /// The sender claims that the stream has come this far.
+    fn hear_of(&mut self, stream: u8, position: Position) {
+        self.miss(stream, position);
+    }
 }
 
 struct Incoming {
@@ -121,6 +126,7 @@ impl Receiver {
         };
         let mut is_well_formed = true;
         let mut read = |batch: &[u8]| {
+            let mut was_announced = [false; MAX_INTAKES];
             for run in runs(batch, holder.streams()) {
                 let Some(FrameRun { stream, start, rest, further, mut signatures }) = run else {
                     return is_well_formed = false;
@@ -140,7 +146,12 @@ impl Receiver {
                         read_further(stream, tip, frame.stamp_us, rest, signatures, payload, holder);
                         *last = frame.position;
                     }
-                    RunStart::Announced(position) => holder.miss(stream, position),
+                    // Each may start a pull, and an honest batch has one for a stream at most.
+                    RunStart::Announced(position) => {
+                        if !std::mem::replace(&mut was_announced[usize::from(stream)], true) {
+                            holder.hear_of(stream, position);
+                        }
+                    }
                     RunStart::After(name) => {
                         let Some(position) = name.position_near(*last).filter(|&it| !is_copy(it, it)) else {
                             continue;

@@ -142,6 +142,20 @@ fn a_second_way_with_time_announces_long_runs_until_one_is_pulled() {
 }
 
 #[test]
+fn a_batch_announces_each_stream_once() {
+    let (mut hop, mut batches) = (Hop::new(SECOND, None), batch::Batches::new(PACKET_BYTES));
+    (1..100).for_each(|position| batches.announce(0, Position(position)));
+    let batch = batches.finish().next().unwrap();
+    hop.receiver.take(
+        Time::ZERO,
+        PARENT,
+        &PushPacket { batch: &batch, ..PushPacket::default() },
+        &mut hop.child,
+    );
+    assert_eq!(hop.child.missed, Position(1));
+}
+
+#[test]
 fn sums_mend_nearly_every_long_run_at_once() {
     let mut hop = Hop::new(Feed { spacing: Spacing::new(Duration::from_millis(24)), ..FIRST }, None);
     let copies = hop.run(20_000, MAX_FRAME_PURGES, 10);

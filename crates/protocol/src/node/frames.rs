@@ -12,7 +12,7 @@ use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::{HashedFrame, Link, Tip};
 use larkspur_frame::{FRAME_TAG_BYTES, Frame, FrameRef, split_payload};
 use larkspur_push::batch::whole_frames;
-use larkspur_push::{FrameConsumer, PushPacket, Receiver, SHORT_GAP_FRAMES};
+use larkspur_push::{FrameConsumer, LONG_GAP_FRAMES, PushPacket, Receiver, SHORT_GAP_FRAMES};
 use larkspur_streams::{Check, Suspect, Via};
 use larkspur_types::Time;
 use larkspur_types::position::Position;
@@ -249,6 +249,13 @@ impl FrameConsumer for FrameSink<'_> {
 
     fn take(&mut self, frame: FrameRef, signature: Option<Signature>) -> Link {
         self.node.offer(self.now, Some(self.from), frame, signature, Via::Push)
+    }
+
+    /// Pulls of frames that do not exist would crowd out true ones, so a claim counts only near what the node holds.
+    fn hear_of(&mut self, stream: u8, through: Position) {
+        if (Span { after: self.node.streams.get(stream).held.highest(), through }).len() <= LONG_GAP_FRAMES {
+            self.miss(stream, through);
+        }
     }
 
     fn miss(&mut self, stream: u8, through: Position) {

@@ -3,6 +3,7 @@
 use larkspur_types::Purge;
 
 use super::*;
+use crate::network::kind;
 
 const PURGES_PER_MS: usize = 100;
 
@@ -37,4 +38,23 @@ fn it_takes_under_two_copies_while_all_is_well_and_in_time_while_either_feeder_s
         let took = flood(&mut net, ms(400), &without(&city, &city[stalled..=stalled]));
         assert!(took < ms(150), "{took:?}");
     }
+}
+
+#[test]
+fn an_announcement_far_beyond_what_an_edge_holds_starts_no_pull() {
+    let mut net = Net::new(1);
+    let [_, _, leaf] = net.add_city("north");
+    net.run(secs(3));
+    let sent = net.record(|net| _ = flood(net, ms(100), &[leaf]));
+    let push = sent.iter().find(|it| it.to == leaf && it.kind() == kind::PUSH).unwrap();
+    net.run(secs(1));
+    // No appended fields, a packet with no sum, and the announcement of position 2^56 in the first stream.
+    let head = &push.bytes[..push.bytes.len() - push.fields().len()];
+    let message = [head, &[0; 7], &[0xd0], &[0x80; 8], &[1]].concat();
+    let sent = net.record(|net| {
+        net.inject(leaf, &message);
+        net.run(ms(200));
+    });
+    assert_eq!(net.status(leaf).counters.malformed_messages, 0);
+    assert!(!sent.iter().any(|it| it.from == leaf && it.kind() == kind::PULL));
 }
