@@ -10,7 +10,7 @@ use larkspur_types::span::{Span, SpanSet};
 use crate::stock::{FrameStock, SHORT_GAP_FRAMES};
 use crate::timing::{LONGEST_QUEUE, OFFER_KEPT_FOR};
 
-/// It looks no further back. A gap that spans a change of epoch is vast, and yet one frame closes it.
+/// It looks no further ahead. An offer may be false, and a gap that spans a change of epoch is vast.
 const MOST_FRAMES: u64 = 1 << 16;
 
 #[derive(Default)]
@@ -37,9 +37,11 @@ impl BacklogCursor {
     /// From the oldest frame that it would order to the newest that it knows of.
     pub fn reach(&self, now: Time, held: &SpanSet) -> Span {
         let through = self.newest_offered(now).max(held.highest());
-        // A node with no prefix has yet to learn where it begins.
-        let most = if held.prefix() == Position(0) { SHORT_GAP_FRAMES } else { MOST_FRAMES };
-        Span { after: held.prefix().max(Position(through.0.saturating_sub(most))), through }
+        match held.prefix() {
+            // The node has yet to learn where it begins.
+            Position(0) => Span { after: Position(through.0.saturating_sub(SHORT_GAP_FRAMES)), through },
+            after => Span { after, through: through.min(Position(after.0.saturating_add(MOST_FRAMES))) },
+        }
     }
 
     /// How often the source should have changed, since the oldest frame fails to come.
@@ -57,16 +59,18 @@ impl BacklogCursor {
         due: [Time; 2],
         (stream, stock): (u8, &impl FrameStock),
         mut wanted: SpanSet,
-        mut frames: u64,
+        (most_spans, mut frames): (usize, u64),
     ) -> Vec<Span> {
         self.orders.retain(|&(_, [_, due])| due > read_through);
         self.orders.iter().for_each(|&(span, _)| wanted.insert(span));
         let holes = stock.holes(stream, self.reach(now, stock.held(stream)));
-        let spans = Vec::from_iter(holes.into_iter().flat_map(|hole| wanted.gaps(hole)).map_while(|span| {
-            let taken = span.len().min(frames);
-            frames -= taken;
-            (taken > 0).then_some(Span { through: Position(span.after.0 + taken), ..span })
-        }));
+        let spans = Vec::from_iter(
+            holes.into_iter().flat_map(|hole| wanted.gaps(hole)).take(most_spans).map_while(|span| {
+                let taken = span.len().min(frames);
+                frames -= taken;
+                (taken > 0).then_some(Span { through: Position(span.after.0 + taken), ..span })
+            }),
+        );
         self.orders.extend(spans.iter().map(|&span| (span, due)));
         spans
     }

@@ -471,7 +471,7 @@ impl Puller {
             [now + asked.round_trip + BEAT, due],
             (stream, stock),
             wanted,
-            frames,
+            (MAX_SPANS_IN_A_PULL.saturating_sub(pulls.get(&asked.address).map_or(0, Vec::len)), frames),
         );
         for span in spans {
             link.spend(now, span.len() as usize * frame_bytes, Precedence::Backlog);
@@ -656,6 +656,19 @@ mod tests {
         let spans = [1000, 3].map(|through| Span { after: Position(1), through: Position(through) });
         (0..).zip(spans).for_each(|(stream, span)| puller.hear_offer(now, hub, stream, span, &stock));
         assert!(puller.take_due(now, &stock, |_, _| Some(hub))[&hub.address].contains(&(1, spans[1])));
+    }
+
+    #[test]
+    fn a_backlog_is_read_from_its_start_in_pulls_that_fit_a_datagram_whatever_is_offered() {
+        let (now, mut stock) = (Time::ZERO + LONGEST_QUEUE, SpanSet::through(Position(1)));
+        (3..500).step_by(2).for_each(|position| stock.insert(Span::at(Position(position))));
+        let hub = PullSource { address: ([127, 0, 0, 1], 1).into(), round_trip: LATE_AFTER };
+        let mut puller = Puller { is_confirmed: true, ..Puller::default() };
+        puller.set_link(Some(10_000_000), Duration::ZERO);
+        puller.hear_offer(now, hub, 0, Span::at(Position(1 << 40)), &stock);
+        let pulled = &puller.take_due(now, &stock, |_, _| Some(hub))[&hub.address];
+        assert_eq!(pulled.len(), MAX_SPANS_IN_A_PULL);
+        assert_eq!(puller.cursors[0].reach(now, &stock).after, Position(1));
     }
 
     #[test]

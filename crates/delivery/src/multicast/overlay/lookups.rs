@@ -94,7 +94,7 @@ impl Overlay {
         let turn = usize::from(tries);
         match need {
             // Of two feeders, the one that has the first way reads the backlog.
-            PullReason::Backlog { stream } if self.fellow.is_some() && !self.leads(stream) => None,
+            PullReason::Backlog { stream } if !self.takes_first_way(stream) => None,
             PullReason::Gap { stream, .. } | PullReason::Backlog { stream } => {
                 let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
                 let nearest = self.is_stub().then(|| self.stand_in(now, stream, 0)).flatten();
