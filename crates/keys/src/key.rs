@@ -98,7 +98,11 @@ impl Prefix {
     /// The deepest prefix that covers every URL which begins with `stem`.
     pub fn around(stem: &[u8]) -> Result<Self, KeyError> {
         let (host, path) = split_host(stem)?;
-        Ok(Self(Url::from_request(host, &path[..memrchr(b'/', path).unwrap_or(0)])))
+        let folder = &path[..memrchr(b'/', path).unwrap_or(0)];
+        if folder.contains(&b'#') {
+            return Err(KeyError::PrefixWithQuery);
+        }
+        Ok(Self(Url::from_request(host, folder)))
     }
 
     pub fn host(&self) -> &Host {

@@ -81,7 +81,10 @@ fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), Uncl
 impl LiteralKind {
     /// Whether what looks like a comment in this key may be the rest of a file's name, as in `/Track # 1.mp3`.
     pub fn reads_past_comment(self, text: &[u8]) -> bool {
-        self == Self::Url && without_comment(text) != text && file_names::ends_in_extension(text.trim_ascii())
+        let name = text.trim_ascii();
+        self == Self::Url
+            && without_comment(text) != text
+            && file_names::ends_in_extension(name.strip_suffix(b"*").unwrap_or(name))
     }
 
     /// Whether a key that is sent as this kind purges everything under a path.

@@ -97,6 +97,13 @@ pub fn paths_anywhere(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unc
 pub fn paths(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear> {
     // WordPress plugins add `.*` to a path without escaping the path.
     let is_path = |path: &&[u8]| path.starts_with(b"/") && sign(path).is_none();
+    // As a pattern alone, `/a_(b)/c.*` would reach only `/a_b/`.
+    let stem = pattern.strip_suffix(b".*").or(pattern.strip_suffix(b"*")).filter(is_path);
+    let stem = stem.filter(|stem| stem.contains(&b'(') && !stem.contains(&b'?'));
+    let with_stem = |mut paths: Vec<(LiteralKind, Vec<u8>)>| {
+        paths.extend(stem.map(|stem| (LiteralKind::Stem, stem.to_vec())));
+        paths
+    };
     let (literal, mut paths, ending) = if let Some(path) = under(pattern).filter(is_path) {
         (path, vec![(LiteralKind::Prefix, path.to_vec())], &br".*"[..])
     } else if let Some(page) = any_query(pattern).filter(is_path) {
@@ -108,9 +115,9 @@ pub fn paths(pattern: &[u8]) -> Result<Vec<(LiteralKind, Vec<u8>)>, Unclear> {
         && (last.is_ascii_alphanumeric() || b"-_".contains(last))
     {
         // This covers `/blog*` both as a wildcard, and as a pattern that repeats its last letter.
-        return spelled_paths(&[start, b".*"].concat());
+        return spelled_paths(&[start, b".*"].concat()).map(with_stem);
     } else {
-        return spelled_paths(pattern);
+        return spelled_paths(pattern).map(with_stem);
     };
     // Other clients mean the whole text as a pattern, so it is read that way too.
     let pattern = [literal, ending].concat();

@@ -41,7 +41,7 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
             let reach = add(kind, trimmed(address).as_bytes(), found)?;
             // The `#` of an escape such as `&#038;` is no part of a name.
             if !whole_name.contains("&#") || Some(layer) == layers.last() {
-                add_file_names(kind, whole_name.as_bytes(), found);
+                add_file_names(kind, whole_name.as_bytes(), found)?;
             }
             // A wrong guess may cost a page, but not a folder or a host.
             if let Some(sign) = doubt.filter(|_| reach.is_wide()) {
@@ -55,20 +55,25 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
         }
     }
     if kind.reads_past_comment(text) {
-        add_file_names(kind, text.trim_ascii(), found);
+        add_file_names(kind, text.trim_ascii(), found)?;
     }
     let parsed = found.keys.iter().filter_map(|(kind, text)| Some((*kind, as_parsed(*kind, text)?)));
     Vec::from_iter(parsed).iter().for_each(|(kind, text)| found.add(*kind, text));
     Ok(())
 }
 
-fn add_file_names(kind: LiteralKind, address: &[u8], found: &mut Distinct) {
+fn add_file_names(kind: LiteralKind, address: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
+    // No fragment ends in a wildcard, so the `#` of `/part#2*` is in a name. `/a#*` may be a page with any fragment.
+    let is_pattern =
+        memchr::memchr2(b'?', b'#', address).is_some_and(|at| matches!(address[at..], [b'#', _, .., b'*']));
     for name in file_names::spellings(address).iter().filter(|_| kind == LiteralKind::Url) {
         match wildcards::under(name) {
             Some(folder) => found.add(LiteralKind::Prefix, folder),
+            None if is_pattern => _ = add(kind, name, found)?,
             None => found.add(LiteralKind::File, name),
         }
     }
+    Ok(())
 }
 
 /// The URL as Traffic Server knows it, if that differs. Its parser drops a path's further leading slashes, and a first

@@ -101,12 +101,30 @@ fn the_reply_says_what_a_pattern_was_widened_to() {
 }
 
 #[test]
+fn a_wildcard_may_follow_a_hash_in_a_name() {
+    let intake = Fixture::start();
+    let purge = |field: &str, key: &str| {
+        request("POST /v1/purges", &[&intake.bearer(0)], json!({field: [key]}).to_string())
+    };
+    for (url, wanted) in [
+        ("p0.example/f/part#2.pdf*", ["url:p0.example/f/part", "prefix:p0.example/f"]),
+        ("p0.example/f/Track # 1.mp3*", ["url:p0.example/f/Track", "prefix:p0.example/f"]),
+        ("p0.example/C#/intro*", ["url:p0.example/C", "prefix:p0.example/C%23"]),
+    ] {
+        intake.assert_purges(&purge("urls", url), &wanted);
+    }
+    assert_eq!(intake.wire().send(purge("prefixes", "p0.example/C#/*")).reply().status, 400);
+}
+
+#[test]
 fn a_regular_expression_may_end_in_a_wildcard_too() {
     let intake = Fixture::start();
     for (start, header, wanted) in [
         ("PURGE /news.*", "X-Purge-Method: regex", &["prefix:p0.example"][..]),
         ("PURGE /news.+", "X-Purge-Method: regex", &["prefix:p0.example"]),
         ("BAN /img/hero*", "Accept: */*", &["prefix:p0.example/img"]),
+        ("BAN /a_(b)/c*", "Accept: */*", &["prefix:p0.example/a_(b)", "prefix:p0.example/a_b"]),
+        ("PURGE /a_(b)/c.*", "X-Purge-Method: regex", &["prefix:p0.example/a_(b)", "prefix:p0.example/a_b"]),
         ("BAN /", "X-Url: ^/(a|b)/c.*", &["prefix:p0.example/a", "prefix:p0.example/b"]),
         (
             "PURGE /blog/?.*",
