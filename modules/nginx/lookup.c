@@ -62,7 +62,13 @@ static ngx_int_t call_with_own_parser(ngx_http_request_t *r, reader_t *reader, n
 static ngx_int_t take_vary(ngx_http_request_t *r) {
     ngx_http_cache_t *c = r->cache;
     if (r->cached) {
-        /* A renewal writes this back to the file. */
+        /* A renewal writes this back to the file. nginx's own keeps the 304's, if the copy has none. */
+        const fetch_t *fetch = reader_of(r)->fetch;
+        if (fetch && fetch->renewal && larkspur_refill_is_stock(fetch->refill) && !header_of(c)->vary_len) {
+            if (c->vary.len)
+                larkspur_uncover_variants(fetch->refill, text((ngx_str_t){0}), text(c->vary));
+            return NGX_OK;
+        }
         c->vary = (ngx_str_t){header_of(c)->vary_len, header_of(c)->vary};
         return NGX_OK;
     }

@@ -279,6 +279,27 @@ class Varnish(Pilot):
         for command in f"vcl.load v{self.loads} {self.config}", f"vcl.use v{self.loads}":
             subprocess.check_output(["varnishadm", "-t", "60", "-n", self.folder / "run/varnish", command])
 
+    def test_an_observed_hosts_304_gives_an_enforced_hosts_reader_no_purged_page(self) -> None:
+        self.with_module += """
+            sub vcl_recv { set req.http.Host = "a.example"; }
+            sub vcl_backend_response { set beresp.ttl = 1ms; set beresp.grace = 60s; }"""
+        self.load_module()
+        self.observe([HOSTS[0]])
+        page, ended = PAGES[path := f"/{self.id()}"], threading.Event()
+        page.headers = {"Surrogate-Key": path, "ETag": '"misses changes"'}
+
+        def read_on() -> None:
+            while not ended.is_set():
+                send(self.port, "GET", path, {"Host": HOSTS[0]})
+
+        with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+            stack.callback(ended.set)
+            for _ in range(3):
+                pool.submit(read_on)
+            for _ in range(100):
+                self.change_and_wait([path])
+                self.assertEqual(int(self.read([path], HOSTS[1])[0].body), page.version)
+
 
 class Nginx(Pilot):
     cache = "nginx"
@@ -311,6 +332,23 @@ class Nginx(Pilot):
         self.boot()
         self.observe(True)
         self.assertEqual(self.stale(hidden), [])
+
+    def test_a_list_that_has_grown_to_all_hosts_outlasts_a_reboot(self) -> None:
+        self.observe([HOSTS[0]])
+        self.observe(True)
+        self.shut_down()
+        self.boot()
+        self.assertEqual(self.details()["observing"]["never_enforced"], [HOSTS[0]])
+
+    def test_a_304_that_brings_a_vary_keeps_other_readers_from_the_copy(self) -> None:
+        self.load_module()
+        page = PAGES[path := f"/{self.id()}"]
+        page.headers = {"Cache-Control": "max-age=1"}
+        self.read([path])
+        page.headers = {"Vary": "Accept-Language"}
+        eventually("it is revalidated", lambda: self.read([path]) and page.requests[-1]["If-None-Match"])
+        page.version = 2
+        self.assertEqual(send(self.port, "GET", path, {"Host": HOSTS[0], "Accept-Language": "fr"}).body, b"2")
 
     def test_a_cache_that_is_cut_off_goes_on_enforcing(self) -> None:
         self.load_module()

@@ -204,6 +204,10 @@ impl SharedFetch {
     pub fn stamp(&mut self, renewal: Option<Renewal<'_>>) -> String {
         self.reply.is_for_one_reader |= renewal.is_some() && self.reply.validators.sets_cookie;
         let mut stamp = self.first_stamp();
+        // An enforced host may share the copy, and its waiting readers must not take this 304 for their own fetch.
+        if self.is_observed && renewal.is_some() {
+            stamp.began = stamp.began.min(self.replaced.as_ref().map_or(Time::ZERO, |old| old.began));
+        }
         let Some(region) = self.region.as_deref() else { return stamp.to_text() };
         let keys = match renewal {
             None => Some(self.keys_of_new_copy(region, &stamp)),

@@ -270,7 +270,7 @@ impl GateWriter {
         self.region.header().draining.store(is_draining.into(), Relaxed);
     }
 
-    /// `None` for all hosts.
+    /// `None` for all hosts. Call it before `spells()`, which has no entries until then.
     fn spell_keys(&self, hosts: &HostChoice) -> Option<BTreeSet<u64>> {
         (!hosts.listed.is_empty()).then(|| self.region.open_spells());
         (!hosts.has_all).then(|| hosts.hosts().map(|host| self.region.tenure_key(&host).to_bits()).collect())
@@ -285,12 +285,14 @@ impl GateWriter {
 
     /// For hosts that no cache here has ever enforced. All their copies are left to the cache.
     pub fn observe_from_the_first(&mut self, hosts: &HostChoice) -> io::Result<()> {
-        self.region.spells().begin(self.spell_keys(hosts).as_ref(), Time::ZERO)
+        let keys = self.spell_keys(hosts);
+        self.region.spells().begin(keys.as_ref(), Time::ZERO)
     }
 
     /// Call it only once the gate has every purge for which a receipt could count this server as applied or barred.
     pub fn observe_from_now(&mut self, hosts: &HostChoice) -> io::Result<()> {
-        self.region.spells().begin(self.spell_keys(hosts).as_ref(), self.region.now())
+        let keys = self.spell_keys(hosts);
+        self.region.spells().begin(keys.as_ref(), self.region.now())
     }
 
     pub fn observed(&self) -> ObservedTally {
