@@ -24,6 +24,12 @@ impl Purview {
         self.scope.allows(kind, key) || self.www_alias && self.scope.allows(kind, &twin())
     }
 
+    /// Whether it has the key, or the key is a wider one that reaches its pages.
+    pub(crate) fn is_reached_by(&self, (kind, key): (KeyKind, &[u8])) -> bool {
+        let is_wide = matches!(kind, KeyKind::Prefix | KeyKind::Host | KeyKind::Everything);
+        self.has((kind, key)) || is_wide && self.scope.meets(key)
+    }
+
     /// A scope has every tag or none.
     pub fn has_tags(&self) -> bool {
         self.has((KeyKind::Tag, b""))

@@ -47,6 +47,12 @@ impl Scope {
         self.effective_kinds().all(|kind| wider.has(kind) && (is_reached || !kind.has_place()))
     }
 
+    /// Whether a purge of this prefix or host can reach any of its pages.
+    pub fn meets(&self, key: &[u8]) -> bool {
+        let meets = |prefix: &ScopePrefix| parts(&prefix.key).zip(parts(key)).all(|(own, its)| own == its);
+        self.prefixes.as_ref().is_none_or(|prefixes| prefixes.iter().any(meets))
+    }
+
     pub fn allows_everything(&self) -> bool {
         Self::default().is_within(self)
     }

@@ -64,6 +64,8 @@ pub struct FollowArgs {
 /// This is the format of the cursor's file.
 #[derive(Default, Serialize, Deserialize)]
 struct FollowerState {
+    /// It may be null, but a file that lacks it is damaged.
+    #[serde(deserialize_with = "Option::deserialize")]
     cursor: Option<String>,
     /// Some purges before the cursor have not been passed on.
     owes_flush: bool,

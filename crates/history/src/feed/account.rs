@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use larkspur_protocol::{Frame, LogProgress, MAX_FRAME_PURGES, MAX_REQUEST_PURGES, PurgeId, RepeatMemo};
 use larkspur_types::Purge;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::record_set::RecordSet;
@@ -76,18 +76,26 @@ pub fn account_for(frames: &[LoggedFrame], sets: &[&RecordSet], log: &LogProgres
         items.push(FeedItem::Purge { record: Arc::clone(record), is_repeat: false });
     }
 
-    let mut in_later_memos = FxHashSet::default();
-    for (place, (LoggedFrame { frame, memos }, account)) in frames.iter().zip(&mut accounts).enumerate().rev()
-    {
+    // For each purge, how many more the later memos account for, and the frames that rest on those memos.
+    let mut claims = FxHashMap::<Purge, (usize, Vec<usize>)>::default();
+    for (place, LoggedFrame { frame, memos }) in frames.iter().enumerate().rev() {
         for (purge, _) in frame.purges().zip(&is_matched[starts[place]..]).filter(|(_, it)| !**it) {
-            match purge {
-                Purge::SWEEP => account.items.push(FeedItem::Flush(FlushCause::Sweep)),
-                _ => account.has_strays |= !in_later_memos.contains(&purge),
+            match claims.get_mut(&purge) {
+                _ if purge == Purge::SWEEP => accounts[place].items.push(FeedItem::Flush(FlushCause::Sweep)),
+                Some((left, places)) if *left > 0 => {
+                    *left -= 1;
+                    places.push(place);
+                }
+                // One of them is another request's, and only its record can tell which.
+                Some((_, places)) => {
+                    places.drain(..).chain([place]).for_each(|it| accounts[it].has_strays = true)
+                }
+                None => accounts[place].has_strays = true,
             }
         }
         for memo in memos {
-            in_later_memos.extend(memo.purges.iter().copied());
-            account_for_memo(memo, sets, log, account);
+            memo.purges.iter().for_each(|&purge| claims.entry(purge).or_default().0 += 1);
+            account_for_memo(memo, sets, log, &mut accounts[place]);
         }
     }
     accounts

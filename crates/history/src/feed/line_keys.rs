@@ -21,7 +21,7 @@ impl FeedKeys {
         let mut keys = Self { all: list.is_abridged(), ..Self::default() };
         for ((kind, text), spelling) in list.with_spellings() {
             match kind {
-                _ if purview.is_some_and(|purview| !purview.has((kind, text))) => {}
+                _ if purview.is_some_and(|purview| !purview.is_reached_by((kind, text))) => {}
                 KeyKind::Url => {
                     let url = ["https://", &as_requested(text)].concat();
                     let spelt = spelling.map(|it| ["https://", &String::from_utf8_lossy(it)].concat());

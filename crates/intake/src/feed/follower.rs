@@ -91,6 +91,7 @@ impl Follower<'_> {
 
     async fn send(&self, batch: &FeedBatch, flushed: &mut Positions) -> Option<()> {
         let room = self.reply.reserve().await.ok()?;
+        (self.request.is_allowed)().then_some(())?;
         let (mut sent, progress) = (self.sent.lock(), self.live.sources.progress.borrow());
         let text = batch.text_for(&self.request.audience, &sent.positions(), flushed, &progress.saved);
         if !text.is_empty() {

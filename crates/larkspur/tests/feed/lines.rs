@@ -69,6 +69,11 @@ fn a_token_sees_only_its_own_and_loses_the_feed_when_it_is_revoked() {
     assert_eq!(field(&network.lines_after("paris", network.operator(), &named), "id"), [&ids[2]]);
     let [line] = &network.lines_after("paris", token, &start)[..] else { panic!("there is not one line") };
     assert_eq!([&line["id"], &line["urls"], &line["tags"]], [&ids[0], &json!([urls[0]]), &json!([])]);
+    let later = network.cursor("london");
+    network.purge("london", 0, json!({"prefixes": ["p0.example/shop"]}));
+    let wider =
+        [json!({"hosts": ["p0.example"]}), json!({"all": true})].map(|it| network.purge("london", 0, it));
+    assert!(field(&network.lines_after("paris", token, &later), "id").ends_with(&wider.each_ref()));
     let damaged = format!("after={}", &start[1..]);
     for (token, query, status) in
         [("wrong", "", 401), (token, "publisher=p1", 403), (token, &damaged, 400), (token, "since=1", 400)]
@@ -83,6 +88,16 @@ fn a_token_sees_only_its_own_and_loses_the_feed_when_it_is_revoked() {
     });
     feed.for_each(|_| assert!(began.elapsed() < Duration::from_secs(60)));
     assert_eq!(network.ask("paris", token, "").status(), 401);
+}
+
+#[test]
+fn a_purge_has_its_line_though_a_later_one_with_a_repeat_has_its_key() {
+    let network = Network::start(&THREE);
+    let start = network.cursor("paris");
+    let ids = [json!({"tags": ["t"]}), json!({"tags": ["t"], "again_after_s": 600})]
+        .map(|body| network.purge("london", 0, body));
+    // Washington has had no follower, and so must fetch the records.
+    assert_eq!(field(&network.lines_after("washington", network.operator(), &start), "id"), ids.each_ref());
 }
 
 #[test]
