@@ -37,7 +37,8 @@ impl Reloader {
             }
             // If the protocol thread is busy, the next turn tries again.
             _ = self.drop_former(&protocol).await;
-            if self.watch.settled_change().await {
+            let has_new_file = self.watch.settled_change().await;
+            if has_new_file {
                 unsaved = None;
             } else if unsaved.is_none() && self.error.borrow().is_none() {
                 continue;
@@ -46,6 +47,8 @@ impl Reloader {
                 Ok(()) => self.reload(&protocol).await,
                 failed => failed,
             };
+            // A trade that came meanwhile was for the former file. If this one needs it too, the edge trades again.
+            while has_new_file && self.trades.try_recv().is_ok() {}
             let error = outcome.err().map(|error| format!("{error:#}"));
             let last_error = self.error.send_replace(error.clone());
             match &error {
