@@ -376,6 +376,8 @@ async fn pool(
         record.tally.call_sound();
     }
     record.attempts = attempts.unwrap_or_default();
+    // A part that is still counting reads nothing, and a link times out if a large record waits for it.
+    team.barrier().await?;
     let merge = |all: &mut (Record, Findings), (record, findings)| {
         all.0.merge(record);
         all.1.merge(findings);
