@@ -113,6 +113,12 @@ class StockSquid(unittest.TestCase):
         self.purge(prefixes=[f"{HOST}/blog"])
         eventually("the command gets the purge", lambda: f"{HOST}/blog" in given.read_text())
 
+    def test_a_url_that_cannot_be_sent_as_it_is_spelt_goes_to_the_command(self) -> None:
+        (given := self.folder / "given").touch()
+        self.follow("--flush-with", f"cat >>{given}")
+        self.purge(urls=[f"https://{HOST}/s?q=o'brien"])
+        eventually("the command gets the purge", lambda: "o'brien" in given.read_text())
+
     def test_it_is_unready_while_the_cache_does_not_answer(self) -> None:
         self.follow("--max-lag", "3")
         self.squid_process.send_signal(signal.SIGINT)

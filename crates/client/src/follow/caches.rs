@@ -68,18 +68,21 @@ impl StockCaches {
         Ok(())
     }
 
-    /// Returns false if this URL cannot be sent, which must not hold up the others for good.
+    /// Returns false if this URL cannot be sent as it is, which must not hold up the others for good.
     fn send(&self, cache: &Url, url: &str) -> bool {
         let rest = url.trim_start_matches("https://");
         let (host, target) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
         let address = format!("{}{target}", cache.as_str().trim_end_matches('/'));
+        // The client escapes signs such as `'` and `^`, which readers may have sent bare.
+        let is_as_written = !target.bytes().all(|byte| byte.is_ascii_graphic())
+            || Url::parse(&address).is_ok_and(|sent| sent.as_str().ends_with(target));
         let method = Method::from_bytes(b"PURGE").expect("it is a token");
         loop {
             let reply = self.client.request(method.clone(), &address).header(HOST, host).send();
             // The body is read so that the connection can be used again.
             let error = match reply.map(|reply| (reply.status().as_u16(), reply.bytes())) {
                 // Squid and nginx's purge module answer 404 or 412 if they have no copy.
-                Ok((200..300 | 404 | 412, _)) => return true,
+                Ok((200..300 | 404 | 412, _)) => return is_as_written,
                 Ok((400 | 414 | 431, _)) => return false,
                 Err(error) if error.is_builder() => return false,
                 Ok((status, _)) => format!("it answered {status}"),
