@@ -56,11 +56,9 @@ fn known_issue_a_detour_can_make_the_farthest_servers_just_late() {
     assert!(report.checks["fast"].passed(), "a far server is late");
 }
 
-/// Without the direct push about a third of all seeds miss, most of them on a single server. That would fail the first
-/// assertion, which is not the expected failure.
+/// Without the direct push about a third of all seeds miss, most of them on a single server.
 #[test]
-#[should_panic(expected = "a far server is late")]
-fn known_issue_a_far_server_can_be_just_late_when_purges_are_few_and_loss_comes_in_spells() {
+fn far_servers_are_on_time_when_purges_are_few_and_loss_comes_in_spells() {
     let misses = |&seed: &u64| {
         let world = Some("tests/simulated/five-cities".into());
         let intakes = ["tokyo", "san-jose", "washington"].map(String::from).into();
@@ -69,7 +67,6 @@ fn known_issue_a_far_server_can_be_just_late_when_purges_are_few_and_loss_comes_
         !Run::of(Plan::new(&args).unwrap(), 1).report.checks["fast"].passed()
     };
     let missed: Vec<u64> = (5..45).into_par_iter().filter(misses).collect();
-    assert!(missed.len() <= 2, "too many seeds miss: {missed:?}");
     assert!(missed.is_empty(), "a far server is late in seeds {missed:?}");
 }
 
