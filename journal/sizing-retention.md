@@ -14,6 +14,8 @@ This was decided by arithmetic. Nothing has been run with hundreds of gigabytes.
 
 The log has three quarters of its room, and the history two thirds. If both want more, they settle at a half and a third, and a sixth stays free.
 
+A tester found that too little on disks of 24 to 128 MiB. The spool may be as large as the history's limit, so at 350,000 purges a second the disk filled and the history was deleted. 512 MiB are now set aside first.
+
 | Disk | At 100,000 a second: log; history | Before |
 |---|---|---|
 | 50 GB | 7 h; 4 to 7 h | 5 h; 1 to 2 h |

@@ -39,6 +39,10 @@ const UNFILED_BYTES: usize = 8 << 20;
 /// The history's part of the room that the disk would have without it. The log's is three quarters of its own. So if both
 /// want more, the log has half of the disk, the history a third, and a sixth stays free.
 const DISK_SHARE: f64 = 2.0 / 3.0;
+/// Set aside first, for what comes and goes within seconds: the spool, the write-ahead log and rows that await eviction.
+const RESERVE_BYTES: u64 = 512 << 20;
+/// A disk that is too small for that reserve gives the history one part in this many.
+const SMALL_DISK_SHARE: u64 = 8;
 const LEAST_CAP_BYTES: u64 = 1 << 20;
 
 pub struct HistoryOptions {
@@ -272,7 +276,9 @@ impl HistoryWriter {
         if is_upkeep_due {
             self.next_upkeep = Instant::now() + UPKEEP_INTERVAL;
             let (disk, (_, file)) = (rustix::fs::statvfs(folder)?, store.size()?);
-            let share = ((disk.f_bavail * disk.f_frsize + file) as f64 * DISK_SHARE) as u64;
+            let room = disk.f_bavail * disk.f_frsize + file;
+            let share = (room.saturating_sub(RESERVE_BYTES) as f64 * DISK_SHARE) as u64;
+            let share = share.max(room / SMALL_DISK_SHARE);
             self.shared.cap.store(share.min(*max_disk_bytes).max(LEAST_CAP_BYTES), Relaxed);
             self.shared.disk_bytes.store(file, Relaxed);
             store.expire(self.shared.expired_ms.load(Relaxed))?;
