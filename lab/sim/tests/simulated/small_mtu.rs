@@ -34,13 +34,9 @@ fn paths_that_shrink_under_load_cost_no_hit() {
     SHRUNK.recovers().passes(&["accepts"]).hits(0.0..6.0, &["all"]);
 }
 
-/// A longer delay fails the first assertion, which is not the expected failure.
 #[test]
-#[should_panic(expected = "over half a second late")]
-fn known_issue_paths_that_shrink_under_load_delay_purges_by_over_half_a_second() {
-    let p95 = SHRUNK.report.latency.worst_server_ms.p95.0;
-    assert!(p95 < 600.0, "{}", SHRUNK.report);
-    assert!(p95 < 500.0, "purges are over half a second late");
+fn paths_that_shrink_under_load_delay_purges_by_under_half_a_second() {
+    assert!(SHRUNK.report.latency.worst_server_ms.p95.0 < 500.0, "{}", SHRUNK.report);
 }
 
 #[test]
