@@ -156,11 +156,7 @@ fn known_issue_random_faults_make_some_server_slow_in_one_seed_of_ten() {
 
 /// The file has the faults that `--reduce` left of this seed of `chaos`.
 fn assert_reduced_passes(file: &str, first_seed: u64, check: &str) {
-    assert_reduced_seeds_pass(file, first_seed..first_seed + UNTIL_ONE_MISSES.end, check);
-}
-
-fn assert_reduced_seeds_pass(file: &str, seeds: Range<u64>, check: &str) {
-    for seed in seeds {
+    for seed in UNTIL_ONE_MISSES.map(|later| first_seed + later) {
         let args = Args::scenario(&format!("tests/simulated/reduced/{file}.toml"));
         let run = Run::of(Plan::new(&Args { seed, settle: Some(1.0), ..args }).unwrap(), 1);
         assert_eq!(run.report.checks[check].violations, 0, "`{check}` is missed");
@@ -191,8 +187,8 @@ fn known_issue_a_slow_majority_lets_short_bounds_lapse() {
     assert_reduced_passes("slow-majority", 9_300_295, "not-hiding");
 }
 
-/// The first of these seeds has missed, for a cause that was never traced.
 #[test]
-fn receipts_keep_a_short_bound_through_a_change_in_a_split() {
-    assert_reduced_seeds_pass("change-in-split", 9_300_385..9_300_393, "receipt-time");
+#[should_panic(expected = "`receipt-time` is missed")]
+fn known_issue_a_change_in_a_split_makes_receipts_outlast_a_short_bound() {
+    assert_reduced_passes("change-in-split", 9_300_385, "receipt-time");
 }
