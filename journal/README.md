@@ -247,6 +247,7 @@ An entry's decision still stands unless the last column says otherwise.
 | [review-of-tests-after-0.5.0](review-of-tests-after-0.5.0.md) | The same for the fixes that followed that release. | |
 | [review-of-tests-for-0.6.0](review-of-tests-for-0.6.0.md) | The same for 0.6.0, and whether the new runner drops anything. | |
 | [review-of-tests-after-the-speed-work](review-of-tests-after-the-speed-work.md) | A model read the tests that the speed work changed, and lists the weaker ones. | |
+| [review-of-tests-after-the-link-layer](review-of-tests-after-the-link-layer.md) | A model read the tests that the new link layer changed, and that layer. | |
 | [testing-a-fleet-with-no-operator](testing-a-fleet-with-no-operator.md) | Two false `done`s that a model tester got through retirements, and what held. | |
 | [dropped-errors](dropped-errors.md) | Read each dropped error, default and debug assertion for a way to fail open. | |
 | [model-check-table](model-check-table.md) | Search the table's real rules, with a sketch of the quorum. | |

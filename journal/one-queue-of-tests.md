@@ -72,3 +72,12 @@ Filler data and the tests of racing threads still draw freely. A seed cannot rep
 | Caches, on 23fc18e8 | 657 by the old script's own arguments | The same names |
 
 The old script named its files and classes one by one, so a new one could be forgotten. Now every `test_*.py` is found.
+
+## Two failures on a slow host
+
+One run lost two tests. In the first, a cache that was dead for 12 s never showed as down on the status page. In the second, an intake refused a purge, and the test did not print why. Neither repeated, so both causes are inferred.
+
+| Suspect | Evidence | Change |
+|---|---|---|
+| The browser looked only after the cache was back | The test had taken a minute to get that far | Its faults last until it calls `larkspur heal` |
+| A sync outlasted the 2 s in which a purge must be saved | Beside builds, a probe's syncs took up to 3.1 s, while its sleeps were at most 10 ms late | Clusters that do not test a disk keep their files in memory |
