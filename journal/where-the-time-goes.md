@@ -147,3 +147,20 @@ In every run of both, at least 132 servers missed and `accepts` failed.
 - **Catch-up shares four cores among six readers and fourteen other servers.** Each reader's bulk thread waited for a core three times as long as it ran.
 - **One needless fetch is untraced.** In one run of `a_continent_that_is_cut_off_…`, at a load of over 50 on 32 cores, a server fetched one unpurged page whole 0.9 s after the heal.
 - **The simulator's prices are out of date.** They were measured again beside a full machine, where a signing took twice as long, and were not kept. A write to the gate is now counted once for a turn's frames, but still has the price of one frame, so the simulator charges too little for it.
+
+## The large world, before and after the new link layer
+
+These are single simulations of `large --servers 1400 --cities 330 --settle 2`, at prices that predate the speed work. Their seeds differ, and a seed draws the thin sites and the cable cut, so the rows do not show what a change gained.
+All 20,000 servers were not run. [The real run](1400-real-servers.md) gave no latencies.
+
+| Ms, with the limit in brackets | Half | 95% | 99.9% | The last server, for the typical purge | Miss | Lose their lease | Bytes a purge and city: usual; burst | An intake's busiest thread |
+|---|---|---|---|---|---|---|---|---|
+| 52ce1356, seed 406 | 75 (53) | 131 (109) | 6,835 (144) | 413 (142) | 8 | 13 | 49; 36 | 63% |
+| With stubs and the first pacers, seed 2, which cuts the Atlantic in the burst | 85 (53) | 134 (118) | 3,584 (145) | 210 (142) | 6 | 3 | 49; 38 | 100% |
+| 694d3fa3, seed 903 | 74 (54) | 130 (117) | 3,149 (144) | 381 (142) | 8 | 0 | 40; 24 | 84% |
+
+The 99.9% are purges that a thin link cannot carry in the burst, and that `fast` excuses. In the last run a leaf's thread computed for 13% of the time, a relay's for 17 and a feeder's for 25, and they slept for the rest.
+
+**Why the last were last.** In that run all eight sat at three sites of three servers each, on 27 to 66 Mbit/s. Their late purges waited 459 ms for pulls, 32 in the link's queue, 12 on detours and 1 for the processor.
+One of those links was offered 131% of its capacity at the usual load, and dropped 19,000 datagrams. So something still sends past the pacers, or that site's link was measured wrongly. The 66 Mbit/s site waited 0.9 s for pulls, which is untraced too.
+Both would fit [feeders that disagree on whether their site is a stub](review-of-tests-after-the-link-layer.md#the-link-layer), but I did not check that. In the second run five of the six waited for the processor of a slow feeder.
