@@ -36,7 +36,7 @@ Votes pause for about a round trip at each change, while the intakes differ on t
 
 | Check | Result |
 |---|---|
-| [The model](../lab/model/README.md#changes-of-voters) | No violation in 30 million states. Each of eight rules breaks an invariant when removed |
+| [The model](what-the-models-cover.md#changes-of-voters) | No violation in 30 million states. Each of eight rules breaks an invariant when removed |
 | The scripted network | Growth, shrinking, moving every intake, a change after an era, and 48 crashes in mid-change. In 150 seeds of rival changes at six intakes, amid splits and restarts, the voters changed about ten times each, and no two nodes ever differed on a version |
 | Real processes | Three grow to five and shrink to three new ones under load, with kills, a wipe and a replacement. Every receipt was true, no cache was emptied, and the first purges were still in the history |
 | `chaos`, which removes and adds intakes among its other faults | No safety check failed in about 430 seeds at 6fb8248 |

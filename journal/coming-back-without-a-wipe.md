@@ -87,7 +87,7 @@ Folders that 0.2.0, 0.3.0 and 0.4.0 wrote in an era went on with a bare majority
 
 ## Checking
 
-[The model](../lab/model/README.md#bare-majorities) breaks without each of the record's two rules, the sweep, its being saved first, the skip, the homes, and the table's three rules. It did not show that only waiting is safe.
+[The model](what-the-models-cover.md#bare-majorities) breaks without each of the record's two rules, the sweep, its being saved first, the skip, the homes, and the table's three rules. It did not show that only waiting is safe.
 It leaves out an edge that takes a later intake's plain opening over a lost frame, and then a lease from before the power cut, without the sweep. That takes two unnoticed old disks, and ends with that lease.
 
 `chaos` ran 350 fresh seeds, and 500 more with one to three bare majorities each. No read was stale. Three of the first 300 aimed seeds failed a safety check, and none of the later 200:
