@@ -1,7 +1,7 @@
 # The feed: the log says what there was, and the history only says what it was called
 
 **The problem.** Nothing but three caches could get purges. Servers have only fingerprints, and the [history](history.md), which has the text, may lack records.
-A follower must never be told that it has everything when it does not. [The argument](../docs/developers/feed.md) is in the manual.
+A follower must never be told that it has everything when it does not. [The argument](../crates/history/README.md#why-the-feed-skips-nothing) is in the manual.
 
 ## When is it complete?
 

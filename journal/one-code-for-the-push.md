@@ -7,7 +7,7 @@ Four mechanisms guarded against loss: copies in the next datagrams, repeats befo
 
 ## The design
 
-It is in `crates/push`, and [wire.md](../docs/developers/wire.md) has the format.
+It is in `crates/push`, and [wire.md](../crates/wire/README.md) has the format.
 
 - **Each link has one sliding-window code.** Its symbols are the datagrams' batches. Copies, repeats and parity are now the same sum at different rates.
 - **The child measures the loss, and the parent the room.** A parent gets every stream, so it knows the load on a child's link as soon as the child does. Feedback would take 100 ms and a round trip, and a burst of five times the load overflows a thin link sooner.

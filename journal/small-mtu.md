@@ -7,7 +7,7 @@ through, so the path looked healthy while no full frame crossed it, whether push
 processes over a veth pair with an MTU of 1,280, a purge of 2,000 URLs took 10.2 s to be `done`, and the edge had 80 of them.
 
 **Design.** Datagrams fit 1,280 bytes. Beneath the protocol, `crates/path` sends a large message whole only on a path that has
-echoed a full probe, and otherwise in fragments that fit 576 bytes, with parity. [The protocol](../docs/developers/wire.md#paths-with-a-small-mtu) has the rules.
+echoed a full probe, and otherwise in fragments that fit 576 bytes, with parity. [The protocol](../crates/wire/README.md#paths-with-a-small-mtu) has the rules.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # The large world
 
 **Problem.** The brief's world is met within 5 ms of light, so it no longer tells designs apart. Its cities are alike, and its pooled figures hide a site of two servers entirely.
-[`large`](../docs/lab.md#the-large-world) is the world that can. These choices were made by argument, and only the chosen side was built.
+[`large`](../lab/scenario/README.md#the-large-world) is the world that can. These choices were made by argument, and only the chosen side was built.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
