@@ -37,8 +37,13 @@ TIMED = {
 # The counts that the rest of a thread's time is shared among.
 UNTIMED = [
     *["turn", "received_datagram", "received_byte", "sealed_datagram", "sent_datagram", "sent_byte"],
-    *["offered_frame", "accepted_frame", "accepted_purge", "applied_frame", "request"],
+    *["offered_frame", "accepted_frame", "accepted_purge", "request"],
+    # It stands for a run of frames, which has no count of its own.
+    "signature_check",
 ]
+# On an intake a hash stands for a message between intakes. A frame costs what it does on a server, since the fit would
+# otherwise put its cost on its hashes, and frames that were caught up would be free.
+INTAKES_UNTIMED = [*(it for it in UNTIMED if it != "accepted_frame"), "hash"]
 
 PLACES = {
     "washington": "na,38.9,-77.0",
@@ -159,7 +164,12 @@ def samples(folder: Path) -> dict[str, list[Counter[str]]]:
                 continue
             thread, work = name.split(".")
             kind = "bulk" if thread == "bulk" else "intake" if second["role"] == "intake" else "server"
-            totals[kind, second["node"], second["role"]][work] += count
+            counts = totals[kind, second["node"], second["role"]]
+            if name != "sender.send_call_ns":
+                counts[work] += count
+            # That thread only sends, so its wake-ups must not be charged to the protocol thread.
+            if name == "sender.cpu_ns":
+                counts["send_call_ns"] += count
     threads = defaultdict(list)
     for (kind, *_), counts in totals.items():
         threads[kind].append(counts)
@@ -182,11 +192,16 @@ def share(threads: list[Counter[str]], times_ns: list[int], kinds: list[str]) ->
     return prices
 
 
-def fit(threads: list[Counter[str]]) -> dict[str, float]:
+def fit(threads: list[Counter[str]], untimed: list[str], given: dict[str, float]) -> dict[str, float]:
     parts = [share(threads, [it[f"{timed}_ns"] for it in threads], kinds) for timed, kinds in TIMED.items()]
-    untimed_ns = [it["cpu_ns"] - sum(it[f"{timed}_ns"] for timed in TIMED) for it in threads]
+    untimed_ns = [
+        it["cpu_ns"]
+        - sum(it[f"{timed}_ns"] for timed in TIMED)
+        - round(sum(it[kind] * price for kind, price in given.items()))
+        for it in threads
+    ]
     prices: dict[str, float] = defaultdict(float)
-    for part in [*parts, share(threads, untimed_ns, UNTIMED)]:
+    for part in [*parts, given, share(threads, untimed_ns, untimed)]:
         for kind, price in part.items():
             prices[kind] += price
     return dict(prices)
@@ -194,7 +209,13 @@ def fit(threads: list[Counter[str]]) -> dict[str, float]:
 
 def measure(folders: list[Path]) -> dict[str, dict[str, float]]:
     runs = [samples(folder) for folder in folders]
-    prices = {kind: fit([it for run in runs for it in run[kind]]) for kind in ["server", "intake", "bulk"]}
+    threads = {kind: [it for run in runs for it in run[kind]] for kind in ["server", "intake", "bulk"]}
+    server = fit(threads["server"], UNTIMED, {})
+    prices = {
+        "server": server,
+        "intake": fit(threads["intake"], INTAKES_UNTIMED, {"accepted_frame": server["accepted_frame"]}),
+        "bulk": fit(threads["bulk"], UNTIMED, {}),
+    }
     # Work that one kind of thread never did has the price that it had on another.
     known = prices["bulk"] | prices["intake"] | prices["server"]
     return {

@@ -25,6 +25,7 @@ use crate::event::{Input, Submission};
 use crate::network::address;
 use crate::operators::TableEdit;
 use crate::table::{self, SharedTable};
+use crate::witnesses::Witnesses;
 
 const ROOM_CHECK_NS: u64 = 200_000_000;
 /// How long a request waits for the intake's table of tokens to be confirmed again.
@@ -44,6 +45,7 @@ pub struct IntakeProcess {
 /// What the protocol's calls act on.
 struct Daemon {
     admission: Admission,
+    witnesses: Witnesses,
     log: Log,
     /// The batch that awaits its sync, unless appending it failed.
     appended: Option<Batch>,
@@ -85,6 +87,7 @@ impl IntakeProcess {
         let has_fresh_keys = !host.env.shared.plan.may_be_restored();
         let origin_lease = Duration::from_micros(host.env.shared.plan.origin_lease_us() as u64);
         let own = IntakeConfig { wall_time, has_fresh_keys, origin_lease, ..IntakeConfig::new(index) };
+        let witnesses = Witnesses::new(index, config.incarnation);
         let mut core = Intake::new(config, own, stored, stored_table, now);
         if let Some(record) = disk.votes.borrow().clone() {
             core.recall_votes(record);
@@ -95,6 +98,7 @@ impl IntakeProcess {
             core,
             daemon: Daemon {
                 admission: Admission::new(),
+                witnesses,
                 log,
                 appended: None,
                 waits_for_room: None,
@@ -230,6 +234,7 @@ impl IntakeProcess {
                 host.daemon.table.by_host(&owner.host()).is_none_or(|it| it.publisher.id == owner.id())
             };
             if takes_tokens && (!claims_host || owns(sender)) {
+                host.daemon.witnesses.submit(ticket, &purges);
                 core.submit(now, ticket, &purges, host);
             } else {
                 host.daemon.admission.reply(now, ticket, None, host.host);
@@ -249,7 +254,7 @@ impl IntakeProcess {
                 outcome => host.finish_edit(outcome.ok()),
             }
         }
-        let due = core.poll(now, host);
+        let due = core.poll(now, host).min(host.daemon.witnesses.poll(now, core, host.host));
         if let Some(stored) = core.take_origin_write(now) {
             let sync_ns = disk.sync_ns(0, &mut host.host.env.random);
             host.host.complete(sync_ns, Input::WriteOriginLeases(Box::new(stored)));
@@ -357,7 +362,12 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
     }
 
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
+        self.daemon.witnesses.forget(ticket);
         self.daemon.admission.reply(self.now, ticket, outcome.ok(), self.host);
+    }
+
+    fn hear_witness(&mut self, now: Time, message: &[u8]) {
+        self.daemon.witnesses.hear(now, message, self.host);
     }
 
     /// The store appends and syncs in one call, which is made near the end of the time that it takes.

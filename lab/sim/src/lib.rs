@@ -37,6 +37,7 @@ mod simulation;
 mod sweep;
 mod table;
 mod watch;
+mod witnesses;
 
 pub use bug::Bug;
 pub use costs::Costs;

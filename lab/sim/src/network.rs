@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::cores::Share;
 use crate::cpu::Cpu;
-use crate::event::{Event, EventKind, EventQueue};
+use crate::event::{Event, EventKind, EventQueue, Input};
 use crate::probe::LinkLog;
 use crate::shards::{HOP_NS, LEAST_DELAY_NS, Place};
 
@@ -282,6 +282,35 @@ impl<'run> CityNetwork<'run> {
                 (Some(_), None, _) => {}
                 (None, _, Some(gateway)) => self.hop(now_ns + HOP_NS, gateway, passage, events),
                 (None, _, None) => self.leave_city(now_ns, 0, passage, events),
+            }
+        }
+    }
+
+    /// Costs both threads what [`Self::send`] does, and meets the same loss and delay, but takes no room on any link.
+    /// Only the `intakes` get it.
+    pub fn send_past_queues(
+        &mut self,
+        now_ns: u64,
+        (nic, cpu): (&mut Nic, &mut Cpu),
+        to: &[SocketAddr],
+        intakes: usize,
+        message: &[u8],
+        events: &mut EventQueue,
+    ) {
+        let (bytes, fault_time_ns) = (message.len() + TAG_BYTES, self.fault_time_ns(now_ns));
+        let message: Arc<[u8]> = message.into();
+        Work::SealedDatagram.count(to.len().min(1));
+        for &address in to {
+            let ready_ns = cpu.send(now_ns, address, bytes);
+            let Some(node) = node_at(address).filter(|&node| node < intakes && node != nic.node) else {
+                continue;
+            };
+            if let Some(transit_ns) =
+                self.links.transit(nic.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random)
+            {
+                let at_ns = ready_ns + transit_ns.max(LEAST_DELAY_NS);
+                let input = Input::Message(message.clone(), Transit::default(), at_ns);
+                self.departures.push(events.source.event(at_ns, node, EventKind::Input(input)));
             }
         }
     }
