@@ -72,7 +72,7 @@ impl Lease {
         let is_met = |demand: &Progress| table >= demand.table && holds(&demand.positions);
         let met = self.pending.iter().enumerate().filter(|(_, pending)| is_met(&pending.demand));
         let (index, _) = met.max_by_key(|(_, pending)| pending.as_of)?;
-        debug_assert!(self.pending[index].as_of > self.dated, "a lease went back in time");
+        assert!(self.pending[index].as_of > self.dated, "a lease went back in time");
         self.dated = self.adopted.insert(self.pending.remove(index)).as_of;
         self.pending.retain(|pending| pending.as_of > self.dated);
         Some(self.dated)

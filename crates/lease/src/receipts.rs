@@ -156,12 +156,12 @@ impl Receipts {
         if answered && !report.abstains {
             self.askers.enrol(report.nonce.incarnation, now, report.nonce.sent);
             self.indexes.insert(report.nonce.incarnation, report.index);
-            self.reported.entry(report.nonce.incarnation).or_insert_with(|| report.progress.clone());
+            self.reported.entry(report.nonce.incarnation).or_insert_with(|| report.applied.progress.clone());
         }
         if let Some(reported) = self.reported.get_mut(&report.nonce.incarnation).filter(|_| answered) {
-            reported.raise_to(&report.progress);
+            reported.raise_to(&report.applied.progress);
         }
-        self.askers.record(&report.nonce.incarnation, &report.progress);
+        self.askers.record(&report.nonce.incarnation, &report.applied.progress);
     }
 
     /// That intake has stopped for good, and nobody holds a lease from it. It keeps its place, so that a late
@@ -245,19 +245,19 @@ impl Receipts {
         // A peer with the same circle waits for the same processes. It will call settled whatever all of those have
         // reported and it has synced, so that counts without waiting for its next report.
         let settled_version =
-            quorum.agreed_version(self.settled.table, |report| match report.circle == Some(circle) {
-                true => report.settled.table.max(by_all.table.min(report.table.committed.version)),
-                false => report.settled.table,
+            quorum.agreed_version(self.settled.table, |report| match report.applied.circle == Some(circle) {
+                true => report.applied.settled.table.max(by_all.table.min(report.table.committed.version)),
+                false => report.applied.settled.table,
             });
         self.done.table = self.done.table.max(settled_version);
         // An edge that has a purge but not its version may still serve the host under its former owner.
         let version = self.done.table.min(self.installed);
         if let Some(moment) = self.timeline.iter().rfind(|moment| moment.newest_version <= version) {
             let mut settled = quorum.agreed(&self.settled.positions, |report, stream| {
-                match report.circle == Some(circle) {
-                    true => report.settled.positions[stream]
+                match report.applied.circle == Some(circle) {
+                    true => report.applied.settled.positions[stream]
                         .max(by_all.positions[stream].min(report.synced[stream])),
-                    false => report.settled.positions[stream],
+                    false => report.applied.settled.positions[stream],
                 }
             });
             settled.lower_to(&moment.saved.positions);

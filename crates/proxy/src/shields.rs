@@ -73,8 +73,7 @@ impl Shields {
 
     /// Whether a shield's copy may be older than an invalidation of one of its groups. Its demand was made after `began`.
     pub fn may_be_invalidated(&self, copy: &CopyProvenance, began: Time) -> bool {
-        // Either clock may be slewed by a tenth.
-        let validated = began - copy.held * 11 / 9;
+        let validated = began - larkspur_types::most_by_another_clock(copy.held);
         copy.keys.iter().any(|&key| self.groups.last(key) >= Some(validated))
     }
 

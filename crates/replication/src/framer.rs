@@ -142,7 +142,7 @@ impl Framer {
 
     /// Settles the ticket once the stream is saved that far.
     pub fn hold(&mut self, now: Time, ticket: u64, id: PurgeId, purges: usize) {
-        debug_assert!(
+        assert!(
             self.unsaved.back().is_none_or(|last| last.id.position <= id.position),
             "requests are out of order"
         );
@@ -246,7 +246,7 @@ impl Framer {
     }
 
     pub fn close(self, refusal: Refusal, settle: &mut impl FnMut(u64, SaveResult)) {
-        debug_assert!(self.sealed.is_empty(), "a sealed frame was never published");
+        assert!(self.sealed.is_empty(), "a sealed frame was never published");
         self.unsaved.into_iter().for_each(|request| settle(request.ticket, Err(refusal)));
     }
 }

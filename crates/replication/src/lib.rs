@@ -25,6 +25,7 @@ mod coverage;
 mod disk;
 mod framer;
 mod inquiry;
+mod listing;
 mod lost_changes;
 mod memo;
 mod mileage;
@@ -53,7 +54,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_base::timing::{FROZEN_AFTER, LONGEST_FRAME_SPACING, PENDING_TIMEOUT, SAVE_TIMEOUT};
-use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, NetworkId, Roster, Standing};
+use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, NetworkId, Roster};
 use larkspur_frame::Frame;
 use larkspur_streams::Streams;
 use larkspur_table::Registers;
@@ -69,6 +70,7 @@ use claimer::Claimer;
 use copies::Copies;
 pub use disk::{Batch, Marks, NetworkMarks, Read, Stored};
 use framer::Framer;
+use listing::Listing;
 use lost_changes::OutdatedDisks;
 pub use memo::RepeatMemo;
 pub use mileage::Mileages;
@@ -91,10 +93,7 @@ pub struct Replication {
     index: u8,
     /// The newest, unless that is only its config's so far. It counts in the quorum once it is synced.
     roster: Option<Arc<Roster>>,
-    /// Whether the roster has no place for this process.
-    is_unlisted: bool,
-    /// See [`Marks::has_successor`].
-    has_successor: bool,
+    listing: Listing,
     /// Whether its disk had voted before this process. A successor's higher mileage does not undo that.
     had_served: bool,
     network: NetworkId,
@@ -174,8 +173,7 @@ impl Replication {
             network: logs_network.or(tables_network).unwrap_or_default(),
             leaps,
             roster: stored.marks.roster.clone().filter(|roster| roster.voters() == config.roster.voters()),
-            is_unlisted: false,
-            has_successor: stored.marks.has_successor,
+            listing: if stored.marks.has_successor { Listing::HadSuccessor } else { Listing::Listed },
             had_served: !stored.marks.mileages.is_outdated(own.index),
             birth: Birth::new(now, own, stored.is_blank(), tables_network),
             is_outlived: false,
@@ -220,17 +218,9 @@ impl Replication {
 
     pub fn follow_roster(&mut self, config: &Config) {
         let (roster, intakes) = (&config.roster, config.roster.members.len());
-        let is_elsewhere = roster.find(&config.city.name).is_some_and(|(_, it)| it.address != config.address);
-        let is_added_again = self
-            .roster
-            .as_deref()
-            .is_some_and(|former| former.added_at(self.index) != roster.added_at(self.index));
-        // An empty disk at another address is a replacement.
         let has_served = self.had_served || self.has_ever_recovered();
-        self.has_successor = is_elsewhere && (self.has_successor || is_added_again && has_served);
-        self.is_unlisted =
-            self.has_successor || roster.standing_of(self.index, &config.city.name) == Standing::Removed;
-        // The first is kept too, since the config may be given an `index` in its place.
+        self.listing = self.listing.under(config, self.index, self.roster.as_deref(), has_served);
+        // Even the first roster is kept once it has been used, since the config may be given an `index` in its place.
         let is_tried = self.has_ever_recovered() && !roster.is_unknown();
         if roster.version > 0 || is_tried || roster.voters() != self.quorum.voters() {
             self.roster = Some(Arc::new(roster.clone()));
@@ -242,7 +232,7 @@ impl Replication {
     }
 
     pub fn has_successor(&self) -> bool {
-        self.has_successor
+        self.listing.has_successor()
     }
 
     pub fn network(&self) -> NetworkId {
@@ -346,7 +336,7 @@ impl Replication {
             _ if self.is_outlived => IntakeState::Outlived,
             _ if self.quorum.is_stuck => IntakeState::DiskFailed,
             Phase::DiskFailed => IntakeState::DiskFailed,
-            _ if self.is_unlisted => IntakeState::Unlisted,
+            _ if self.listing.is_unlisted() => IntakeState::Unlisted,
             _ if self.quorum.is_contested => IntakeState::Contested,
             Phase::Recovered if self.lacks_table() => IntakeState::LacksTable,
             Phase::Recovered if self.has_majority && is_open => IntakeState::Accepting,
@@ -454,7 +444,7 @@ impl Replication {
             self.leaps = self.leaps.max(passed as u32).saturating_add(1);
         }
         self.review_disks(was_outdated);
-        debug_assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
+        assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
         recovery.map(|recovery| (self.quorum.epoch(), recovery))
     }
 
@@ -506,7 +496,7 @@ impl Replication {
             unread: self.repeats.coverage.unread.clone(),
             left_branches: self.repeats.coverage.left_branches.clone(),
             has_lost_log: self.repeats.has_lost_log,
-            has_successor: self.has_successor,
+            has_successor: self.has_successor(),
             unneeded: Some(self.repeats.unneeded()),
             is_cut_off: !(self.has_majority && self.is_recovered()),
         };
@@ -584,7 +574,7 @@ impl Replication {
             self.quorum.skip_epochs(epochs_to_skip(age));
             self.skip = (self.quorum.epoch(), from);
         }
-        if !self.is_unlisted && !self.is_outside() {
+        if !self.listing.is_unlisted() && !self.is_outside() {
             self.claimer.tick(now, &mut self.quorum, rng);
         }
         self.show_fences(streams);

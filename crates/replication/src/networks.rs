@@ -68,7 +68,7 @@ impl Replication {
 
     /// The identity of a new network, if this intake should begin one now.
     pub fn draw_network(&self, now: Time, rng: &mut fastrand::Rng) -> Option<NetworkId> {
-        self.birth.draw(now, self.quorum.voters(), rng).filter(|_| !self.is_unlisted)
+        self.birth.draw(now, self.quorum.voters(), rng).filter(|_| !self.listing.is_unlisted())
     }
 
     /// Whether every lease from before this process has run out.

@@ -58,14 +58,14 @@ impl Replication {
 
     /// Whether this intake has been removed, and may hold a purge that the present intakes lack.
     pub fn owes_bequest(&self) -> bool {
-        self.is_unlisted && !self.has_failed() && !self.bequests.is_over()
+        self.listing.is_unlisted() && !self.has_failed() && !self.bequests.is_over()
     }
 
     /// Returns what to read from the log.
     pub fn tick_bequests(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) -> Vec<Read> {
         let framer = self.check_open().ok().and(self.framer.as_mut());
         let mut reads = self.bequests.inherit(now, framer, cx, network);
-        match self.is_unlisted {
+        match self.listing.is_unlisted() {
             true => {
                 reads.extend(self.bequests.bequeath(now, &self.chunks, self.quorum.synced(), cx, network))
             }

@@ -8,7 +8,7 @@ use larkspur_base::{Config, Member, Network};
 use larkspur_streams::Streams;
 use larkspur_types::Time;
 use larkspur_types::position::Progress;
-use larkspur_wire::{Body, Context, Report, ReportSource};
+use larkspur_wire::{AppliedReport, Body, Context, RecoveryReport, Report, ReportSource};
 
 use crate::Replication;
 use crate::birth::BirthStage;
@@ -20,7 +20,8 @@ impl Replication {
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) -> bool {
         // A later roster may give the sender's index the very address that would put its home in doubt.
         let awaits_roster = !report.recovered && report.roster > config.roster.version;
-        let has_gone_back = report.recovered && self.mileages.has_gone_back(report.index, report.mileage);
+        let has_gone_back =
+            report.recovered && self.mileages.has_gone_back(report.index, report.recovery.mileage);
         if awaits_roster || has_gone_back || !self.is_meant_for_it(report, config) {
             return false;
         }
@@ -29,13 +30,13 @@ impl Replication {
         let is_newest = self.quorum.hear(now, report, sender);
         self.copies.hear(now, report.index, &report.synced);
         if is_newest && report.recovered {
-            self.mileages.note(report.index, report.mileage);
+            self.mileages.note(report.index, report.recovery.mileage);
         }
         if is_newest {
-            self.leaps = self.leaps.max(report.leaps);
-            self.mileages.check(self.index, report.receivers_mileage);
+            self.leaps = self.leaps.max(report.recovery.leaps);
+            self.mileages.check(self.index, report.recovery.receivers_mileage);
             self.shown_version =
-                self.shown_version.max(report.shown_version).max(report.table.committed.version);
+                self.shown_version.max(report.recovery.shown_version).max(report.table.committed.version);
             self.hear_of_disk(report);
         }
         if self.is_recovered() && self.mileages.is_outdated(self.index) {
@@ -52,7 +53,7 @@ impl Replication {
             self.claimer.hear(
                 now,
                 report.index,
-                report.holder.is_some_and(|holder| holder != config.address),
+                report.recovery.holder.is_some_and(|holder| holder != config.address),
             );
         }
         self.count_votes(now);
@@ -130,25 +131,29 @@ impl Replication {
                 echo,
                 abstains,
                 has_majority: self.quorum.can_recover(now, index),
-                disk,
-                leaps: self.leaps,
-                shown_version: self.version_to_show(),
-                mileage: self.writer.mileages().of(self.index),
-                receivers_mileage: self.mileages.of(index),
-                homes: self.quorum.homes().into_iter().take(streams.count()).collect(),
-                holder: theirs
-                    .filter(|report| self.quorum.answers_within(now, report, INTAKE_UNHEARD_AFTER))
-                    .map(|_| routes.address(index)),
-                lacks_frames: self.guard.lacks_frames(&self.quorum),
+                recovery: RecoveryReport {
+                    disk,
+                    leaps: self.leaps,
+                    shown_version: self.version_to_show(),
+                    mileage: self.writer.mileages().of(self.index),
+                    receivers_mileage: self.mileages.of(index),
+                    homes: self.quorum.homes().into_iter().take(streams.count()).collect(),
+                    holder: theirs
+                        .filter(|report| self.quorum.answers_within(now, report, INTAKE_UNHEARD_AFTER))
+                        .map(|_| routes.address(index)),
+                    lacks_frames: self.guard.lacks_frames(&self.quorum),
+                },
                 fences: self.quorum.synced_fences().clone(),
                 synced: self.quorum.synced().clone(),
                 discarded: self.writer.discarded().clone(),
                 table: self.quorum.synced_table(),
                 clocks: streams.clocks(now),
-                progress: progress.clone(),
-                settled: settled.clone(),
-                in_touch: in_touch.clone(),
-                circle,
+                applied: AppliedReport {
+                    progress: progress.clone(),
+                    settled: settled.clone(),
+                    in_touch: in_touch.clone(),
+                    circle,
+                },
                 has_heard_servers: self.has_heard_servers,
                 roster: cx.roster().version,
                 is_stuck: self.quorum.is_stuck,

@@ -65,6 +65,24 @@ pub struct GateFinding {
 }
 
 impl GateFinding {
+    /// The finding when there is no gate, or no stamp that it can read.
+    fn unjudged(stamp: Option<&StoredStamp>, is_confirmed: bool, observed_since: Option<Time>) -> Self {
+        Self {
+            verdict: Verdict::Refetch,
+            is_confirmed,
+            purges: Verdict::Refetch,
+            observed_since,
+            at_origin: Time::ZERO,
+            validators: Usable::None,
+            lacks_publisher: false,
+            is_inherited: false,
+            is_second_hand: stamp.is_some_and(|stamp| stamp.is_second_hand),
+            is_shared: stamp.is_some_and(|stamp| stamp.is_shared),
+            is_watched: false,
+            began: stamp.map_or(Time::ZERO, |stamp| stamp.began),
+        }
+    }
+
     /// Whatever the verdict, a reader may have a copy whose fetch began after it arrived: its own fetch would have
     /// been no newer. So readers that wait together are served by their second reply at the latest.
     pub fn is_newer_than(&self, arrived: Time) -> bool {
@@ -175,43 +193,18 @@ impl SharedGate {
         let stamp = StoredStamp::parse(stamp, region.as_deref());
         let observed_since = region.as_deref().and_then(|region| region.observed_since(request.sent_host()));
         let (Some(region), Some(stamp)) = (region.as_deref(), &stamp) else {
-            return GateFinding {
-                verdict: Verdict::Refetch,
-                is_confirmed: region.as_ref().is_some_and(|region| !region.confirmed_for(now).is_zero()),
-                purges: Verdict::Refetch,
-                observed_since,
-                at_origin: Time::ZERO,
-                validators: Usable::None,
-                lacks_publisher: false,
-                is_inherited: false,
-                is_second_hand: stamp.as_ref().is_some_and(|stamp| stamp.is_second_hand),
-                is_shared: stamp.as_ref().is_some_and(|stamp| stamp.is_shared),
-                is_watched: false,
-                began: stamp.map_or(Time::ZERO, |stamp| stamp.began),
-            };
+            let is_confirmed = region.as_ref().is_some_and(|region| !region.confirmed_for(now).is_zero());
+            return GateFinding::unjudged(stamp.as_ref(), is_confirmed, observed_since);
         };
         let readers_hosts = once_with(|| request.keys(region).hosts).flatten().map(|host| host.tenure);
         let is_confirmed = region.is_confirmed_for(now, stamp.hosts.iter().copied().chain(readers_hosts));
         let purges = stamp.purges(region, now);
-        // An unconfirmed cache has only its last fetch to go by. The origin answers for every key, but a shield does not.
-        let trusts_ledger = is_confirmed || !stamp.is_from_shield;
-        let is_clean = |key| trusts_ledger && region.is_clean(key, stamp.at_origin);
-        // The gate has lost the changes of hosts that came between a checkpoint and a reboot.
-        let has_same_hosts = stamp.epochs_end(region).is_none_or(|end| stamp.stamped < end);
-        let fits_reader =
-            stamp.is_current && has_same_hosts && fits_by_digests(region, stamp, request, is_clean)
-                || fits(region, stamp, &request.keys(region), is_clean);
-        let is_only_soft = |key| trusts_ledger && region.has_no_hard_purge(key, stamp.at_origin);
-        let verdict = if fits_reader {
-            purges.given(is_confirmed)
-        } else if purges != Verdict::Refetch
-            && serves_stale(region, stamp)
-            && fits(region, stamp, &request.keys(region), is_only_soft)
-        {
-            // It may stand in, but no 304 can answer for a key that it does not carry.
-            Verdict::Revalidate(Doubt::SoftPurged)
-        } else {
-            Verdict::Refetch
+        let fit = fit_for_reader(region, stamp, request, is_confirmed, purges);
+        let fits_reader = fit == Fit::Whole;
+        let verdict = match fit {
+            Fit::Whole => purges.given(is_confirmed),
+            Fit::StandIn => Verdict::Revalidate(Doubt::SoftPurged),
+            Fit::None => Verdict::Refetch,
         };
         GateFinding {
             verdict,
@@ -340,6 +333,40 @@ fn began_for_another(region: &Region, stamp: &StoredStamp, request: &CacheReques
     }
     let now = boot_time();
     now - (region.lineage().time(now) - stamp.at_origin)
+}
+
+/// How well a copy suits a reader, whose request may have keys that the copy's stamp lacks.
+#[derive(Clone, Copy, PartialEq)]
+enum Fit {
+    /// None of those keys has been purged since the copy was fetched.
+    Whole,
+    /// Only soft purges have named them. The copy may be served stale, but no 304 can answer for a key that it lacks.
+    StandIn,
+    None,
+}
+
+fn fit_for_reader(
+    region: &Region,
+    stamp: &StoredStamp,
+    request: &CacheRequest<'_>,
+    is_confirmed: bool,
+    purges: Verdict,
+) -> Fit {
+    // An unconfirmed cache has only its last fetch to go by. The origin answers for every key, but a shield does not.
+    let trusts_ledger = is_confirmed || !stamp.is_from_shield;
+    let is_clean = |key| trusts_ledger && region.is_clean(key, stamp.at_origin);
+    // The gate has lost the changes of hosts that came between a checkpoint and a reboot.
+    let has_same_hosts = stamp.epochs_end(region).is_none_or(|end| stamp.stamped < end);
+    if stamp.is_current && has_same_hosts && fits_by_digests(region, stamp, request, is_clean) {
+        return Fit::Whole;
+    }
+    let asked = request.keys(region);
+    if fits(region, stamp, &asked, is_clean) {
+        return Fit::Whole;
+    }
+    let is_only_soft = |key| trusts_ledger && region.has_no_hard_purge(key, stamp.at_origin);
+    let may_be_stale = purges != Verdict::Refetch && serves_stale(region, stamp);
+    if may_be_stale && fits(region, stamp, &asked, is_only_soft) { Fit::StandIn } else { Fit::None }
 }
 
 /// The short way to [`fits`], for a request that differs from the copy's own in its queries at most.

@@ -268,7 +268,7 @@ impl Stream {
         for (tip, _) in forgotten {
             self.history.remove(tip);
         }
-        debug_assert!(self.held.prefix() >= self.proof.proven().prefix(), "a proven frame is not held");
+        assert!(self.held.prefix() >= self.proof.proven().prefix(), "a proven frame is not held");
     }
 
     /// Counts everything up to `through` as proven, without having it.

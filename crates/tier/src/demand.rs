@@ -194,8 +194,11 @@ impl Demand {
     /// The most that the child's clock can have counted from `at_origin`, when the origin was asked for a copy's
     /// body, until it made this demand. Here and below, a time of zero is from before a restart, and may be of any age.
     pub fn age_of(&self, at_origin: Time) -> Duration {
-        // Either clock may be slewed by a tenth.
-        if at_origin == Time::ZERO { Duration::MAX } else { (self.arrived - at_origin) * 11 / 9 }
+        if at_origin == Time::ZERO {
+            Duration::MAX
+        } else {
+            larkspur_types::most_by_another_clock(self.arrived - at_origin)
+        }
     }
 
     /// Whether a body that the shield's own gate allows will do for this child. That gate has judged only the keys

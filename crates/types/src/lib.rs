@@ -17,7 +17,7 @@ pub use fair_share::water_level;
 pub use purge::{Fingerprint, Purge};
 pub use time::{
     HARMLESS_FREEZE, LEASE_BORROWED_WITHIN, LEAST_STALENESS_BOUND, RECONFIRMATION_WAIT, STALENESS_BOUND,
-    Time, grace_term, grace_wait, lease_term, lease_wait,
+    Time, grace_term, grace_wait, lease_term, lease_wait, least_by_another_clock, most_by_another_clock,
 };
 pub use token_bucket::TokenBucket;
 pub use version::{

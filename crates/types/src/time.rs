@@ -36,7 +36,17 @@ pub const fn grace_term(serve_stale_s: u32) -> Duration {
     Duration::from_millis(serve_stale_s as u64 * 900)
 }
 
-/// How long an intake waits to be sure that such a term is over, on a clock that may be a tenth fast.
+/// The most that one clock counts while another counts `time`, if the one is a tenth fast and the other a tenth slow.
+pub fn most_by_another_clock(time: Duration) -> Duration {
+    time * 11 / 9
+}
+
+/// The inverse of [`most_by_another_clock`].
+pub fn least_by_another_clock(time: Duration) -> Duration {
+    time * 9 / 11
+}
+
+/// How long an intake waits to be sure that a [`grace_term`] is over, on a clock that may be a tenth fast.
 pub const fn grace_wait(serve_stale_s: u32) -> Duration {
     Duration::from_millis(serve_stale_s as u64 * 1100).saturating_add(HARMLESS_FREEZE)
 }

@@ -30,9 +30,10 @@ use crate::lease::{
     About, CarriedAsk, CarriedGrant, Confirmation, Consignment, CourierProbe, Grant, GrantBatch, Handout,
     LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Wants,
 };
-use crate::message::{Body, DiskStanding, Message, Pull, Report};
+use crate::message::{Body, Message, Pull};
 use crate::outbox::Outbox;
 use crate::overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
+use crate::report::{AppliedReport, DiskStanding, RecoveryReport, Report};
 use crate::short_lease::{Alias, ShortAsk, ShortGrant};
 use crate::sightings::{FleetNews, Glimpse, Sighting, Sightings};
 use crate::subscription::Way;
@@ -187,19 +188,21 @@ fn report(recovered: bool, is_held: bool) -> Body {
         nonce: NONCE,
         echo: Some(ECHO),
         has_majority: recovered,
-        disk: DiskStanding {
-            is_outdated: !recovered,
-            is_proven: false,
-            is_verified: recovered,
-            trusts_receiver: true,
+        recovery: RecoveryReport {
+            disk: DiskStanding {
+                is_outdated: !recovered,
+                is_proven: false,
+                is_verified: recovered,
+                trusts_receiver: true,
+            },
+            leaps: 2,
+            shown_version: 7,
+            mileage: Position(8),
+            receivers_mileage: Position(9),
+            homes: [Home::default(), Home::IN_DOUBT].into_iter().collect(),
+            holder: is_held.then(|| ([10, 0, 0, 9], 7000).into()),
+            lacks_frames: false,
         },
-        leaps: 2,
-        shown_version: 7,
-        mileage: Position(8),
-        receivers_mileage: Position(9),
-        homes: [Home::default(), Home::IN_DOUBT].into_iter().collect(),
-        holder: is_held.then(|| ([10, 0, 0, 9], 7000).into()),
-        lacks_frames: false,
         fences: [
             Fence { epoch: 3, claimant: None, branch: crate::fence::Branch { since: 2, name: 6, parent: 7 } },
             Fence { epoch: 4, claimant: Some(5), ..Fence::default() },
@@ -210,10 +213,12 @@ fn report(recovered: bool, is_held: bool) -> Body {
         discarded: positions(20),
         table: Registers { promised: BALLOT, committed: REVISION, accepted },
         clocks: [TIME, StreamTime::default()].into_iter().collect(),
-        progress: progress(30),
-        settled: progress(40),
-        in_touch: Some(progress(50)),
-        circle: recovered.then_some(77),
+        applied: AppliedReport {
+            progress: progress(30),
+            settled: progress(40),
+            in_touch: Some(progress(50)),
+            circle: recovered.then_some(77),
+        },
         has_heard_servers: recovered,
     }))
 }

@@ -34,6 +34,7 @@ mod origins;
 mod outbox;
 mod overlay;
 mod packer;
+mod report;
 mod seats;
 mod short_lease;
 mod sightings;
@@ -59,7 +60,7 @@ pub use lease::{
     About, CarriedAsk, CarriedGrant, Confirmation, Consignment, CourierProbe, Grant, GrantBatch, Handout,
     LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
 };
-pub use message::{Body, DiskStanding, Message, Pull, RepeatInquiry, Report, message_kind};
+pub use message::{Body, Message, Pull, RepeatInquiry, message_kind};
 pub use network::{Blank, FormerTable, HAS_COPIES, Introduction};
 pub use origins::{
     ANY_TABLE, GraceReport, HOLDERS_IN_A_MESSAGE, HolderId, Knowledge, OriginGrant, OriginHolder,
@@ -70,6 +71,7 @@ pub use overlay::{
     Following, MAX_SITES, MAX_TRANSIT_CITIES, OverlayMessage, OverlayRole, OverlaySite, Profile, Queueing,
     Rank, Route,
 };
+pub use report::{AppliedReport, DiskStanding, RecoveryReport, Report};
 pub use seats::{IntakeSeat, Seats};
 pub use short_lease::{Alias, ShortAsk, ShortGrant};
 pub use sightings::{FleetNews, Glimpse, Sighting, Sightings};

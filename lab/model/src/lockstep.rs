@@ -2,7 +2,7 @@
 
 use larkspur_replication::{Phase, Quorum};
 use larkspur_types::Time;
-use larkspur_wire::{Nonce, Report};
+use larkspur_wire::{Nonce, RecoveryReport, Report};
 
 use crate::bounds::MAX_DELAYED;
 use crate::process::{self, Process};
@@ -78,8 +78,11 @@ impl<'a> Lockstep<'a> {
             nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
             voters: quorum.voters(),
             echo,
-            disk,
-            homes: quorum.homes().into_iter().take(self.bounds.seats).collect(),
+            recovery: RecoveryReport {
+                disk,
+                homes: quorum.homes().into_iter().take(self.bounds.seats).collect(),
+                ..Default::default()
+            },
             fences: quorum.synced_fences().clone(),
             synced: quorum.synced().clone(),
             ..Report::default()

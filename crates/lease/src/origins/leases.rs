@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkspur_base::timing::{INTAKE_DOWN_AFTER, ORIGIN_PROGRESS_INTERVAL, ORIGIN_STEP, ORIGIN_WRITE_SPACING};
 use larkspur_base::{NetworkId, Voters};
 use larkspur_types::position::{MAX_INTAKES, Progress};
-use larkspur_types::{Time, grace_wait};
+use larkspur_types::{Time, grace_wait, least_by_another_clock, most_by_another_clock};
 use larkspur_wire::{
     ANY_TABLE, Departure, GraceReport, HolderId, Knowledge, OriginGrant, OriginHolder, OriginMessage,
     OriginTopic, RUNGS_S, Rungs, ServerName,
@@ -28,25 +28,35 @@ const MAX_UNANSWERED: usize = 4096;
 const STEPS_BETWEEN_WRITES: u64 = 8;
 /// About a minute, in which a voter that is only rebooting comes back.
 const COPYING_STEPS: u64 = 8;
+/// One file may be on disk, and the next on its way there. Skipping both numbers keeps either from passing for proven
+/// at the next start.
+const NUMBERS_TO_OUTDATE_FILES: u64 = 2;
 
 /// What one authentic ask says of an edge.
 pub struct OriginAsk {
     pub id: HolderId,
     pub address: SocketAddr,
-    /// On the edge's clock. It is endless in a goodbye.
+    /// When the ask was sent, on the edge's clock. A goodbye has `Time::NEVER`, since no ask can follow it.
     pub sent: Time,
     pub table: u64,
-    /// An agent's cache does not, and outlives the agent's goodbye.
+    /// Whether the process chooses origins by the table. An agent does not, and its cache outlives its goodbye.
     pub asks_origins: bool,
     /// An earlier process that it knows to have ended.
     pub predecessor: Option<u64>,
+}
+
+/// What a version of the file is known to hold.
+#[derive(Clone, Copy, Default)]
+struct FileContents {
+    has_present_voters: bool,
+    has_every_lease: bool,
 }
 
 pub struct OriginLeases {
     index: u8,
     incarnation: u64,
     term: Duration,
-    /// The longest on which a lease that it does not know of may have been granted.
+    /// The longest term of any lease that may have been granted without this intake's knowledge.
     unknown_term: Duration,
     network: NetworkId,
     voters: Voters,
@@ -56,9 +66,9 @@ pub struct OriginLeases {
     resumed_at: u64,
     knowledge: Knowledge,
     holders: Holders,
-    /// When the present step began. It is endless until this process has recovered.
+    /// When the present step began. `Time::NEVER` until this process has recovered, so that no step ends before.
     step_began: Time,
-    /// It copies nothing for a while after it has learned of a restore, since the others may not have yet.
+    /// When this intake learned of a restore. It then waits before it copies leases, until the others have learned too.
     restore_noticed: Time,
     /// The step by which every lease that it does not know of had been granted. Until a majority has confirmed it under the
     /// present voters, earlier ones may still grant such leases.
@@ -74,17 +84,16 @@ pub struct OriginLeases {
     known_by: BTreeMap<u8, Time>,
     /// The processes whose last word, under these voters, was that they have nothing more to copy.
     copied_by: BTreeMap<u8, Option<u64>>,
-    /// Until this step it holds up a change of voters for one that it has yet to read.
+    /// The step until which a change of voters waits for this intake to read the other voters' leases.
     copies_until: u64,
-    /// Whether the file on disk has the present voters, and whether the one being written does.
-    has_stored_voters: [bool; 2],
-    /// The same for every lease.
-    has_stored_all: [bool; 2],
-    /// The number of the file that it started with, and the highest ever given.
+    on_disk: FileContents,
+    being_written: FileContents,
+    /// The number of the file that this process started with.
     written: u64,
+    /// The highest number that any file has had. A file with a lower one is an old copy.
     last_write: u64,
     rounds: Rounds,
-    /// By the sender's index and the round.
+    /// Notes that are answered once they are on disk, by the sender's index and the round.
     unanswered: BTreeMap<(u8, u64), Vec<(OriginHolder, Time)>>,
     /// Each intake's word, under these voters, that no lease which it has noted or will note covers an earlier version.
     released: BTreeMap<u8, u64>,
@@ -94,11 +103,11 @@ pub struct OriginLeases {
     /// The same words for graces, and what they add up to.
     graces_released: BTreeMap<u8, Rungs>,
     pub graces: Graces,
-    /// Whether any publisher has had one. Until then nothing is said of them.
+    /// Whether any publisher has had a grace. Until then no report of graces is sent.
     pub has_graces: bool,
     next_grace_report: Time,
     has_news_for_disk: bool,
-    /// It is endless while a write is under way.
+    /// When the next write may begin. `Time::NEVER` while one is under way, so that writes do not overlap.
     next_write: Time,
     rng: fastrand::Rng,
     outgoing: Vec<(u8, OriginMessage)>,
@@ -128,8 +137,8 @@ impl OriginLeases {
             known_by: BTreeMap::new(),
             copied_by: BTreeMap::new(),
             copies_until: 0,
-            has_stored_voters: [false; 2],
-            has_stored_all: [false; 2],
+            on_disk: FileContents::default(),
+            being_written: FileContents::default(),
             written: 0,
             last_write: 0,
             rounds: Rounds::default(),
@@ -192,14 +201,14 @@ impl OriginLeases {
     pub fn longest_term(&self) -> Duration {
         let longer =
             self.holders.all().map(|it| it.steps).filter(|&it| it > steps_to_outlast(self.unknown_term));
-        longer.max().map_or(self.unknown_term, |steps| ORIGIN_STEP * steps * 9 / 11)
+        longer.max().map_or(self.unknown_term, |steps| least_by_another_clock(ORIGIN_STEP * steps))
     }
 
     /// Another process may have noted leases in this index until now, unless this one follows it on a proven disk and file.
     pub fn recover(&mut self, now: Time, network: NetworkId, voters: Voters, is_proven: bool) {
         if !is_proven || self.written < self.last_write {
-            // No file that is on disk or on its way there may pass for proven at the next start.
-            (self.knowledge, self.last_write) = (self.knowledge.unproven(), self.last_write + 2);
+            self.knowledge = self.knowledge.unproven();
+            self.last_write += NUMBERS_TO_OUTDATE_FILES;
         }
         if network != self.network {
             // Even with the same table nothing stays done, since a network in between may have leased out a former origin.
@@ -230,7 +239,9 @@ impl OriginLeases {
         self.released.clear();
         self.graces_released.clear();
         self.copied_by.clear();
-        (self.has_news_for_disk, self.has_stored_voters) = (true, [false; 2]);
+        self.has_news_for_disk = true;
+        self.on_disk.has_present_voters = false;
+        self.being_written.has_present_voters = false;
     }
 
     /// Changes from before this version are lost, and the leases that covered them may be lost too. That may show only
@@ -261,7 +272,7 @@ impl OriginLeases {
             listed.for_each(|holder| self.holders.merge(OriginHolder { steps, ..holder }));
             self.trusts_list = true;
         }
-        self.knows_all() && self.has_stored_all[0]
+        self.knows_all() && self.on_disk.has_every_lease
     }
 
     /// This index has had no earlier process, the voters are the first, and the disks were blank.
@@ -293,7 +304,7 @@ impl OriginLeases {
         self.has_news_for_disk |= self.holders.leave_if_known(id);
     }
 
-    /// Takes an operator's word that the process was off `after` its ask of that date. An endless date means now.
+    /// Takes an operator's word that the process was off `after` its ask of that date. `Time::NEVER` means now.
     pub fn retire(&mut self, id: HolderId, after: Time) {
         self.has_news_for_disk |= self.holders.retire(id, after);
     }
@@ -428,7 +439,7 @@ impl OriginLeases {
         if self.release(outlook.table_done) || self.next_progress <= now {
             self.next_progress = now + ORIGIN_PROGRESS_INTERVAL;
             let others = (0..MAX_INTAKES as u8).filter(|&it| self.voters.contains(it) && it != self.index);
-            let is_copying = !self.has_stored_voters[0]
+            let is_copying = !self.on_disk.has_present_voters
                 || self.holders.step < self.copies_until && self.is_copying(others);
             let progress =
                 OriginTopic::Progress { released: self.own_release(), done: self.done, is_copying };
@@ -445,7 +456,7 @@ impl OriginLeases {
     /// which has every version that is done.
     fn release(&mut self, table_done: u64) -> bool {
         let before = self.own_release();
-        debug_assert!(before == 0 || self.knows_all(), "a version was released while leases were unknown");
+        assert!(before == 0 || self.knows_all(), "a version was released while leases were unknown");
         let least =
             |least: u64, holder: OriginHolder| Some(least.min(holder.table)).filter(|&it| it > before);
         let may_rise = self.knows_all() && table_done > before;
@@ -469,7 +480,7 @@ impl OriginLeases {
         }
         self.next_grace_report = now + ORIGIN_PROGRESS_INTERVAL;
         let release = |seconds| {
-            let steps = steps_in(overdue_after(self.term) * 11 / 9 + grace_wait(seconds));
+            let steps = steps_in(most_by_another_clock(overdue_after(self.term)) + grace_wait(seconds));
             if self.knows_all() {
                 self.holders.applied(done.clone(), steps, self.full_steps())
             } else {
@@ -532,7 +543,7 @@ impl OriginLeases {
         }
         (self.has_news_for_disk, self.next_write) = (false, Time::NEVER);
         self.last_write += 1;
-        (self.has_stored_voters[1], self.has_stored_all[1]) = (true, self.knows_all());
+        self.being_written = FileContents { has_present_voters: true, has_every_lease: self.knows_all() };
         let recent = steps_in(2 * renewal_interval(self.term)).into();
         let holders = self.holders.begin_write(recent, self.full_steps());
         let Self { network, voters, is_restored, knowledge, done, last_write: writes, .. } = *self;
@@ -540,10 +551,9 @@ impl OriginLeases {
     }
 
     pub fn handle_written(&mut self, now: Time) {
-        debug_assert_eq!(self.next_write, Time::NEVER, "no write was under way");
+        assert_eq!(self.next_write, Time::NEVER, "no write was under way");
         self.next_write = now + ORIGIN_WRITE_SPACING * self.holders.count() as u32;
-        self.has_stored_voters[0] = self.has_stored_voters[1];
-        self.has_stored_all[0] = self.has_stored_all[1];
+        self.on_disk = self.being_written;
         self.holders.end_write();
         for ((from, round), holders) in std::mem::take(&mut self.unanswered) {
             self.note(now, from, round, holders);
@@ -559,7 +569,7 @@ fn agreed<T: Ord + Copy>(voters: Voters, words: impl Iterator<Item = (u8, T)> + 
 
 /// How many steps surely outlast a lease, if the edge's clock is a tenth slow and the intakes' are a tenth fast.
 fn steps_to_outlast(term: Duration) -> u32 {
-    steps_in(length(term) * 11 / 9) + 1
+    steps_in(most_by_another_clock(length(term))) + 1
 }
 
 fn steps_in(time: Duration) -> u32 {

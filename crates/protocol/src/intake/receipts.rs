@@ -129,7 +129,7 @@ impl Intake {
         (self.receipts.installed, self.in_touch.own) = (applied.table, in_touch);
         self.receipts.count(progress, quorum);
         self.done_unheld = self.done_for_readers(now, None, 0);
-        let others = quorum.in_touch(now).flat_map(|report| &report.in_touch);
+        let others = quorum.in_touch(now).flat_map(|report| &report.applied.in_touch);
         others.chain(&self.in_touch.own).for_each(|progress| applied.lower_to(progress));
         self.in_touch.all =
             if self.is_held(now) { Positions::default() } else { self.receipts.in_effect(applied) };

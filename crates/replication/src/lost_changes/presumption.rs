@@ -21,9 +21,9 @@ impl Replication {
 
     /// Takes a peer's newest report.
     pub(crate) fn hear_of_disk(&mut self, report: &Report) {
-        self.outdated.note(report.index, report.epoch, report.disk.is_outdated);
-        if is_last_before_leap(report.shown_version) {
-            self.mileages.note_table(report.shown_version);
+        self.outdated.note(report.index, report.epoch, report.recovery.disk.is_outdated);
+        if is_last_before_leap(report.recovery.shown_version) {
+            self.mileages.note_table(report.recovery.shown_version);
             self.outdated.is_presumed = true;
         }
     }

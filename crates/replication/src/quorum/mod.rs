@@ -412,7 +412,7 @@ impl Quorum {
         if peer.latest.as_ref().is_none_or(is_news) {
             peer.same_echo_since = now;
         }
-        if peer.latest.as_ref().is_some_and(|(latest, _)| latest.mileage < report.mileage) {
+        if peer.latest.as_ref().is_some_and(|(latest, _)| latest.recovery.mileage < report.recovery.mileage) {
             peer.last_synced = Some(now);
         }
         peer.latest = Some((report.clone(), now));
@@ -421,8 +421,8 @@ impl Quorum {
             let answer = PeerAnswer {
                 asked: echo.sent,
                 recovered: report.recovered,
-                lacks_frames: report.lacks_frames,
-                disk: report.disk,
+                lacks_frames: report.recovery.lacks_frames,
+                disk: report.recovery.disk,
                 synced: report.synced.clone(),
                 table: needs_table.then_some(report.table),
             };
@@ -431,10 +431,10 @@ impl Quorum {
             } else {
                 peer.unmet.get_or_insert(answer);
             }
-            self.trusts_disks |= report.disk.trusts_receiver && !self.is_verified;
+            self.trusts_disks |= report.recovery.disk.trusts_receiver && !self.is_verified;
         }
         if self.phase == Phase::Recovering {
-            self.adopt_doubts(index, &report.homes);
+            self.adopt_doubts(index, &report.recovery.homes);
         }
         true
     }

@@ -73,13 +73,15 @@ impl Quorum {
 
     /// Those that count towards choosing a change. An intake that is not verified may have forgotten a promise.
     pub fn verified_votes(&self) -> PerIntake<Registers> {
-        let theirs = self.votes().filter(|report| report.disk.is_verified).map(|report| report.table);
+        let theirs =
+            self.votes().filter(|report| report.recovery.disk.is_verified).map(|report| report.table);
         theirs.chain(self.own_vote(self.synced_table)).filter(|_| self.is_verified()).collect()
     }
 
     /// Whether a majority is at work, but too few of it are verified to take a token or a change to the table.
     pub fn is_table_frozen(&self, now: Time) -> bool {
-        let verified = self.in_touch(now).filter(|report| report.recovered && report.disk.is_verified);
+        let verified =
+            self.in_touch(now).filter(|report| report.recovered && report.recovery.disk.is_verified);
         self.is_voting()
             && self.has_majority(now)
             && !(self.is_verified && self.makes_majority(verified.map(|report| report.index)))
@@ -87,7 +89,7 @@ impl Quorum {
 
     /// A time, and a version of the table that includes every one saved before then.
     pub fn table_demand(&self, now: Time) -> Option<(Time, u64)> {
-        self.demand_of(now, |report| report.disk.is_verified).filter(|_| self.is_verified)
+        self.demand_of(now, |report| report.recovery.disk.is_verified).filter(|_| self.is_verified)
     }
 
     /// The same from any majority, which lacks a version if one of its disks is an old copy that nobody has noticed.

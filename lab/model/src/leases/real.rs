@@ -91,8 +91,11 @@ mod quorum {
         pub fn agreed(&self, settled: &Positions, theirs: impl Fn(&Report, usize) -> Position) -> Positions {
             let report = |Vote { synced, settled, circle }| Report {
                 synced: positions(synced),
-                settled: progress(settled),
-                circle,
+                applied: larkspur_wire::AppliedReport {
+                    settled: progress(settled),
+                    circle,
+                    ..Default::default()
+                },
                 ..Report::default()
             };
             let others = self.0.others.into_iter().filter(|&vote| theirs(&report(vote), 0) > Position(0));
@@ -168,8 +171,12 @@ impl Leasing for Real {
     }
 
     fn hear_intake(&mut self, now: Tick, intake: Name, theirs: bool, answered: bool, abstains: bool) {
-        let report =
-            Report { nonce: nonce(intake, 0), progress: progress(theirs), abstains, ..Report::default() };
+        let report = Report {
+            nonce: nonce(intake, 0),
+            applied: larkspur_wire::AppliedReport { progress: progress(theirs), ..Default::default() },
+            abstains,
+            ..Report::default()
+        };
         self.receipts.hear(time(now), &report, answered);
     }
 

@@ -8,7 +8,7 @@ use larkspur_protocol::Progress;
 use larkspur_replication::{Phase, Quorum};
 use larkspur_table::Registers;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
-use larkspur_wire::{Nonce, Report};
+use larkspur_wire::{AppliedReport, Nonce, RecoveryReport, Report};
 
 use super::bounds::{Bounds, Rule};
 use super::seat::Seat;
@@ -77,13 +77,16 @@ impl Seat for Real {
             recovered: self.phase() == Phase::Recovered,
             nonce: Nonce { incarnation: self.incarnation, sent: now },
             echo: self.quorum.latest(to as u8).map(|(report, _)| report.nonce),
-            disk: self.quorum.answer_for(to as u8).1,
+            recovery: RecoveryReport { disk: self.quorum.answer_for(to as u8).1, ..Default::default() },
             fences: self.quorum.synced_fences().clone(),
             synced: self.quorum.synced().clone(),
             table: self.table,
-            progress: self.progress.clone(),
-            settled: self.receipts.settled().clone(),
-            circle: self.receipts.circle(),
+            applied: AppliedReport {
+                progress: self.progress.clone(),
+                settled: self.receipts.settled().clone(),
+                circle: self.receipts.circle(),
+                ..Default::default()
+            },
             ..Report::default()
         }
     }
