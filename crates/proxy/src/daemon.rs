@@ -17,6 +17,7 @@ use crate::{EdgeSettings, Proxy};
 
 /// Runs an edge until SIGINT or SIGTERM.
 pub fn run(config: &NodeConfig<EdgeSettings>, seams: Seams) -> Result<()> {
+    crate::memory::end_huge_pages_near(Shares::of(config.role.memory_mib).process, 0);
     workers::runtime()?.block_on(serve(config, seams))
 }
 

@@ -46,6 +46,13 @@ fn reserve_bytes(shares: Shares) -> usize {
     (MARGIN_BYTES + shares.least_copies).min(shares.process.saturating_sub(FIXED_BYTES) / 2)
 }
 
+/// Call it before threads start too, since each would otherwise keep a huge page that a small process cannot spare.
+pub fn end_huge_pages_near(limit: usize, resident_bytes: usize) {
+    if resident_bytes + HUGE_PAGE_MARGIN_BYTES > limit {
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
+}
+
 /// Starts a thread that calls [`Proxy::fit`] for as long as the process runs.
 pub fn govern(proxy: Arc<Proxy>, workers: Vec<Handle>) -> io::Result<()> {
     let reserve = reserve_bytes(proxy.shares);
@@ -61,9 +68,7 @@ pub fn govern(proxy: Arc<Proxy>, workers: Vec<Handle>) -> io::Result<()> {
                 release_free_pages(&workers);
                 (bytes, interval_ms) = (measure(), 0);
             }
-            if bytes + HUGE_PAGE_MARGIN_BYTES > limit {
-                let _ = rustix::thread::disable_transparent_huge_pages(true);
-            }
+            end_huge_pages_near(limit, bytes);
             proxy.fit_leaving(bytes + MARGIN_BYTES, spare + headroom.wanted());
             std::thread::sleep(Duration::from_millis(
                 interval_ms.clamp(LEAST_INTERVAL_MS, MOST_INTERVAL_MS) as u64
