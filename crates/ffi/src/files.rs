@@ -23,6 +23,7 @@ impl CNote {
     }
 
     pub(crate) unsafe fn get<'a>(self) -> FileNote<'a> {
+        // SAFETY: the caller keeps both texts valid for `'a`.
         unsafe { FileNote { stamp: self.stamp.bytes(), changes: self.changes.bytes(), room: self.room } }
     }
 }
@@ -30,12 +31,14 @@ impl CNote {
 /// It points into `head`. It is empty if it is missing or torn, and that reads as purged.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_note_read(head: Text) -> CNote {
+    // SAFETY: C keeps `head` valid for as long as it uses the note, which points into it.
     CNote::of(FileNote::read(unsafe { head.bytes() }).unwrap_or_default())
 }
 
 /// Their length goes by the room alone. It is 0 if the note does not fit.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_note_bytes(note: CNote, pool: Pool) -> Text {
+    // SAFETY: C keeps the note's texts valid until this call returns.
     pool.keep(&unsafe { note.get() }.to_bytes().unwrap_or_default())
 }
 
@@ -48,7 +51,9 @@ pub unsafe extern "C" fn larkspur_judge_file(
     note: &mut CNote,
     head: Text,
 ) -> Ruling {
+    // SAFETY: C keeps the note's texts valid until this call returns.
     let mut judged = unsafe { note.get() };
+    // SAFETY: C keeps the request and `head` valid until this call returns.
     unsafe { request.lend(|request| judged.judge(visit.get(), gate, request, head.bytes())) };
     *note = CNote::of(judged);
     Ruling::of(visit.get())
@@ -65,9 +70,12 @@ pub unsafe extern "C" fn larkspur_stands_in(
     ttl_left_s: f64,
     occasion: Occasion,
 ) -> bool {
+    // SAFETY: C keeps `head` valid until this call returns.
     let note = FileNote::read(unsafe { head.bytes() }).unwrap_or_default();
+    // SAFETY: C keeps `head` valid until this call returns.
     let lines = note.current_lines(unsafe { head.bytes() });
     let head = Vec::from_iter(lines.flat_map(|line| [line.name, b":", line.value, b"\n"].concat()));
+    // SAFETY: C keeps the request valid until this call returns.
     unsafe {
         request.lend(|request| visit.get().stands_in(gate, request, note.stamp, &head, ttl_left_s, occasion))
     }
@@ -83,8 +91,11 @@ pub unsafe extern "C" fn larkspur_show(
     status: u16,
 ) {
     if visit.get().is_watched() {
+        // SAFETY: C keeps `head` valid until this call returns.
         let note = FileNote::read(unsafe { head.bytes() }).unwrap_or_default();
+        // SAFETY: C keeps `head` valid until this call returns.
         let copy = || (note.stamp, status, note.current_lines(unsafe { head.bytes() }));
+        // SAFETY: C keeps the request valid until this call returns.
         unsafe { request.lend(|request| visit.get().show(gate, request, copy)) }
     }
 }
@@ -97,6 +108,7 @@ pub unsafe extern "C" fn larkspur_add_changes(
     renewal: Lines,
     pool: Pool,
 ) -> bool {
+    // SAFETY: C keeps both lists and `changes` valid until this call returns.
     let (stored, earlier, renewal) = unsafe { (stored.to_vec(), changes.bytes(), renewal.to_vec()) };
     *changes = pool.keep(&changes::after(&stored, earlier, &renewal));
     !changes::has_new_vary(&stored, &renewal)
@@ -105,12 +117,14 @@ pub unsafe extern "C" fn larkspur_add_changes(
 /// A reader gets the stored lines of which this is false, and then the changes.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_changed(changes: Text, name: Text) -> bool {
+    // SAFETY: C keeps both texts valid until this call returns.
     unsafe { changes::names(changes.bytes(), name.bytes()) }
 }
 
 /// Takes the first line off them, if there is one.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_next_change(changes: &mut Text, line: &mut Header) -> bool {
+    // SAFETY: C keeps `changes` valid for as long as it uses `line`, which points into it.
     let mut rest = unsafe { changes.bytes() };
     let Some(next) = changes::next(&mut rest) else { return false };
     (*changes, *line) = (Text::of(rest), Header { name: Text::of(next.name), value: Text::of(next.value) });
@@ -120,12 +134,14 @@ pub unsafe extern "C" fn larkspur_next_change(changes: &mut Text, line: &mut Hea
 /// All the Vary lines of a reply, as one.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_vary(reply: Lines, pool: Pool) -> Text {
+    // SAFETY: C keeps the reply's lines valid until this call returns.
     pool.keep(&vary::of(unsafe { reply.to_vec() }))
 }
 
 /// Call it at the start of each refill, with the cache key that the page's variants share.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_name_page(refill: &mut Refill, key: Text) {
+    // SAFETY: C keeps `key` valid until this call returns.
     refill.name_page(unsafe { key.bytes() });
 }
 
@@ -138,6 +154,7 @@ pub extern "C" fn larkspur_be_variant(refill: &mut Refill) {
 /// Or else it replaces that copy, and the variants which that has hidden must not come back.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_uncover_variants(refill: &Refill, old_vary: Text, new_vary: Text) {
+    // SAFETY: C keeps both texts valid until this call returns.
     unsafe { refill.uncover_variants(old_vary.bytes(), new_vary.bytes()) }
 }
 
@@ -162,5 +179,6 @@ pub unsafe extern "C" fn larkspur_check_joint(
     next: Text,
     likeness: Likeness,
 ) -> Joint {
+    // SAFETY: C keeps the request and both texts valid until this call returns.
     unsafe { request.lend(|request| gate.check_joint(request, [first.bytes(), next.bytes()], likeness)) }
 }

@@ -19,6 +19,7 @@ impl Text {
     }
 
     pub(crate) unsafe fn bytes<'a>(self) -> &'a [u8] {
+        // SAFETY: the caller keeps `length` bytes at `data` valid for `'a`.
         unsafe { slice(self.data.cast(), self.length) }
     }
 }
@@ -66,7 +67,9 @@ pub struct Lines {
 
 impl Lines {
     pub(crate) unsafe fn to_vec<'a>(self) -> Vec<HeaderLine<'a>> {
+        // SAFETY: the caller keeps each line's texts valid for `'a`.
         let line = |it: &Header| unsafe { HeaderLine { name: it.name.bytes(), value: it.value.bytes() } };
+        // SAFETY: the caller keeps `count` lines at `first` valid during this call.
         unsafe { slice(self.first, self.count) }.iter().map(line).collect()
     }
 }

@@ -18,6 +18,7 @@ use crate::handles::{CRequest, Pool, Text};
 /// Never fails. Until an agent has made the file, every copy reads as purged.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_open(path: Text) -> Box<SharedGate> {
+    // SAFETY: C keeps `path` valid until this call returns, and it is copied.
     Box::new(SharedGate::new(OsStr::from_bytes(unsafe { path.bytes() }).into()))
 }
 
@@ -71,6 +72,7 @@ pub unsafe extern "C" fn larkspur_own_answer(
     has_demand: bool,
 ) -> CAnswer {
     let answer =
+        // SAFETY: C keeps the request and `method` valid until this call returns.
         unsafe { request.lend(|request| policy::own_answer(gate, method.bytes(), request, has_demand)) };
     let (status, body) = answer.map_or((0, ""), |answer| (answer.status, answer.body));
     CAnswer { status, body: Text::of(body.as_bytes()) }
@@ -85,7 +87,9 @@ pub unsafe extern "C" fn larkspur_label_refusal(
     connection: std::ffi::c_int,
     pool: Pool,
 ) -> Text {
+    // SAFETY: the descriptor is not negative, and the cache keeps it open until this call returns.
     let connection = (connection >= 0).then(|| unsafe { std::os::fd::BorrowedFd::borrow_raw(connection) });
+    // SAFETY: C keeps `demand` valid until this call returns.
     let label = connection.and_then(|it| gate.label_refusal(unsafe { demand.bytes() }, it));
     pool.keep(label.unwrap_or_default().as_bytes())
 }
@@ -93,6 +97,7 @@ pub unsafe extern "C" fn larkspur_label_refusal(
 /// Whether a request with this method is for an intake, and must never reach an origin.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_purge(method: Text) -> bool {
+    // SAFETY: C keeps `method` valid until this call returns.
     policy::is_purge_method(unsafe { method.bytes() })
 }
 
@@ -104,17 +109,20 @@ pub unsafe extern "C" fn larkspur_sender(
     ip_address: Text,
     pool: Pool,
 ) -> Text {
+    // SAFETY: C keeps both texts valid until this call returns.
     pool.keep(unsafe { policy::sender(gate, host.bytes(), ip_address.bytes()) }.as_bytes())
 }
 
 /// Whether a header lists tags. No reader may get it. In its place send `Larkspur-Tags: hidden`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_tag_header(name: Text) -> bool {
+    // SAFETY: C keeps `name` valid until this call returns.
     policy::is_tag_header(unsafe { name.bytes() })
 }
 
 /// Whether a reader's If-Modified-Since shows that it has this very copy, and not one that was rolled back.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_reader_has_date(since: Text, last_modified: Text, date: Text) -> bool {
+    // SAFETY: C keeps all three texts valid until this call returns.
     unsafe { policy::reader_has_date(since.bytes(), last_modified.bytes(), date.bytes()) }
 }

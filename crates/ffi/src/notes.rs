@@ -22,6 +22,7 @@ pub struct CacheFile {
 impl CacheFile {
     /// With its head.
     unsafe fn open(&self) -> io::Result<(File, Vec<u8>)> {
+        // SAFETY: the caller keeps the path valid during this call.
         let path = OsStr::from_bytes(unsafe { self.path.bytes() });
         let (file, mut length) = (File::options().read(true).write(true).open(path)?, [0; 2]);
         file.read_exact_at(&mut length, self.length_at)?;
@@ -43,16 +44,20 @@ pub unsafe extern "C" fn larkspur_is_superseded(
     request: &CRequest,
     file: CacheFile,
 ) -> bool {
+    // SAFETY: C keeps the file's path valid until this call returns.
     let head = unsafe { file.open() }.map(|(_, head)| head).unwrap_or_default();
     let stamp = FileNote::read(&head).unwrap_or_default().stamp;
+    // SAFETY: C keeps the request valid until this call returns.
     unsafe { request.lend(|request| refill.is_superseded_by(gate, request, stamp)) }
 }
 
 /// False if it does not fit, or cannot be written. A file that no longer has this inode is left alone.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_rewrite_note(file: CacheFile, inode: u64, note: CNote) -> bool {
+    // SAFETY: C keeps the file's path valid until this call returns.
     unsafe { file.open() }.is_ok_and(|(file, head)| {
         file.metadata()
+            // SAFETY: C keeps the note's texts valid until this call returns.
             .is_ok_and(|it| it.ino() != inode || write(&file, &head, unsafe { note.get() }).is_some())
     })
 }
@@ -60,6 +65,7 @@ pub unsafe extern "C" fn larkspur_rewrite_note(file: CacheFile, inode: u64, note
 /// Leaves the note its room but no stamp, so that the copy reads as purged. False if that cannot be written.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_condemn(file: CacheFile) -> bool {
+    // SAFETY: C keeps the file's path valid until this call returns.
     let (file, head) = match unsafe { file.open() } {
         Ok(opened) => opened,
         Err(error) => return error.kind() == ErrorKind::NotFound,
@@ -78,6 +84,7 @@ mod tests {
         let folder = env!("CARGO_MANIFEST_DIR");
         for (path, expected) in [(folder.into(), false), (format!("{folder}/absent"), true)] {
             let file = CacheFile { path: Text::of(path.as_bytes()), length_at: 0 };
+            // SAFETY: `path` outlives the call.
             assert_eq!(unsafe { larkspur_condemn(file) }, expected, "{path}");
         }
     }

@@ -5,6 +5,7 @@ use crate::handles::{CRequest, Lines, Text, slice};
 /// Call it before the origin request is sent. One thread at a time may use the result.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_refill_begin(gate: &SharedGate, request: &CRequest) -> Box<Refill> {
+    // SAFETY: C keeps the request valid until this call returns.
     Box::new(unsafe { request.lend(|request| Refill::begin(gate, request)) })
 }
 
@@ -17,7 +18,9 @@ pub unsafe extern "C" fn larkspur_refill_replaces(
     stamp: Text,
     head: Text,
 ) -> Usable {
+    // SAFETY: C keeps both texts valid until this call returns.
     let old = unsafe { OldCopy { stamp: stamp.bytes(), head: head.bytes(), ..OldCopy::default() } };
+    // SAFETY: C keeps the request valid until this call returns.
     unsafe { request.lend(|request| refill.replaces(gate, request, old)) }
 }
 
@@ -37,6 +40,7 @@ pub extern "C" fn larkspur_refill_fate(refill: &mut Refill, status: u16, sent: S
 /// and give the reply to no reader that waits.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_refill_stamp(refill: &mut Refill, reply: Lines, stamp: &mut Text) -> bool {
+    // SAFETY: C keeps the reply's lines valid until this call returns.
     refill.hear(unsafe { reply.to_vec() });
     *stamp = Text::of(refill.stamp().as_bytes());
     refill.may_store()
@@ -50,6 +54,7 @@ pub extern "C" fn larkspur_refill_free(refill: Option<Box<Refill>>) {
 /// Names the servers that the shield is to stand in for. Call it before the demand is made.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_name_backends(refill: &mut Refill, names: *const Text, count: usize) {
+    // SAFETY: C keeps `count` texts at `names` valid until this call returns.
     refill.name_backends(unsafe { slice(names, count).iter().map(|name| name.bytes()) });
 }
 
@@ -62,6 +67,7 @@ pub unsafe extern "C" fn larkspur_ask_shield(
     parts: usize,
     wishes: Wishes,
 ) -> Text {
+    // SAFETY: C keeps `parts` texts at `key` valid until this call returns.
     refill.ask_shield(unsafe { slice(key, parts).iter().map(|part| part.bytes()) }, wishes);
     Text::of(refill.demand().as_bytes())
 }
@@ -85,7 +91,9 @@ pub unsafe extern "C" fn larkspur_hear_shield(
     reply: Lines,
     connection: std::ffi::c_int,
 ) -> ShieldsReply {
+    // SAFETY: C keeps the reply's lines valid until this call returns.
     let reply = unsafe { reply.to_vec() };
+    // SAFETY: the descriptor is not negative, and the cache keeps it open until this call returns.
     let connection = (connection >= 0).then(|| unsafe { std::os::fd::BorrowedFd::borrow_raw(connection) });
     let is_labelled = refill.hear_shield(reply.iter().copied(), connection);
     refill.hear(reply);
@@ -113,12 +121,14 @@ pub extern "C" fn larkspur_pass_over_shield(refill: &mut Refill) {
 /// Takes each piece of a chunked body, with its framing.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_hear_chunks(refill: &mut Refill, bytes: Text) {
+    // SAFETY: C keeps `bytes` valid until this call returns.
     refill.hear_chunks(unsafe { bytes.bytes() });
 }
 
 /// Takes the name of a trailer that the cache has parsed itself.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_hear_trailer(refill: &mut Refill, name: Text) {
+    // SAFETY: C keeps `name` valid until this call returns.
     refill.hear_trailer(unsafe { name.bytes() });
 }
 

@@ -45,6 +45,7 @@ impl Ruling {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_arrive() -> CVisit {
     let mut opaque = [MaybeUninit::<u64>::uninit(); _];
+    // SAFETY: `opaque` has the size and alignment of a `Visit`, and nothing else refers to it yet.
     unsafe { opaque.as_mut_ptr().cast::<Visit>().write(Visit::arrive()) };
     CVisit { opaque }
 }
@@ -52,6 +53,7 @@ pub extern "C" fn larkspur_arrive() -> CVisit {
 /// Call it before the cache key is made.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_name_host(visit: &mut CVisit, gate: &SharedGate, request: &CRequest) {
+    // SAFETY: C keeps the request valid until this call returns.
     unsafe { request.lend(|request| visit.get().name_host(gate, request)) };
 }
 
@@ -70,6 +72,7 @@ pub unsafe extern "C" fn larkspur_count_hit(
     request: &CRequest,
     stamp: Text,
 ) {
+    // SAFETY: C keeps the request and `stamp` valid until this call returns.
     unsafe { request.lend(|request| visit.get().count_hit(gate, request, || stamp.bytes())) };
 }
 
@@ -81,6 +84,7 @@ pub unsafe extern "C" fn larkspur_judge(
     request: &CRequest,
     stamp: Text,
 ) -> Ruling {
+    // SAFETY: C keeps the request and `stamp` valid until this call returns.
     unsafe { request.lend(|request| visit.get().judge(gate, request, stamp.bytes())) };
     Ruling::of(visit.get())
 }

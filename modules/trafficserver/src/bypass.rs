@@ -64,6 +64,7 @@ unsafe extern "C" fn pass(transform: Handle, event: c_int, _: Handle) -> c_int {
 }
 
 unsafe fn pump(input: Handle, buffer: Handle, output: Handle) {
+    // SAFETY: the caller holds the transform's mutex, and its handles are live.
     unsafe {
         // A writer takes its buffer away when it wants to hear no more.
         let has_writer = !TSVIOBufferGet(input).is_null();

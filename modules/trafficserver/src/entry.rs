@@ -14,6 +14,7 @@ unsafe impl Send for CacheEntry {}
 impl CacheEntry {
     /// That of a URL in a message's buffer, in no generation.
     pub unsafe fn of(buffer: Handle, url: Handle) -> Option<Self> {
+        // SAFETY: the caller's handles are valid, and Traffic Server copies the host.
         unsafe {
             let (entry, host) = (Self(TSCacheKeyCreate()), text(|length| TSUrlHostGet(buffer, url, length)));
             let is_set = !host.is_empty()
@@ -38,6 +39,7 @@ impl CacheEntry {
 
 /// A failure means that the directory had no such entry yet. Its writers are stopped all the same.
 unsafe extern "C" fn end_removal(waiter: Handle, _: c_int, _: Handle) -> c_int {
+    // SAFETY: the waiter's data is the key that it was given, and this is its only event.
     unsafe {
         drop(CacheEntry(TSContDataGet(waiter)));
         TSContDestroy(waiter);

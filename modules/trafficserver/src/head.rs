@@ -28,8 +28,6 @@ pub struct SavedRequest {
 }
 
 /// Any change may move its texts, so hold only one for each message.
-///
-/// Each `unsafe` block here rests on this: both handles are valid until the hook ends, which `'hook` does not outlast.
 pub struct MessageHead<'hook> {
     buffer: Handle,
     place: Handle,
@@ -40,12 +38,14 @@ pub struct MessageHead<'hook> {
 pub unsafe fn text<'a>(get: impl FnOnce(&mut c_int) -> *const u8) -> &'a [u8] {
     let mut length = 0;
     let start = get(&mut length);
+    // SAFETY: the getter has given the text's length, and the caller has chosen its lifetime.
     if start.is_null() { &[] } else { unsafe { std::slice::from_raw_parts(start, length as usize) } }
 }
 
 impl MessageHead<'_> {
     pub unsafe fn of(transaction: Handle, get: HeadGetter) -> Option<Self> {
         let mut head = Self { buffer: null_mut(), place: null_mut(), hook: PhantomData };
+        // SAFETY: the caller's transaction is valid, and the getter only fills in the handles.
         (unsafe { get(transaction, &mut head.buffer, &mut head.place) } == TS_SUCCESS).then_some(head)
     }
 
@@ -54,14 +54,17 @@ impl MessageHead<'_> {
     }
 
     pub fn method(&self) -> &[u8] {
+        // SAFETY: both handles are valid until the hook ends.
         unsafe { text(|length| TSHttpHdrMethodGet(self.buffer, self.place, length)) }
     }
 
     pub fn status(&self) -> u16 {
+        // SAFETY: both handles are valid until the hook ends.
         unsafe { TSHttpHdrStatusGet(self.buffer, self.place) as u16 }
     }
 
     pub fn set_status(&mut self, status: u16) {
+        // SAFETY: both handles are valid until the hook ends, and the reason ends in a zero.
         unsafe {
             TSHttpHdrStatusSet(self.buffer, self.place, status.into());
             let reason = TSHttpHdrReasonLookup(status.into());
@@ -73,26 +76,31 @@ impl MessageHead<'_> {
 
     fn url(&self) -> Handle {
         let mut url = null_mut();
+        // SAFETY: both handles are valid until the hook ends.
         assert_eq!(unsafe { TSHttpHdrUrlGet(self.buffer, self.place, &mut url) }, TS_SUCCESS);
         url
     }
 
     fn url_part(&self, url: Handle, get: TextGetter) -> &[u8] {
+        // SAFETY: `url` is this head's, and the text is borrowed from the head.
         unsafe { text(|length| get(self.buffer, url, length)) }
     }
 
     /// The scheme, host and port of a request's URL.
     pub fn server(&self) -> (&[u8], &[u8], u16) {
         let url = self.url();
+        // SAFETY: `url` is this head's.
         let port = unsafe { TSUrlPortGet(self.buffer, url) };
         (self.url_part(url, TSUrlSchemeGet), self.url_part(url, TSUrlHostGet), port as u16)
     }
 
     pub fn set_scheme(&mut self, scheme: &str) {
+        // SAFETY: both handles are valid until the hook ends, and Traffic Server copies the text.
         unsafe { TSUrlSchemeSet(self.buffer, self.url(), scheme.as_ptr(), scheme.len() as c_int) };
     }
 
     pub fn set_url_host(&mut self, host: &str) {
+        // SAFETY: both handles are valid until the hook ends, and Traffic Server copies the text.
         unsafe { TSUrlHostSet(self.buffer, self.url(), host.as_ptr(), host.len() as c_int) };
     }
 
@@ -136,6 +144,7 @@ impl MessageHead<'_> {
 
     pub fn restore(&mut self, saved: &SavedRequest) {
         let (now, buffer) = (self.save(), self.buffer);
+        // SAFETY: both handles are valid until the hook ends, and Traffic Server copies the text.
         let put = |set: TextSetter, place, text: &[u8]| unsafe {
             set(buffer, place, if text.is_empty() { null() } else { text.as_ptr() }, text.len() as c_int)
         };
@@ -156,6 +165,7 @@ impl MessageHead<'_> {
     }
 
     fn find(&self, name: &[u8]) -> Option<Handle> {
+        // SAFETY: both handles are valid until the hook ends, and the name's length is given.
         let line = unsafe { TSMimeHdrFieldFind(self.buffer, self.place, name.as_ptr(), name.len() as c_int) };
         (!line.is_null()).then_some(line)
     }
@@ -163,6 +173,7 @@ impl MessageHead<'_> {
     /// Releases the line's handle. The text belongs to the head.
     unsafe fn take_value(&self, line: Handle) -> &[u8] {
         let Self { buffer, place, .. } = *self;
+        // SAFETY: the caller's line is this head's, and the text stays in the head after the release.
         unsafe {
             let value = text(|length| TSMimeHdrFieldValueStringGet(buffer, place, line, WHOLE_VALUE, length));
             TSHandleMLocRelease(buffer, place, line);
@@ -172,12 +183,14 @@ impl MessageHead<'_> {
 
     /// The value of the first line with this name.
     pub fn get(&self, name: &str) -> Option<&[u8]> {
+        // SAFETY: the line is this head's, and its handle is released once.
         self.find(name.as_bytes()).map(|line| unsafe { self.take_value(line) })
     }
 
     /// It takes several calls for each line, so a hit must do without it.
     pub fn lines(&self) -> Vec<HeaderLine<'_>> {
         let mut lines = Vec::new();
+        // SAFETY: each line is this head's, and is released only after its successor has been found.
         unsafe {
             let mut line = TSMimeHdrFieldGet(self.buffer, self.place, 0);
             while !line.is_null() {
@@ -205,6 +218,7 @@ impl MessageHead<'_> {
     pub fn date_s(&self) -> Option<libc::time_t> {
         self.get("Date")
             .filter(|date| !date.is_empty())
+            // SAFETY: the date's length is given, and is not zero.
             .map(|date| unsafe { TSMimeParseDate(date.as_ptr(), date.len() as c_int) })
     }
 
@@ -220,6 +234,7 @@ impl MessageHead<'_> {
     pub fn add(&mut self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
         let (Self { buffer, place, .. }, name, value) = (&*self, name.as_ref(), value.as_ref());
         let (buffer, place, mut line) = (*buffer, *place, null_mut());
+        // SAFETY: both handles are valid until the hook ends, and Traffic Server copies the text.
         unsafe {
             let made =
                 TSMimeHdrFieldCreateNamed(buffer, place, name.as_ptr(), name.len() as c_int, &mut line);
@@ -239,6 +254,7 @@ impl MessageHead<'_> {
 
     pub fn remove(&mut self, name: impl AsRef<[u8]>) {
         while let Some(line) = self.find(name.as_ref()) {
+            // SAFETY: the line is this head's, and its handle is released once.
             unsafe {
                 TSMimeHdrFieldDestroy(self.buffer, self.place, line);
                 TSHandleMLocRelease(self.buffer, self.place, line);
@@ -250,6 +266,7 @@ impl MessageHead<'_> {
     pub fn change(&mut self, name: &str, value: impl AsRef<[u8]>) {
         let (Self { buffer, place, .. }, value) = (&*self, value.as_ref());
         let Some(line) = self.find(name.as_bytes()) else { return self.add(name, value) };
+        // SAFETY: the line is this head's, its handle is released once, and Traffic Server copies the value.
         unsafe {
             TSMimeHdrFieldValueStringSet(
                 *buffer,

@@ -80,10 +80,12 @@ unsafe extern "C" fn attend(_: Handle, _: c_int, _: Handle) -> c_int {
 
 /// Null if the request could not be parsed. A transaction runs one hook at a time, and only that may use it.
 unsafe fn exchange_of(transaction: Handle) -> *mut Exchange {
+    // SAFETY: the caller's transaction is valid, and the slot was reserved at the start.
     unsafe { TSUserArgGet(transaction, plugin().slot) }.cast()
 }
 
 pub unsafe fn offer_shields(transaction: Handle, shields: &Arc<RuleShields>) {
+    // SAFETY: remapping is one of the transaction's hooks, so nothing else is using the exchange.
     if let Some(exchange) = unsafe { exchange_of(transaction).as_mut() } {
         exchange.shields = Some(Arc::clone(shields));
     }
@@ -139,6 +141,7 @@ unsafe extern "C" fn come_with_bytes(tap: Handle, event: c_int, transfer: Handle
 
 /// The timer ends with its transaction, and Traffic Server calls none that has ended. `handler` must use [`on_timer`].
 unsafe fn start_timer(transaction: Handle, handler: EventHandler, delay_ms: i64) {
+    // SAFETY: the caller is in one of the transaction's hooks, on an event thread.
     unsafe {
         let timer = Transaction::new(transaction).continuation(handler);
         TSHttpTxnHookAdd(transaction, TS_HTTP_TXN_CLOSE_HOOK, timer);
@@ -162,10 +165,12 @@ unsafe fn on_timer(timer: Handle, event: c_int, act: impl FnOnce(&Exchange, &Tra
 }
 
 unsafe extern "C" fn come_once_sent(timer: Handle, event: c_int, _: Handle) -> c_int {
+    // SAFETY: `start_timer` made this timer.
     unsafe { on_timer(timer, event, Exchange::come_once_sent) }
 }
 
 unsafe extern "C" fn watch_lock(timer: Handle, event: c_int, _: Handle) -> c_int {
+    // SAFETY: `start_timer` made this timer, and it runs on an event thread.
     unsafe {
         on_timer(timer, event, |_, transaction| {
             if write_lock::check(transaction) {
@@ -189,6 +194,7 @@ unsafe extern "C" fn come_after_pause(timer: Handle, _: c_int, _: Handle) -> c_i
 
 /// The next hooks run inside this call, and may end the transaction. So nothing of that may be borrowed any more.
 unsafe fn resume(transaction: Handle, next: NextHook) -> c_int {
+    // SAFETY: the caller is ending one of the transaction's hooks, and borrows nothing of it.
     unsafe {
         match next {
             NextHook::ComeLast(hook) => TSHttpTxnHookAdd(transaction, hook, plugin().last),

@@ -37,6 +37,7 @@ use crate::settings::PluginSettings;
 use crate::sys::*;
 
 unsafe fn words(count: c_int, first: *const *const c_char) -> Vec<String> {
+    // SAFETY: the caller has `count` C strings at `first`.
     let word = |place| unsafe { CStr::from_ptr(*first.add(place)) }.to_string_lossy().into_owned();
     (0..count as usize).map(word).collect()
 }
@@ -50,6 +51,7 @@ pub unsafe extern "C" fn TSPluginInit(count: c_int, arguments: *const *const c_c
     let name = c"larkspur".as_ptr();
     // So that a rule of remap.config gets this very library, and not a copy with statics of its own.
     TSPluginDSOReloadEnable(0);
+    // SAFETY: Traffic Server passes `count` arguments, and copies the registration's texts.
     unsafe {
         TSPluginRegister(&Registration { name, vendor: name, contact: name });
         if let Err(error) = PluginSettings::read(&words(count, arguments)).and_then(hooks::install) {
@@ -71,6 +73,7 @@ pub unsafe extern "C" fn TSRemapNewInstance(
     error_text: *mut c_char,
     room: c_int,
 ) -> c_int {
+    // SAFETY: Traffic Server passes `count` arguments, a place for the instance, and `room` bytes for an error.
     unsafe {
         // The first two are the rule's URLs.
         match hooks::check_installed().and_then(|()| RuleShields::read(&words(count, arguments)[2..])) {
@@ -89,6 +92,7 @@ pub extern "C" fn TSRemapDeleteInstance(_: Option<Box<Arc<RuleShields>>>) {}
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn TSRemapDoRemap(shields: &Arc<RuleShields>, transaction: Handle, _: Handle) -> c_int {
+    // SAFETY: the transaction is the one being remapped.
     unsafe { hooks::offer_shields(transaction, shields) };
     TSREMAP_NO_REMAP
 }

@@ -13,6 +13,7 @@ use crate::task::{Ctx, Ptr, StateKind, some, text};
 pub struct PickedBackend(());
 
 extern "C" fn release(_: *const vrt_ctx, reference: *mut c_void) {
+    // SAFETY: the reference is this task's own slot, which Varnish releases once.
     unsafe { VRT_Assign_Backend(reference.cast(), null()) };
 }
 
@@ -25,6 +26,7 @@ impl PickedBackend {
     /// It uses up a turn of a round robin, so the fetch must go there if the shield fails.
     pub fn of(ctx: Ctx, origin: VCL_BACKEND) -> Self {
         if let Some(reference) = reference(ctx).filter(|_| !origin.is_null()) {
+            // SAFETY: `origin` is not null, and the slot lasts as long as the task.
             unsafe { VRT_Assign_Backend(reference.0, VRT_DirectorResolve(ctx.0, origin)) };
         }
         Self(())
@@ -61,6 +63,7 @@ pub fn server_names(ctx: Ctx, picked: &PickedBackend, host_headers: &HostHeaders
     let mut names = Vec::new();
     for address in [endpoint.ipv4, endpoint.ipv6].into_iter().filter(|address| !address.is_null()) {
         let (ip, port) =
+            // SAFETY: the address is not null, and belongs to a backend that this task holds.
             unsafe { (String::from_utf8_lossy(text(VRT_IP_string(ctx.0, address))), VSA_Port(address)) };
         names.push(if ip.contains(':') { format!("[{ip}]:{port}") } else { format!("{ip}:{port}") });
         if !host_headers.has(&host) {

@@ -17,15 +17,18 @@ static mut FILTER: vdp = vdp {
     name: c"larkspur".as_ptr(),
     // Some releases pass a fourth argument, which C's convention lets a function ignore.
     #[expect(clippy::missing_transmute_annotations, reason = "the type differs by release")]
+    // SAFETY: `open` has C's convention, and reads only the arguments that every release passes.
     init: unsafe { std::mem::transmute(open as *const ()) },
     bytes: Some(pass),
     fini: Some(close),
+    // SAFETY: the other fields are pointers, for which null means absent.
     ..unsafe { std::mem::zeroed() }
 };
 
 /// The filter's state is the request, which holds its object until the filters are closed.
 fn has_failed(req: *mut c_void) -> bool {
     let object = Ptr(req.cast::<req>()).objcore;
+    // SAFETY: the request holds its object. The read is volatile because the fetch's thread sets the flag.
     u32::from(unsafe { (&raw const (*object).flags).read_volatile() }) & OC_F_FAILED != 0
 }
 
@@ -41,6 +44,7 @@ extern "C" fn pass(
     bytes: *const c_void,
     length: isize,
 ) -> c_int {
+    // SAFETY: these are the arguments that Varnish gave this filter, for the next one.
     if has_failed(*Ptr(req)) { -1 } else { unsafe { VDP_bytes(filters, action, bytes, length) } }
 }
 
@@ -52,6 +56,7 @@ extern "C" fn close(_: *mut vdp_ctx, state: *mut *mut c_void) -> c_int {
         let abrupt = libc::linger { l_onoff: 1, l_linger: 0 };
         let (value, size) = ((&raw const abrupt).cast(), size_of_val(&abrupt) as _);
         // It fails only if the connection is closed already.
+        // SAFETY: `value` points to `size` bytes on this stack.
         unsafe { libc::setsockopt(Ptr(req.sp).fd, libc::SOL_SOCKET, libc::SO_LINGER, value, size) };
     }
     0
@@ -73,10 +78,12 @@ pub fn forget(mut req: Ptr<req>) {
 
 pub fn add_filter(ctx: Ctx) {
     // Varnish fails the VCL's load itself if the name is taken.
+    // SAFETY: the filter is static, and is never written.
     unsafe { VRT_AddFilter(ctx.0, null(), &raw const FILTER) };
 }
 
 pub fn remove_filter(ctx: Ctx) {
+    // SAFETY: the filter is static, and was added for this VCL.
     unsafe { VRT_RemoveFilter(ctx.0, null(), &raw const FILTER) };
 }
 

@@ -32,6 +32,7 @@ impl Vcl {
 
     /// A VCL is a shared object, which has its source and this slot.
     fn compiled(self) -> Ptr<VCL_conf> {
+        // SAFETY: the VCL stays loaded during its own event, so its symbol outlives this extra handle. Zeros are a valid `Dl_info`.
         unsafe {
             let mut place = std::mem::zeroed();
             assert_ne!(libc::dladdr(self.0.cast(), &mut place), 0);
@@ -45,6 +46,7 @@ impl Vcl {
 }
 
 extern "C" fn free(_: *const vrt_ctx, settings: *mut c_void) {
+    // SAFETY: the pointer came from `Box::into_raw` when the VCL loaded, and Varnish frees it once.
     drop(unsafe { Box::from_raw(settings.cast::<VclSettings>()) });
 }
 
@@ -53,6 +55,7 @@ extern "C" fn vmod_event(ctx: Ctx, mut vcl: Vcl, event: vcl_event_e) -> i32 {
     static KIND: StateKind = StateKind::new(c"larkspur settings", free);
     if event == VCL_EVENT_LOAD {
         let compiled = vcl.compiled();
+        // SAFETY: a VCL's description lists `nsrc` sources, which last while it is loaded.
         let sources = unsafe { std::slice::from_raw_parts(compiled.srcbody, compiled.nsrc as usize) };
         let sources = Vec::from_iter(sources.iter().copied().map(text));
         let settings = Box::new(VclSettings {

@@ -38,12 +38,15 @@ fn turn_into_hit(ctx: Ctx, mut task: Ptr<ClientTask>, mut object: Ptr<objcore>) 
     // Lookups count under a lock that no module can take, so a race may lose one. It is never left at zero.
     object.hits += 1;
     // A hit names the transaction that fetched as well. With an origin's line in front, VCL cannot read this one.
+    // SAFETY: the reply is this hook's, and the name is in Varnish's form.
     if unsafe { http_CountHdr(reply.0, X_VARNISH.as_ptr().cast()) } == 1 {
         let both = [reply.value(X_VARNISH); 2].join(&b' ');
         reply.unset(X_VARNISH);
+        // SAFETY: the format reads only `both.len()` bytes.
         unsafe { http_PrintfHeader(reply.0, c"X-Varnish: %.*s".as_ptr(), both.len() as i32, both.as_ptr()) };
     }
     task.has_fresh_object = true;
+    // SAFETY: this thread owns the request, and both heads are in its workspace.
     let action = unsafe {
         HTTP_Dup(req.http, task.as_looked_up.map_or(req.http0, |copy| copy.0));
         // The reply is in the workspace already, and a rollback in `vcl_hit` must not free it.
@@ -53,6 +56,7 @@ fn turn_into_hit(ctx: Ctx, mut task: Ptr<ClientTask>, mut object: Ptr<objcore>) 
     };
     if matches!(action, VCL_RET_DELIVER | VCL_RET_PASS) {
         // Only this takes a return back, so that `vcl_deliver` goes on.
+        // SAFETY: the call fills in a context on this stack, from this thread's own request.
         unsafe { VCL_Req2Ctx(&mut vrt_ctx { magic: VRT_CTX_MAGIC, ..Default::default() }, req.0) };
     }
     // `vcl_deliver` cannot pass. The start of `vcl_recv` can, before the operator's has rewritten the request again.
@@ -100,10 +104,12 @@ fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
         !has_tags && name != b"Larkspur-Stamp" && name != b"Larkspur-Asked"
     });
     if had_tags || served != Served::Bypass || is_assembled || req.restarts > 0 {
+        // SAFETY: Varnish keeps the pointer, and the line is static.
         unsafe { http_SetHeader(reply.0, c"Larkspur-Tags: hidden".as_ptr()) };
     }
     match &*task.visit.cache_status(served) {
         // A constant needs no workspace.
+        // SAFETY: Varnish keeps the pointer, and the line is static.
         "larkspur; hit" if reply.has_spare_line() => unsafe {
             http_SetHeader(reply.0, c"Cache-Status: larkspur; hit".as_ptr())
         },
@@ -138,6 +144,7 @@ extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
     let task = ClientTask::of(ctx, VCL_MET_DELIVER).filter(|&task| !falls_back(ctx, task));
     task.inspect(|&task| deliver(ctx, vcl, task));
     // VCL may not return once the task has failed or been restarted.
+    // SAFETY: the context is this hook's.
     task.is_some_and(|task| is_final(ctx, vcl, task) && unsafe { VRT_handled(ctx.0) } == 0).into()
 }
 

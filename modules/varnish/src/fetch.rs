@@ -68,6 +68,7 @@ thread_local! {
 }
 
 extern "C" fn end(ctx: *const vrt_ctx, state: *mut c_void) {
+    // SAFETY: `state` made this pointer with `Box::into_raw`, and Varnish ends it once.
     let mut state = unsafe { Box::from_raw(state.cast::<TaskSlot>()) };
     let Some(task) = &mut *state else { return };
     task.return_spared();
@@ -86,6 +87,7 @@ fn state<'a>(ctx: Ctx, methods: u32) -> Option<&'a mut TaskSlot> {
     static KIND: StateKind = StateKind::new(c"larkspur fetch", end);
     let is_this = |task: &BackendTask| task.bo.0 == ctx.bo && task.t_first == ctx.bo().t_first;
     let resume = || ROLLED_BACK.take().filter(|state| state.iter().any(is_this)).unwrap_or_default();
+    // SAFETY: the box lasts until the task ends, and only the task's own thread uses it.
     unsafe { ctx.state(methods, &KIND, || Box::into_raw(resume()))?.0.as_mut() }
 }
 
@@ -164,6 +166,7 @@ impl BackendTask {
         bo.set_uncacheable(0);
         Ptr(bo.fetch_objcore).flags &= !((OC_F_HFM | OC_F_HFP) as u8);
         let transaction = request.get(X_VARNISH);
+        // SAFETY: both heads belong to this fetch.
         unsafe { HTTP_Clone(bo.bereq, bo.bereq0) };
         transaction.inspect(|number| _ = request.add(X_VARNISH, number));
     }

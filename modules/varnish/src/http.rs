@@ -32,6 +32,7 @@ pub type Http = Ptr<http>;
 
 pub fn split(line: &[u8]) -> HeaderLine<'_> {
     // Varnish's own calls keep this one in the processor's cache.
+    // SAFETY: the search stays within `line`.
     let colon = some(unsafe { libc::memchr(line.as_ptr().cast(), b':'.into(), line.len()) });
     let (name, rest) = line.split_at(colon.map_or(line.len(), |colon| colon.0.addr() - line.as_ptr().addr()));
     HeaderLine { name, value: rest.get(1..).unwrap_or_default() }
@@ -39,7 +40,9 @@ pub fn split(line: &[u8]) -> HeaderLine<'_> {
 
 impl Http {
     fn field<'a>(self, number: u32) -> &'a [u8] {
+        // SAFETY: callers give a number below the head's count of fields.
         let txt { b, e } = unsafe { *self.hd.add(number as usize) };
+        // SAFETY: a field is the bytes from `b` to `e`, which stay in place until the task ends.
         if b.is_null() { &[] } else { unsafe { std::slice::from_raw_parts(b.cast(), e.addr() - b.addr()) } }
     }
 
@@ -65,6 +68,7 @@ impl Http {
 
     pub fn get<'a>(self, name: VarnishHeaderName) -> Option<&'a [u8]> {
         let mut value = null();
+        // SAFETY: the head is this task's, and the name is in Varnish's form.
         (unsafe { http_GetHdr(self.0, name.as_ptr().cast(), &mut value) } != 0).then(|| text(value))
     }
 
@@ -78,12 +82,15 @@ impl Http {
     }
 
     pub fn unset(self, name: VarnishHeaderName) {
+        // SAFETY: the head is this task's, and the name is in Varnish's form.
         unsafe { http_Unset(self.0, name.as_ptr().cast()) }
     }
 
     /// It leaves half of the workspace, since an overflow would fail the task.
     fn allocate(self, size: usize) -> Option<Ptr<u8>> {
+        // SAFETY: only this task's thread uses the workspace, and it has no other reservation.
         let (fits, start) = unsafe { (size <= WS_ReserveAll(self.ws) as usize / 2, (*self.ws).f) };
+        // SAFETY: this ends the reservation above, and keeps no more than it granted.
         unsafe { WS_Release(self.ws, if fits { size as u32 } else { 0 }) };
         fits.then_some(Ptr(start.cast()))
     }
@@ -99,15 +106,18 @@ impl Http {
         let Some(line) = self.has_spare_line().then(|| self.allocate(size)).flatten() else {
             return false;
         };
+        // SAFETY: `line` has room for the sum of the parts, and is new, so it overlaps none.
         parts.into_iter().fold(line.0, |place, part| unsafe {
             place.copy_from_nonoverlapping(part.as_ptr(), part.len());
             place.add(part.len())
         });
+        // SAFETY: the line ends in a zero, and lies in the head's own workspace.
         unsafe { http_SetHeader(self.0, line.0.cast()) };
         true
     }
 
     pub fn copy(self) -> Option<Self> {
+        // SAFETY: the copy gets the room that Varnish estimates for so many fields.
         unsafe {
             let size = HTTP_estimate(self.nhd.into());
             let copy = HTTP_create(self.allocate(size as usize)?.0.cast(), self.nhd, size);
@@ -120,6 +130,7 @@ impl Http {
     pub fn retain(mut self, mut is_kept: impl FnMut(&[u8]) -> bool) {
         let mut kept = HTTP_HDR_FIRST as usize;
         for (line, number) in self.lines().zip(kept..) {
+            // SAFETY: `kept` never passes `number`, which is below the head's count of fields.
             unsafe {
                 if is_kept(line.name) {
                     (*self.hd.add(kept), *self.hdf.add(kept)) = (*self.hd.add(number), *self.hdf.add(number));

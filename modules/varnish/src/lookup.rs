@@ -108,6 +108,7 @@ extern "C" fn filter(
     step: i32,
 ) -> *const vcf_return {
     let mut req = Ptr(req);
+    // SAFETY: Varnish calls this only through `req.vcf`, which the module has set with the task as its data.
     let mut task = Ptr(unsafe { (*req.vcf).priv_ }.cast::<ClientTask>());
     let (t_req, ignores_busy) = *task.own_terms.get_or_insert((req.t_req, req.hash_ignore_busy()));
     req.t_req = t_req;
@@ -141,6 +142,7 @@ extern "C" fn filter(
 /// As `hash_data()` does, without its line in the log.
 fn hash(ctx: Ctx, text: &[u8]) {
     for part in [text, b"\0"] {
+        // SAFETY: in `vcl_hash` the context's `specific` is the hash's state.
         unsafe { VSHA256_Update(ctx.specific.cast(), part.as_ptr().cast(), part.len()) };
     }
 }

@@ -33,6 +33,7 @@ impl StoredObject {
     /// Whether a trailer may yet condemn it, or may have done so. Varnish would still copy it after a 304.
     pub fn may_have_trailer(self) -> bool {
         // A trailer kills the object before its fetch ends, so the two are read in the other order.
+        // SAFETY: the object is held. The read is volatile because the fetch's thread clears the pointer.
         let has_fetch_state = !unsafe { (&raw const (*self.core.0).boc).read_volatile() }.is_null();
         // A slow reader keeps that state after the fetch has ended. Only a lock can tell, which most hits are spared.
         let is_arriving = has_fetch_state && self.is_unfinished();
@@ -54,6 +55,7 @@ impl StoredObject {
     }
 
     pub fn status(self) -> u16 {
+        // SAFETY: the worker is this thread's, and the object is held during the hook.
         unsafe { HTTP_GetStatusPack(self.worker, self.core.0) % 1000 }
     }
 
@@ -69,6 +71,7 @@ impl StoredObject {
 
     /// What `Vary` demands of a request, in Varnish's own encoding.
     pub fn variant<'a>(self) -> &'a [u8] {
+        // SAFETY: the worker is this thread's, and the object is held during the hook.
         if unsafe { ObjHasAttr(self.worker, self.core.0, OA_VARY) } == 0 {
             &[]
         } else {
@@ -78,15 +81,18 @@ impl StoredObject {
 
     fn attribute<'a>(self, name: obj_attr) -> &'a [u8] {
         let mut length = 0;
+        // SAFETY: the worker is this thread's, and the object is held during the hook.
         let start = unsafe { ObjGetAttr(self.worker, self.core.0, name, &mut length) };
         if start.is_null() {
             &[]
         } else {
+            // SAFETY: Varnish has given the attribute's length, and keeps it as long as the object.
             unsafe { std::slice::from_raw_parts(start.cast(), length as usize) }
         }
     }
 
     pub fn value<'a>(self, name: VarnishHeaderName) -> &'a [u8] {
+        // SAFETY: the worker is this thread's, and the object is held during the hook.
         text(unsafe { HTTP_GetHdrPack(self.worker, self.core.0, name.as_ptr().cast()) })
     }
 
@@ -105,6 +111,7 @@ impl StoredObject {
     }
 
     pub fn is_template(self) -> bool {
+        // SAFETY: the worker is this thread's, and the object is held during the hook.
         unsafe { ObjHasAttr(self.worker, self.core.0, OA_ESIDATA) != 0 }
     }
 
@@ -121,6 +128,7 @@ impl StoredObject {
     /// What a lookup does with a banned object.
     pub fn discard(mut self) {
         self.core.flags |= OC_F_DYING as u8;
+        // SAFETY: the caller holds the lock of the object's head, as a lookup does.
         unsafe {
             EXP_Remove(
                 self.core.0,

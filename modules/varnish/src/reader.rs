@@ -84,6 +84,7 @@ extern "C" fn end(ctx: *const vrt_ctx, state: *mut c_void) {
         if !task.hand_over(Ptr(req.http0)) {
             ctx.fail(c"no room to roll this request back: raise http_max_hdr or workspace_client");
         }
+        // SAFETY: the workspace is this task's.
         req.ws_req = unsafe { WS_Snapshot(ctx.ws) };
         task.is_last_url_canonical = false;
         ROLLED_BACK.set(Some((identity(req), task.0)));
@@ -197,6 +198,7 @@ extern "C" fn vmod_own_text(ctx: Ctx) -> *const c_char {
 pub fn label_refusal(ctx: Ctx, vcl: Vcl) {
     let Some(task) = ClientTask::of(ctx, VCL_MET_SYNTH).filter(|task| task.answer.is_some()) else { return };
     let (descriptor, reply) = (Ptr(task.req.sp).fd, Ptr(task.req.resp));
+    // SAFETY: the descriptor is not negative, and the session keeps it open during the hook.
     let connection = (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) });
     if let Some((demand, connection)) = Ptr(task.req.http0).get(DEMAND).zip(connection)
         && let Some(label) = vcl.settings().gate.label_refusal(demand, connection)

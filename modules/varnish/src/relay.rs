@@ -47,6 +47,7 @@ pub fn is_for_intake(ctx: Ctx, vcl: Vcl) -> bool {
 /// Varnish marks the headers that `Connection` lists, and drops them from the fetch. A `BAN` of one tag would then be a
 /// `BAN` of everything. It drops HTTP's own hop-by-hop headers by their names.
 fn keep_listed_headers(request: Http) {
+    // SAFETY: a head has one flag for each of its `nhd` fields.
     unsafe { request.hdf.write_bytes(0, request.nhd.into()) };
 }
 
@@ -56,6 +57,7 @@ extern "C" fn vmod_sender(ctx: Ctx, vcl: Vcl, address: VCL_IP) -> *const c_char 
         return std::ptr::null();
     }
     keep_listed_headers(Ptr(ctx.http_req));
+    // SAFETY: the context is this hook's, and VCL has given the address.
     let address = text(unsafe { VRT_IP_string(ctx.0, address) });
     ctx.string(sender(&vcl.settings().gate, Ptr(ctx.http_req).url().host, address).as_bytes())
 }
@@ -70,6 +72,7 @@ extern "C" fn vmod_takes_purge(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
     if vcl.settings().intakes.is_empty() {
         return 0;
     }
+    // SAFETY: the context is that of `vcl_recv`, where a body may be read.
     unsafe { VRT_CacheReqBody(ctx.0, MAX_BODY_BYTES) };
     1
 }
@@ -109,6 +112,7 @@ extern "C" fn vmod_tries_next_intake(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
         *task = next;
         return 1;
     }
+    // SAFETY: the reply is this hook's, and both texts are static.
     unsafe {
         http_PutResponse(reply.0, c"HTTP/1.1".as_ptr(), 503, c"No intake confirmed the purge".as_ptr())
     };

@@ -16,6 +16,7 @@ static mut STAMPER: vfp = vfp {
     name: c"larkspur".as_ptr(),
     init: Some(stamp_last),
     pull: Some(crate::trailer::pull),
+    // SAFETY: the other fields are pointers, for which null means absent.
     ..unsafe { std::mem::zeroed() }
 };
 
@@ -23,6 +24,7 @@ impl BackendTask {
     /// The reply's head as it came.
     fn received_head<'a>(&self) -> Option<&'a [u8]> {
         let (htc, workspace) = (some(self.bo.htc)?, self.bo.ws[0]);
+        // SAFETY: both pointers lie in the fetch's workspace, with `start` first.
         let between = |start: *mut c_char, end: *mut c_char| unsafe {
             std::slice::from_raw_parts(start.cast::<u8>(), end.addr() - start.addr())
         };
@@ -131,6 +133,7 @@ extern "C" fn vmod_stamp(ctx: Ctx) {
     } else if let Some(old) = task.old().filter(|_| bo.was_304() != 0) {
         task.renew(ctx, old);
     } else if some(Ptr(bo.vfc).vfp.vtqh_first).is_none_or(|first| first.vfp != &raw const STAMPER)
+        // SAFETY: the chain is this fetch's, and the filter is static.
         && let Some(mut entry) = ctx.allocated(unsafe { VFP_Push(bo.vfc, &raw const STAMPER) })
     {
         entry.priv1 = std::ptr::from_mut(task).cast();

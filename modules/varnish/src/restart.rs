@@ -30,9 +30,11 @@ pub struct OwnRestart {
 /// Returns whether Varnish allows another restart.
 pub fn begin(ctx: Ctx, mut task: Ptr<ClientTask>, purpose: Purpose) -> bool {
     let (restarts, digest) = (task.req.restarts, task.req.digest);
+    // SAFETY: Varnish sets its parameters before it loads any VCL, and never frees them.
     let is_allowed = restarts < unsafe { (*cache_param).max_restarts };
     let Some(before_hash) = task.before_hash.filter(|_| is_allowed) else { return false };
     task.owed = Some(OwnRestart { purpose, before_hash, restarts, digest });
+    // SAFETY: the context is this hook's, and the copy of the head is in the request's workspace.
     unsafe {
         HTTP_Dup(ctx.http_req, before_hash.0);
         VRT_handling(ctx.0, VCL_RET_RESTART);
@@ -49,6 +51,7 @@ pub fn before_hash(mut task: Ptr<ClientTask>) {
         return;
     };
     req.restarts = restart.restarts;
+    // SAFETY: both heads belong to this request, and the copy was made from the other.
     unsafe { HTTP_Dup(req.http, restart.before_hash.0) };
     match restart.purpose {
         Purpose::Lookup => task.fallback = FallbackStage::Taken,
@@ -70,6 +73,7 @@ pub fn after_hash(ctx: Ctx, mut task: Ptr<ClientTask>) -> bool {
         return false;
     }
     if let Purpose::Pass(request) = restart.purpose {
+        // SAFETY: both heads belong to this request, and the copy was made from the other.
         unsafe { HTTP_Dup(ctx.http_req, request.0) };
     }
     true

@@ -75,6 +75,7 @@ impl BackendTask {
     fn takes_reply(&mut self, ctx: Ctx) -> bool {
         let (mut bo, reply) = (self.bo, Ptr(self.bo.beresp));
         let descriptor = some(bo.htc).and_then(|it| some(it.rfd)).map(|it| *it).filter(|&it| it >= 0);
+        // SAFETY: the descriptor is not negative, and the fetch keeps it open during the hook.
         let connection = descriptor.map(|it| unsafe { BorrowedFd::borrow_raw(it) });
         if !self.refill.hear_shield(reply.lines(), connection) {
             return false;

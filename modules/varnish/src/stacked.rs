@@ -64,6 +64,7 @@ pub fn refuses(ctx: Ctx, gate: &SharedGate, mut task: Ptr<ClientTask>, sent: Han
     }
     task.answer = Some(stacked::REFUSAL);
     ctx.log(stacked::REFUSAL.body.trim_end());
+    // SAFETY: the context is that of `vcl_deliver`, which may end in a synthetic reply.
     unsafe {
         VRT_synth(ctx.0, stacked::REFUSAL.status.into(), std::ptr::null());
         VRT_handling(ctx.0, VCL_RET_SYNTH);

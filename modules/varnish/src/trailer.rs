@@ -82,6 +82,7 @@ fn has_verdict(connection: Ptr<http_conn>) -> bool {
     const TAKEN: usize = if cfg!(reads_ahead) { 0 } else { 1 };
     let mut rest = [0u8; VERDICT.len() - TAKEN];
     let buffered = connection.pipeline_e.addr().saturating_sub(connection.pipeline_b.addr()).min(rest.len());
+    // SAFETY: `buffered` is at most the length of both buffers, and `recv` gets only the rest of this one.
     unsafe {
         if buffered > 0 {
             rest.as_mut_ptr().copy_from(connection.pipeline_b.cast(), buffered);
@@ -100,12 +101,14 @@ pub extern "C" fn pull(
     length: *mut isize,
 ) -> vfp_status {
     let task = Ptr(Ptr(entry).priv1.cast::<BackendTask>());
+    // SAFETY: these are the arguments that Varnish gave this filter, for the one below.
     let (status, object) = (unsafe { VFP_Suck(filters, bytes, length) }, Ptr(task.bo.fetch_objcore));
     if status == VFP_END {
         unkept::note(task.page(), true);
     } else if status == VFP_ERROR && has_verdict(Ptr(task.bo.htc)) {
         unkept::note(task.page(), false);
         if task.bo.uncacheable() == 0 {
+            // SAFETY: the fetch holds its object.
             unsafe { HSH_Kill(object.0) };
         }
         // The same call may have brought the body's last bytes.

@@ -26,6 +26,7 @@ fn conditions(mut rest: &[u8]) -> Vec<(Vec<u8>, Option<&[u8]>)> {
         Some((name, length.and_then(|length| rest.split_off(..usize::from(length)))))
     };
     // Varnish then unzips one object for those who need that.
+    // SAFETY: Varnish sets its parameters before it loads any VCL, and never frees them.
     let ignores_coding = unsafe { (*cache_param).http_gzip_support } != 0;
     std::iter::from_fn(next).filter(|(name, _)| !ignores_coding || name != b"accept-encoding:\0").collect()
 }
@@ -48,7 +49,9 @@ pub fn discard_unreachable(newer: StoredObject, was_forced: bool) {
         let is_alike = new.len() == old.len() && new.iter().all(|it| old.contains(it));
         shares_readers && (was_forced || !is_alike)
     };
+    // SAFETY: the new object holds its head, whose layout the magic number has confirmed.
     unsafe { Lck__Lock(&mut head.lock, c"larkspur".as_ptr(), 0) };
     newer.pages_behind().filter(is_hidden).for_each(StoredObject::discard);
+    // SAFETY: this thread took the lock above.
     unsafe { Lck__Unlock(&mut head.lock, c"larkspur".as_ptr(), 0) };
 }

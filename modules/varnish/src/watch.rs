@@ -95,12 +95,15 @@ fn vcl_in_use() -> usize {
         /// Varnish exports it, but installs no header for it.
         static mut vcl_active: *mut vcl;
     }
+    // SAFETY: the pointer is only compared. The read is volatile because another thread sets it.
     if unsafe { (&raw const vcl_active).read_volatile() }.is_null() {
         return 0;
     }
     let mut held = null_mut();
+    // SAFETY: a VCL is active, as that call demands.
     unsafe { VCL_Refresh(&mut held) };
     let present = held.addr();
+    // SAFETY: this gives back the reference that was just taken.
     unsafe { VCL_Rel(&mut held) };
     present
 }
@@ -127,6 +130,7 @@ impl Strays {
         // With no salt, a guarded lookup meets the strays, and judges them.
         self.oldest.take_if(|_| keeps_stock_hash());
         let Some(oldest) = self.oldest else { return };
+        // SAFETY: every text ends in a zero, and the ban is committed or abandoned once.
         unsafe {
             let Some(ban) = some(BAN_Build()) else { return };
             let age = format!("{:.0}s\0", VTIM_real() - oldest + 2.0);
@@ -142,6 +146,7 @@ impl Strays {
     /// A new VCL gets a fresh start. If it skips the gate too, its first object will show that.
     fn start_afresh(&mut self) {
         if std::mem::take(&mut self.is_vcl_new) && self.warm.iter().any(|vcl| vcl.address == self.active) {
+            // SAFETY: it only reads the clock.
             self.fresh_start = unsafe { VTIM_real() };
             self.ban();
         }
@@ -170,6 +175,7 @@ extern "C" fn note_object(worker: *mut worker, _: *mut c_void, core: *mut objcor
     let mut strays = STRAYS.lock();
     strays.oldest = Some(stray.core.t_origin.min(strays.oldest.unwrap_or(f64::INFINITY)));
     strays.follow_active();
+    // SAFETY: it only reads this thread's own slot.
     let Some(bo) = some(unsafe { THR_GetBusyobj() }) else { return };
     // A fetch can outlast its VCL, and then says nothing against the new one.
     if bo.vcl.addr() == strays.former || bo.t_first < strays.fresh_start {
@@ -189,6 +195,7 @@ pub fn add(vcl: *mut vcl, gate: Arc<SharedGate>, lookups: Arc<Lookups>) {
     START.call_once(|| {
         // A Varnish that is starting has no objects yet.
         STRAYS.lock().oldest = (vcl_in_use() != 0).then_some(0.0);
+        // SAFETY: the module is never unloaded, so the callback stays valid.
         unsafe { ObjSubscribeEvents(Some(note_object), null_mut(), OEV_INSERT) };
         thread::spawn(|| {
             loop {
