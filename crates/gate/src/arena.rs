@@ -62,6 +62,7 @@ pub(crate) struct Directory {
 
 // SAFETY: the pointers are to atomics that the arena owns.
 unsafe impl Send for Directory {}
+// SAFETY: as for `Send`.
 unsafe impl Sync for Directory {}
 
 impl Directory {

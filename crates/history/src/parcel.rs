@@ -11,14 +11,12 @@ pub struct RowParcel {
 }
 
 impl RowParcel {
-    /// The runs come last, since release 0.5.0 neither sends nor reads them.
     pub fn encode(&self) -> postcard::Result<Vec<u8>> {
         postcard::to_stdvec(&(&self.rows, &self.runs))
     }
 
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let (rows, rest) = postcard::take_from_bytes(bytes)?;
-        let runs = if rest.is_empty() { RunLedger::default() } else { postcard::from_bytes(rest)? };
+        let (rows, runs) = postcard::from_bytes(bytes)?;
         Ok(Self { rows, runs })
     }
 }

@@ -16,6 +16,7 @@ pub struct Mapping {
 
 // SAFETY: it only owns the address range. What lies there is shared with other processes anyway.
 unsafe impl Send for Mapping {}
+// SAFETY: as for `Send`.
 unsafe impl Sync for Mapping {}
 
 fn checked(address: *mut libc::c_void) -> io::Result<*mut libc::c_void> {

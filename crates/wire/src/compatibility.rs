@@ -297,8 +297,7 @@ fn lease_messages() -> [(&'static str, Body); 6] {
         table: 21,
         branches: 6,
     };
-    let origins =
-        Some(crate::origins::OriginGrant { date: Time::from_nanos(998), term_s: 3600, predecessor: Some(8) });
+    let origins = Some(crate::origins::OriginGrant { date: Time::from_nanos(998), term_s: 3600 });
     let grant = Grant { answers: NONCE, date: Some(Time::from_nanos(999)), origins };
     let grant = CarriedGrant::Full(Box::new(SignedGrant::new(grant, &confirmation, &edge_key())));
     let short = CarriedGrant::Short(ShortGrant::new(&confirmation.subject(), ECHO, Some(Time::ZERO), &key));

@@ -29,6 +29,7 @@ struct Plugin {
 
 // SAFETY: a continuation with no mutex and no data is never changed.
 unsafe impl Send for Plugin {}
+// SAFETY: as for `Send`.
 unsafe impl Sync for Plugin {}
 
 static PLUGIN: OnceLock<Plugin> = OnceLock::new();

@@ -25,7 +25,13 @@ mod trailer;
 mod variants;
 mod watch;
 
-#[allow(warnings, unsafe_op_in_unsafe_fn, clippy::all, reason = "it is generated")]
+#[allow(
+    warnings,
+    unsafe_op_in_unsafe_fn,
+    clippy::all,
+    clippy::undocumented_unsafe_blocks,
+    reason = "it is generated"
+)]
 mod sys {
     include!(concat!(env!("OUT_DIR"), "/varnish.rs"));
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_history::{Claim, Rows};
+use larkspur_history::Claim;
 
 use super::*;
 
@@ -67,22 +67,6 @@ async fn copy_once(from: &Recorder, to: &Recorder, lane: CopyLane) {
     let wanted = to.wanted(0, lane).await.unwrap();
     let reply = from.rows_for(wanted.clone()).await.unwrap().encode().unwrap();
     to.keep(&wanted, RowParcel::decode(&reply).unwrap()).await.unwrap();
-}
-
-/// That release writes and reads plain postcard, without the runs.
-#[tokio::test]
-async fn rows_pass_to_and_from_release_0_5_0() {
-    let folder = tempfile::tempdir().unwrap();
-    let owner = run(options(folder.path(), 0), 1).await;
-    let other = tempfile::tempdir().unwrap();
-    let wanted = start(options(other.path(), 1)).wanted(0, CopyLane::Quiet).await.unwrap();
-    let rows = owner.rows_for(wanted).await.unwrap();
-    let plain = postcard::to_stdvec(&rows.rows).unwrap();
-    for read in
-        [postcard::from_bytes::<Rows>(&rows.encode().unwrap()), RowParcel::decode(&plain).map(|it| it.rows)]
-    {
-        assert_eq!(postcard::to_stdvec(&read.unwrap()).unwrap(), plain);
-    }
 }
 
 #[tokio::test]

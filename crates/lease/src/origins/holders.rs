@@ -160,13 +160,6 @@ impl Holders {
         named.filter(|(_, entry)| entry.table != u64::MAX).map(|(&id, _)| id).collect()
     }
 
-    /// Another process of the same edge at the same address, which has not said goodbye.
-    pub fn predecessor(&self, id @ (edge, _): HolderId) -> Option<u64> {
-        let address = self.entries.get(&id)?.address;
-        let mut others = self.from((edge, 0)).take_while(|it| it.id.0 == edge).filter(|it| it.id != id);
-        others.find(|it| it.address == address && it.table != u64::MAX).map(|it| it.id.1)
-    }
-
     /// In the order of their IDs.
     pub fn from(&self, first: HolderId) -> impl Iterator<Item = OriginHolder> {
         self.entries
@@ -192,7 +185,7 @@ impl Holders {
     /// What to store. A lease that was noted in the last `recent` steps is stored with `full` ones, which the next process
     /// counts from its own start. So renewals need no write.
     ///
-    /// One that is retired comes a second time with no steps, which means nothing to 0.5.0.
+    /// One that is retired comes a second time with no steps, since the file has no field for that.
     pub fn begin_write(&mut self, recent: u64, full: u32) -> Vec<OriginHolder> {
         let step = self.step;
         let store = |(&id, entry): (&HolderId, &mut NotedLease)| {

@@ -330,11 +330,7 @@ impl OriginLeases {
     }
 
     pub fn grant(&self, id: HolderId) -> Option<OriginGrant> {
-        self.rounds.noted(id).map(|date| OriginGrant {
-            date,
-            term_s: self.term.as_secs() as u32,
-            predecessor: self.holders.predecessor(id),
-        })
+        self.rounds.noted(id).map(|date| OriginGrant { date, term_s: self.term.as_secs() as u32 })
     }
 
     /// Takes a message from the recovered process that holds its index.

@@ -43,7 +43,7 @@ impl OwnOriginLease {
     /// Returns when the lease is overdue and ends, if it is adopted. Call it only while the edge is confirmed, and so has every version
     /// that an intake released before it noted the lease.
     pub fn adopt(&mut self, now: Time, grant: OriginGrant) -> Option<(Time, Time)> {
-        let OriginGrant { date, term_s, .. } = grant;
+        let OriginGrant { date, term_s } = grant;
         let term = Duration::from_secs(term_s.into());
         (self.date < date && date <= now).then(|| {
             (self.date, self.renewal, self.end) = (date, date + renewal_interval(term), date + length(term));

@@ -81,8 +81,6 @@ pub struct OriginGrant {
     /// When the edge sent the ask for it.
     pub date: Time,
     pub term_s: u32,
-    /// Another process that has had a lease at the same address. Only edges of 0.5.0 read it, and say its goodbye.
-    pub predecessor: Option<u64>,
 }
 
 #[cfg(test)]
