@@ -40,3 +40,11 @@ The run cannot show whether there is a second limit behind it. My sizing counted
 
 **Next time,** put at most six servers on a machine: 240 machines of three or four cores. First find what the counting spends its time on.
 The intakes' threads miss their goal of 50% in the burst, though pulls and catch-up swelled their work here.
+
+## The second run
+
+The tunnels hid whatever lay behind them, and 32 cores carry only 40 such servers. So, with five or six servers to a machine:
+
+3. What limits the burst at 330 sites once the machines can carry it: the intakes' threads, the feeders, or the thin links?
+
+That is 248 machines of three cores, and eight cores for each intake and the timekeeper.

@@ -87,7 +87,7 @@ impl World {
     pub fn fastest_paths_ms(&self, source: usize) -> Vec<f64> {
         let cities = 0..self.cities().len();
         let transit = cities.clone().filter(|&city| self.cities()[city].has_nodes()).collect();
-        shortest_paths(source, cities.len(), transit, |from, to, _| self.one_way_ms(from, to))
+        shortest_paths(source, cities.len(), transit, |_, _| 0.0, |from, to, _| self.one_way_ms(from, to))
     }
 
     /// On direct paths, from this intake to the farthest of the nearest majority.
@@ -99,11 +99,13 @@ impl World {
 }
 
 /// Dijkstra's algorithm: the length from `source` to each of `places`, by paths that pass only through `transit`.
-/// `hop` is also given the length so far, for links that change while a path is followed.
+/// `hop` is also given the length so far, for links that change while a path is followed. It may be costly, so it is
+/// not asked about a hop that would be no gain even at its `least` length.
 pub fn shortest_paths(
     source: usize,
     places: usize,
     mut transit: Vec<usize>,
+    least: impl Fn(usize, usize) -> f64,
     hop: impl Fn(usize, usize, f64) -> f64,
 ) -> Vec<f64> {
     let mut best: Vec<f64> = (0..places).map(|to| hop(source, to, 0.0)).collect();
@@ -112,8 +114,35 @@ pub fn shortest_paths(
     {
         let via = transit.swap_remove(nearest);
         for to in 0..places {
-            best[to] = best[to].min(best[via] + hop(via, to, best[via]));
+            if best[via] + least(via, to) < best[to] {
+                best[to] = best[to].min(best[via] + hop(via, to, best[via]));
+            }
         }
     }
     best
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn only_hops_that_could_shorten_a_path_are_asked_about() {
+        let world = World::open(None, Some(4000)).unwrap();
+        let (cities, asked) = (world.cities().len(), Cell::new(0));
+        let least = |from, to| world.one_way_ms(from, to);
+        let hop = |from: usize, to: usize, _| {
+            asked.set(asked.get() + 1);
+            least(from, to) + if (from + to).is_multiple_of(7) { 40.0 } else { 0.0 }
+        };
+        for source in 0..cities {
+            let transit = || Vec::from_iter(0..cities);
+            let asking_all = shortest_paths(source, cities, transit(), |_, _| f64::NEG_INFINITY, hop);
+            assert_eq!(asked.take(), cities + cities * cities);
+            assert_eq!(shortest_paths(source, cities, transit(), least, hop), asking_all);
+            assert!(asked.take() < cities * cities / 10);
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use larkspur_world::{Links, shortest_paths};
+use larkspur_world::{Links, World, shortest_paths};
 
 use super::connectivity::{FAIR_LOSS, USABLE_MTU};
 use super::groups::Groups;
@@ -42,12 +42,16 @@ impl Stage {
 #[derive(Debug)]
 pub(super) struct Paths {
     pub groups: Groups,
+    /// From each group to each other, on a link with no fault.
+    least_ms: Vec<Vec<f64>>,
     stages: Vec<Stage>,
 }
 
 impl Paths {
-    pub fn new(groups: Groups) -> Self {
-        Self { groups, stages: Vec::new() }
+    pub fn new(world: &World, groups: Groups) -> Self {
+        let cities = || groups.members.iter().map(|nodes| world.nodes()[nodes[0]].city);
+        let least_ms = cities().map(|from| cities().map(|to| world.one_way_ms(from, to)).collect()).collect();
+        Self { groups, least_ms, stages: Vec::new() }
     }
 
     /// Spans come in order, with no gaps. `links` holds the faults in force.
@@ -96,7 +100,8 @@ impl Paths {
 
     fn shortest_paths(&self, intake: usize, hop_ms: impl Fn(usize, usize, f64) -> f64) -> Vec<f64> {
         let groups = self.groups.members.len();
-        shortest_paths(intake, groups, (0..groups).filter(|&group| group != intake).collect(), hop_ms)
+        let transit = (0..groups).filter(|&group| group != intake).collect();
+        shortest_paths(intake, groups, transit, |from, to| self.least_ms[from][to], hop_ms)
     }
 
     fn stages_in(&self, span_us: Range<Micros>) -> impl Iterator<Item = &Stage> {

@@ -93,7 +93,7 @@ impl Physics {
         };
         changes_us.extend((0..=offered.len() as Micros).map(|second| second * SECOND).filter(is_capped));
 
-        let mut paths = Paths::new(Groups::new(world, faults)?);
+        let mut paths = Paths::new(world, Groups::new(world, faults)?);
         for &[now_us, until_us] in Vec::from_iter(changes_us).array_windows() {
             let now_ns = now_us as u64 * 1000;
             let links = links.during(now_ns..now_ns + 1);
