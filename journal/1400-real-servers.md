@@ -11,12 +11,12 @@ The simulator's 330 sites fill slow feeders and, after a cut, an intake's thread
 At that rate a feeder took up to 30% of a core and a leaf 7 to 14%. So 600 feeders and 800 others need about 300 cores, and their 11 GB a second about 100 more.
 To be half busy that is 100 machines of eight cores, and one more for each intake and for the timekeeper.
 
-## The run
+## The first run
 
 `bench large --servers 1400 --cities 330 --settle 2 --seed 901`, once, at 694d3fa3 with thin link-time optimisation. The 108 machines were virtual, on AMD EPYC.
 
-**It gave no report, so there are no latencies, and no check was judged.** About fifteen parts kept one thread busy for over two minutes after the load, probably counting traces. I did not find out on what.
-Meanwhile their children's records waited on TCP links, which timed out. Parts now wait for each other before they send those, but that has not run at this size.
+**It gave no report, so there are no latencies, and no check was judged.** About fifteen parts kept one thread busy for over two minutes after the load.
+Meanwhile their children's records waited on TCP links, which timed out. Parts now wait for each other before they send those.
 
 What follows is from the counters and logs of 103 machines, with 1,330 servers. 61 of them lost over a tenth of their time to a hypervisor.
 
@@ -38,8 +38,15 @@ The last catch-up ended about 14 s after the burst, and the last server was conf
 **Why.** The tunnel never took more than one core, and was at that limit on most machines. So I infer that it, and not Larkspur, set the rate, at 55 to 100 MB a second for thirteen servers that need about 110.
 The run cannot show whether there is a second limit behind it. My sizing counted the tunnel's cores, and missed that one machine cannot use two.
 
-**Next time,** put at most six servers on a machine: 240 machines of three or four cores. First find what the counting spends its time on.
-The intakes' threads miss their goal of 50% in the burst, though pulls and catch-up swelled their work here.
+The intakes' threads missed their goal of 50% in the burst, though pulls and catch-up swelled their work here.
+
+### Why the counting was slow
+
+A frame that was late just before conditions changed is excused if a flood would have been late too. The checker runs Dijkstra's algorithm for each such frame, under one lock, and asked the links about all 113,000 pairs of sites each time.
+Thin links change the conditions in every second of a burst, and servers here were seconds behind. I infer that this was the cause, since I have no profile of that run.
+
+It now skips a hop that would be no gain even on a link with no fault, which changes no answer. Judging 875 late frames of seeds 901, 902 and 903 took 9.1, 3.1 and 21.0 s before, and 3.1, 0.7 and 2.5 s after, when the machine was two or three times as busy.
+A run has about forty times as many frames. I also considered trying a few short paths first, but a flood counts on no fault's ending, so a later start can do better, and that would have changed some verdicts.
 
 ## The second run
 
@@ -47,4 +54,31 @@ The tunnels hid whatever lay behind them, and 32 cores carry only 40 such server
 
 3. What limits the burst at 330 sites once the machines can carry it: the intakes' threads, the feeders, or the thin links?
 
-That is 248 machines of three cores, and eight cores for each intake and the timekeeper.
+That is 248 machines of three cores, with three to seven servers on each, and eight cores for each intake and the timekeeper. The build was 50856c7e with the fix above, and thin link-time optimisation.
+Both seeds were fresh. Each run took under a minute with its report.
+
+| Ms, p50 / p95 / p99.9 | Before the burst | In the burst | Servers that miss (on sound machines) | Lose their lease | Unsound machines | An intake's busiest thread | Other checks that fail |
+|---|---|---|---|---|---|---|---|
+| Seed 911 | 85 / 129 / 195 | 168 / 906 / 9,805 | 1,400 (1,131) | 13 | 53 | 82% | `accepts`, `accepts-in-split`, `not-hiding` |
+| Seed 912 | 87 / 132 / 258 | 129 / 303 / 10,266 | 1,268 (888) | 22 | 74 | 79% | `accepts`, `not-hiding`, `receipt-time` |
+
+The floor's p95 is 113 and 115. No check of safety failed, and `never-lost` was not judged. **Nothing collapsed, but the burst was slowed, and late.** Back-pressure held the intakes to between 120,000 and 440,000 a second.
+Every purge was saved after retries, and p95 was back at 133 within four seconds of the burst's end.
+
+| Seed 912 | Idle | At 100,000 a second | In the burst's second second |
+|---|---|---|---|
+| A leaf's protocol thread: running; waiting for a core, % | 1; 0 | 7; 8 | 11; 30 |
+| A feeder's | 6; 1 | 21; 16 | 28; 42 |
+| An intake's | 21; 1 | 43; 3 | 65; 8 |
+| The median machine of servers: busy; its tunnel, % of a core | | 58; 36 | 83; 58 |
+| Washington's intake: MB a second sent; its tunnel | | 16; 49 | 108; 88 to 96 |
+| A feeder's pulls a second; an intake's signings | | 5; 510 | 78; 2,400 |
+
+Three limits were reached at once, and the run cannot rank them.
+
+- **The servers' processors.** Larkspur took 1.1 of a machine's three cores in the burst, the processes that carry its traffic 0.9, and the hypervisor 0.2. A real hop took 5 ms on average, where the world has 0.1 inside a city.
+- **The burst's intake** sends 28 times its stream's own bytes, with its sums, repairs and other streams. That is 86% of its emulated link, and nearly all that its tunnel carries. A queue there reaches every city.
+- **Thin links.** Sites on 25 to 45 Mbit/s were up to 14 s behind, as in the simulator.
+
+**Wrong guess.** The load generator took three cores on that intake's machine, and I suspected that it closed and opened connections. A profile of it on one machine, with requests refused alike, was flat.
+The emulator is no way out either: no function of it took over 0.5% of the servers' time.
