@@ -97,6 +97,11 @@ impl KnownServer {
             && !Symptom::all_in(self.about.health).any(Symptom::stops_service)
     }
 
+    /// When it will count as silent, if it obeys purges.
+    fn sound_until(&self, now: Time) -> Time {
+        if self.obeys() { now + SERVER_SILENT_AFTER.saturating_sub(self.silence(now)) } else { Time::ZERO }
+    }
+
     /// Silence does not end that, since its cache serves on without a lease.
     fn observes(&self) -> bool {
         Symptom::Observing.is_in(self.about.health)
@@ -172,14 +177,29 @@ pub(crate) struct InTouch {
     pub excused_until: Time,
 }
 
+/// The highest of the other intakes' latest counts.
+#[derive(Default)]
+pub(crate) struct PeerCount {
+    count: u32,
+    heard: Time,
+}
+
+impl PeerCount {
+    pub fn hear(&mut self, now: Time, count: u32) {
+        if count >= self.count || now - self.heard > ABOUT_INTERVAL {
+            *self = Self { count, heard: now };
+        }
+    }
+}
+
 /// Never empty.
 #[derive(Default)]
 struct KnownCity {
     servers: FxHashMap<EdgeId, KnownServer>,
     /// When any of them was last heard.
     heard: Time,
-    /// All were live and confirmed at the last count, so a receipt that is done need not look at each.
-    is_sound: bool,
+    /// Until then all are live and obey purges, so a receipt that is done need not look at each.
+    sound_until: Time,
 }
 
 #[derive(Default)]
@@ -190,6 +210,10 @@ pub(crate) struct Fleet {
     absent: FxHashMap<EdgeId, (Absence, KnownServer)>,
     /// How many of those were observing, at the last count.
     absent_observers: u32,
+    /// The same, with those on the list.
+    pub observers: u32,
+    /// The most that another intake has lately counted.
+    pub others_observers: PeerCount,
     /// None of them has a home or is absent.
     pub retirements: Retirements,
     /// None of them is merely remembered.
@@ -205,8 +229,8 @@ pub(crate) struct Fleet {
     in_touch_since: Option<Time>,
     /// How many were live and obeyed purges at the last count.
     pub sound_servers: u32,
-    /// The most that another intake has lately had, and when it said so.
-    others_count: (u32, Time),
+    /// The most that another intake has lately had.
+    pub others_sound: PeerCount,
     /// How many the intake knew that last told it of silent ones.
     others_known: u32,
     pub drains: Arc<Drains>,
@@ -258,10 +282,14 @@ impl Fleet {
         );
     }
 
-    /// Takes an ask without an `About`. Returns the last one, unless that process is not known.
+    /// Takes an ask without an `About`. Returns the last one, unless that process must first say who it is.
     pub fn glimpse(&mut self, now: Time, edge: EdgeId, nonce: Nonce, progress: &Progress) -> Option<&About> {
         let city = self.cities.get_mut(self.homes.get(&edge)?)?;
         let server = city.servers.get_mut(&edge).filter(|it| it.nonce.incarnation == nonce.incarnation)?;
+        // An agent that goes back to observing says so in every ask for this long, so a shorter gap cannot hide that.
+        if !server.about.asks_origins && nonce.sent - server.nonce.sent >= SERVER_SILENT_AFTER {
+            return None;
+        }
         if nonce.sent > server.nonce.sent {
             let by_own_clock = server.heard + (nonce.sent - server.nonce.sent);
             (server.heard, server.lag) = lag::date(self.hearing.date(now), by_own_clock, server.lag);
@@ -385,7 +413,7 @@ impl Fleet {
         }
         let city = self.cities.get_mut(home).expect("a server's home has a row");
         city.heard = city.heard.max(server.heard);
-        city.is_sound &= server.obeys() && server.is_live(now);
+        city.sound_until = city.sound_until.min(server.sound_until(now));
         city.servers.insert(edge, server);
     }
 
@@ -401,19 +429,13 @@ impl Fleet {
         servers.for_each(|server| server.progress.positions.fill(Position(0)));
     }
 
-    pub fn hear_count(&mut self, now: Time, sound_servers: u32) {
-        if sound_servers >= self.others_count.0 || now - self.others_count.1 > ABOUT_INTERVAL {
-            self.others_count = (sound_servers, now);
-        }
-    }
-
     /// How many sound servers a new process has yet to hear of, by the other intakes' counts.
     fn unheard(&self, now: Time) -> u32 {
         if self.in_touch_since.is_some_and(|since| now - since >= SERVER_SILENT_AFTER) {
             return 0;
         }
         let servers = self.cities.values().flat_map(|city| city.servers.values());
-        let (sound, silent) = (self.others_count.0, servers.filter(|it| !it.is_live(now)).count() as u32);
+        let (sound, silent) = (self.others_sound.count, servers.filter(|it| !it.is_live(now)).count() as u32);
         // A server that is silent here may be back and sound there, so the sum counts only up to what one intake knew.
         (sound + silent).min(self.others_known).max(sound).saturating_sub(self.count() as u32)
     }
@@ -497,7 +519,7 @@ impl Fleet {
         for city in self.cities.values_mut() {
             let sound = city.servers.values().filter(|server| server.is_live(now) && server.obeys()).count();
             live += city.servers.values().filter(|server| server.is_live(now)).count();
-            city.is_sound = sound == city.servers.len();
+            city.sound_until = city.servers.values().map(|it| it.sound_until(now)).min().unwrap_or_default();
             self.sound_servers += sound as u32;
             let is_gone = |server: &KnownServer| {
                 (city.heard - server.heard > SERVER_FORGOTTEN_AFTER
@@ -518,7 +540,7 @@ impl Fleet {
         }
         self.changes += u64::from(std::mem::replace(&mut self.live_servers, live) != live);
         self.review_absent(now);
-        self.count_absent_observers();
+        self.count_observers();
     }
 
     pub fn cities_in_touch(&self, now: Time) -> usize {
@@ -542,11 +564,10 @@ impl Fleet {
             let count = |is_counted: &dyn Fn(&&KnownServer) -> bool| {
                 city.servers.values().filter(is_counted).count() as u32
             };
-            let (applied, observing) =
-                match is_done_for_all && city.is_sound && now - city.heard < SERVER_SILENT_AFTER {
-                    true => (city.servers.len() as u32, 0),
-                    false => (count(&has_applied), count(&observes)),
-                };
+            let (applied, observing) = match is_done_for_all && now < city.sound_until {
+                true => (city.servers.len() as u32, 0),
+                false => (count(&has_applied), count(&observes)),
+            };
             let servers = city.servers.len() as u32 - observing;
             receipt.applied += applied;
             receipt.observing += observing;
@@ -560,6 +581,11 @@ impl Fleet {
                 receipt.barred += servers - applied - pending;
                 receipt.lagging.push(name.clone());
             }
+        }
+        // A server that is silent here may have told the others that it observes, and then nothing bars its cache.
+        if now - self.others_observers.heard < SERVER_SILENT_AFTER {
+            let missed = self.others_observers.count.saturating_sub(receipt.observing).min(receipt.barred);
+            (receipt.barred, receipt.observing) = (receipt.barred - missed, receipt.observing + missed);
         }
         let unheard = match (is_done_for_all, done) {
             (true, _) => &mut receipt.applied,

@@ -77,6 +77,8 @@ pub enum FleetNews {
     Stranger(Alias),
     /// This word of a process ended its cache's hold on receipts.
     HoldEnded(EdgeId, Nonce),
+    /// The sender knows of so many servers that observe, silent or not. It sends this only while there are any.
+    Observers(u32),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -101,7 +103,7 @@ impl Sightings {
                 it.progress.positions.len() == intakes && it.about.city.name.len() <= MAX_CITY_NAME_BYTES
             }
             FleetNews::Glimpses(progress, ..) => progress.positions.len() == intakes,
-            FleetNews::Stranger(_) | FleetNews::HoldEnded(..) => true,
+            FleetNews::Stranger(_) | FleetNews::HoldEnded(..) | FleetNews::Observers(_) => true,
         })
     }
 }

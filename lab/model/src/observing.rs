@@ -23,6 +23,12 @@ pub enum Rule {
     RemembersEnforcing,
     /// Asks say `observing` for as long as the gate does.
     EnforcesFirst,
+    /// After a gap as long as the notice, an intake takes no sign of life but a full ask.
+    GapNeedsFullAsk,
+    /// An intake takes the others' word for a silent server that observes.
+    TakesOthersCount,
+    /// Stamps do not outlast a time in which the cache ran without its module.
+    AbsenceEndsStamps,
 }
 
 #[derive(Clone, Debug)]
@@ -39,6 +45,12 @@ pub enum Action {
     Lapse,
     Ask,
     AskAndAdopt,
+    /// The same at another intake, while this one is cut off.
+    AdoptElsewhere,
+    /// An ask that does not say whether the server observes.
+    ShortAsk,
+    /// The cache runs without its module, and a 304 brings the tag that the purge names.
+    LeaveAndReturn,
     Receipt,
     BeginFetch,
     Store,
@@ -75,6 +87,9 @@ pub struct World {
     has_never_enforced: bool,
     /// As the intake last heard.
     is_counted: bool,
+    /// As the others did.
+    is_counted_elsewhere: bool,
+    is_silent: bool,
     /// Whether any receipt has said `done`, and whether one has without counting the server as observing.
     is_done: [bool; 2],
     copy: Page,
@@ -119,6 +134,8 @@ impl Model for Bounds {
             spell: Spell::FromTheFirst,
             has_never_enforced: true,
             is_counted: true,
+            is_counted_elsewhere: true,
+            is_silent: false,
             is_done: [false; 2],
             copy: Page { is_old: true, is_dated_before_purge: None, is_of_this_spell: false },
             fetch: None,
@@ -128,7 +145,7 @@ impl Model for Bounds {
     fn actions(&self, _: &World, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([Purge, Apply, Lapse, Ask, AskAndAdopt, Receipt, BeginFetch, Store, Renew]);
-        actions.extend([Want(true), Want(false), Enforce, Reboot]);
+        actions.extend([Want(true), Want(false), Enforce, Reboot, AdoptElsewhere, ShortAsk, LeaveAndReturn]);
     }
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
@@ -141,16 +158,27 @@ impl Model for Bounds {
             Action::Apply => next.is_applied = world.is_acknowledged,
             Action::Lapse => next.is_confirmed = false,
             Action::Ask => {
-                next.is_counted = claim;
+                (next.is_counted, next.is_silent) = (claim, false);
                 (!self.has(Rule::HoldsDemand)).then(|| next.go_back());
             }
-            Action::AskAndAdopt => {
-                (next.is_counted, next.is_applied, next.is_confirmed) = (claim, world.is_acknowledged, true);
+            Action::AskAndAdopt | Action::AdoptElsewhere => {
+                next.is_silent = action == Action::AdoptElsewhere;
+                next.is_counted = if next.is_silent { world.is_counted } else { claim };
+                (next.is_counted_elsewhere, next.is_applied, next.is_confirmed) =
+                    (claim, world.is_acknowledged, true);
                 next.go_back();
+            }
+            Action::ShortAsk => next.is_silent &= self.has(Rule::GapNeedsFullAsk),
+            Action::LeaveAndReturn => {
+                (world.spell == Spell::FromTheFirst).then_some(())?;
+                let stamp = world.copy.is_dated_before_purge.filter(|_| !self.has(Rule::AbsenceEndsStamps));
+                (next.copy.is_dated_before_purge, next.fetch) = (stamp.map(|_| false), None);
             }
             Action::Receipt => {
                 (world.is_acknowledged && (world.is_applied || !world.is_confirmed)).then_some(())?;
-                next.is_done = [true, world.is_done[1] || !world.is_counted];
+                let is_vouched_for =
+                    world.is_silent && world.is_counted_elsewhere && self.has(Rule::TakesOthersCount);
+                next.is_done = [true, world.is_done[1] || !world.is_counted && !is_vouched_for];
             }
             Action::BeginFetch => next.fetch = Some(fresh),
             Action::Store => next.copy = next.fetch.take()?,

@@ -17,9 +17,17 @@ fn no_switch_makes_a_receipt_false() {
 #[test]
 fn each_rule_is_needed() {
     use Rule::*;
-    for rule in
-        [RenewalKeepsDates, NoticeFirst, HoldsDemand, OlderCopiesObey, RemembersEnforcing, EnforcesFirst]
-    {
+    for rule in [
+        RenewalKeepsDates,
+        NoticeFirst,
+        HoldsDemand,
+        OlderCopiesObey,
+        RemembersEnforcing,
+        EnforcesFirst,
+        GapNeedsFullAsk,
+        TakesOthersCount,
+        AbsenceEndsStamps,
+    ] {
         let run = search(Some(rule)).assert_any_discovery(RECEIPT_IS_TRUE);
         println!("without {rule:?}: {:?}", run.into_actions());
     }

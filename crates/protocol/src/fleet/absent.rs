@@ -37,8 +37,9 @@ impl Fleet {
         }
     }
 
-    pub(super) fn count_absent_observers(&mut self) {
+    pub(super) fn count_observers(&mut self) {
         self.absent_observers = self.absent.values().filter(|(_, it)| it.observes()).count() as u32;
+        self.observers = self.absent_observers + self.listed().filter(|(_, it)| it.observes()).count() as u32;
     }
 
     /// Takes another intake's word of such a goodbye. Its own word of a server comes first, unless only its file has that.

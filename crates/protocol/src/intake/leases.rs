@@ -306,7 +306,7 @@ impl Intake {
     }
 
     fn handle_sightings(&mut self, now: Time, sightings: Sightings) {
-        self.fleet.hear_count(now, sightings.sound_servers);
+        self.fleet.others_sound.hear(now, sightings.sound_servers);
         for news in sightings.news {
             match news {
                 FleetNews::Sighting(mut sighting) => {
@@ -326,6 +326,7 @@ impl Intake {
                 }
                 FleetNews::Stranger(alias) => self.aliases.want(alias),
                 FleetNews::HoldEnded(edge, last) => self.hear_end_of_hold(edge, last),
+                FleetNews::Observers(count) => self.fleet.others_observers.hear(now, count),
             }
         }
     }
@@ -442,6 +443,8 @@ impl Intake {
     pub(super) fn share_sightings(&mut self, now: Time, network: &mut impl Network) {
         self.unshared
             .extend(self.unguarded.take_answers().map(|(edge, last)| FleetNews::HoldEnded(edge, last)));
+        self.unshared
+            .extend((self.fleet.observers > 0).then_some(FleetNews::Observers(self.fleet.observers)));
         for sightings in
             Sightings::pack(std::mem::take(&mut self.unshared), self.fleet.sound_servers, self.branches)
         {

@@ -361,3 +361,41 @@ fn an_observing_server_is_counted_apart_until_it_enforces_even_with_its_agent_de
     net[observer].edge_mut().unwrap().set_symptoms([]);
     assert_eq!(counts(&mut net, secs(1)), [(2, 1); 3]);
 }
+
+/// Intake 0 is cut off while an agent gives its notice, and for the time in which that is repeated at short gaps.
+fn miss_a_return_to_observing() -> (Net, NodeId) {
+    let mut net = Net::new(3);
+    let [_, _, observer] = net.add_city("north");
+    net[observer].uses_origins = false;
+    net.restart(observer);
+    net.run(secs(20));
+    net.isolate(&[0]);
+    net.run(ms(1500));
+    net[observer].edge_mut().unwrap().set_symptoms([Symptom::Observing, Symptom::ObservingSoon]);
+    net.run(ms(3300));
+    net[observer].edge_mut().unwrap().set_symptoms([Symptom::Observing]);
+    net.run(ms(3500));
+    (net, observer)
+}
+
+#[test]
+fn an_intake_that_missed_a_return_to_observing_counts_that_server_as_neither_applied_nor_barred() {
+    for is_agent_dead in [false, true] {
+        let (mut net, observer) = miss_a_return_to_observing();
+        if is_agent_dead {
+            net.crash(observer);
+        }
+        let id = purge(&mut net, 1);
+        net.heal();
+        for _ in 0..1500 {
+            net.run(ms(10));
+            let Receipt { done, applied, observing, .. } = receipt(&mut net, 0, id);
+            assert!(
+                applied <= 2 && (!done || observing == 1),
+                "{applied} applied, and {observing} observing"
+            );
+        }
+        let Receipt { done, applied, barred, .. } = receipt(&mut net, 0, id);
+        assert_eq!((done, applied, barred), (true, 2, 0));
+    }
+}
