@@ -19,16 +19,32 @@ pub struct StreamPlace {
     epoch: u32,
     sequence: u64,
     /// The start of the frame's hash, since a fork gives its position to another. Zero if that is unknown.
-    link: [u8; 2],
+    link: [u8; 4],
 }
 
 impl StreamPlace {
-    fn new(position: Position, Link([first, second, ..]): Link) -> Self {
-        Self { epoch: position.epoch(), sequence: position.sequence(), link: [first, second] }
+    fn new(position: Position, Link([a, b, c, d, ..]): Link) -> Self {
+        Self { epoch: position.epoch(), sequence: position.sequence(), link: [a, b, c, d] }
     }
 
     pub fn of(frame: &Frame) -> Self {
         Self::new(frame.position, frame.borrowed().tip().link)
+    }
+
+    /// The last place up to `position`. `stored` are the log's frames that overlap that.
+    pub fn at(position: Position, stored: &[Frame]) -> Self {
+        let before =
+            |cover: &Frame| Self::new(cover.span().after, cover.borrowed().follows().unwrap_or_default());
+        let own = stored.iter().find(|frame| frame.position == position).map(Self::of);
+        own.or(stored.first().map(before)).unwrap_or(Self::new(position, Link::default()))
+    }
+
+    /// Whether a log whose `stored` frames overlap this place has the same past. If not, the frames that it has up to here
+    /// were never sent. A sweep that covers the place makes up for that, with its flush.
+    pub fn is_among(self, stored: &[Frame]) -> bool {
+        let is_shown_by =
+            |frame: &Frame| Self::of(frame) == self || frame.position > self.position() && frame.is_sweep();
+        self.link == [0; 4] || stored.is_empty() || stored.iter().any(is_shown_by)
     }
 
     pub fn position(self) -> Position {
@@ -37,7 +53,7 @@ impl StreamPlace {
 
     /// Whether the frame comes next. One that covers this place too follows an earlier frame.
     pub fn leads_to(self, frame: &Frame) -> bool {
-        let is_same = |link| self.link == [0; 2] || self == Self::new(self.position(), link);
+        let is_same = |link| self.link == [0; 4] || self == Self::new(self.position(), link);
         let (span, here) = (frame.span(), self.position());
         here < span.through
             && (span.after < here || span.after == here && frame.borrowed().follows().is_none_or(is_same))
@@ -45,9 +61,8 @@ impl StreamPlace {
 }
 
 impl FeedCursor {
-    pub fn at(network: NetworkId, positions: &Positions) -> Self {
-        let places = positions.iter().map(|&position| StreamPlace::new(position, Link::default()));
-        Self { network, issued_s: 0, places: places.collect() }
+    pub fn new(network: NetworkId, places: impl IntoIterator<Item = StreamPlace>) -> Self {
+        Self { network, issued_s: 0, places: places.into_iter().collect() }
     }
 
     pub fn issued_at(self, now_ms: u64) -> Self {
@@ -93,8 +108,10 @@ mod tests {
 
     #[test]
     fn a_cursor_reads_back_unless_it_is_cut_or_altered() {
-        let cursor =
-            FeedCursor::at(NetworkId(7), &[Position::new(3, 70_000), Position(0)].into_iter().collect());
+        let cursor = FeedCursor::new(
+            NetworkId(7),
+            [Position::new(3, 70_000), Position(0)].map(|it| StreamPlace::at(it, &[])),
+        );
         let text = cursor.encode();
         assert_eq!(FeedCursor::decode(&text), Some(cursor));
         for index in 0..text.len() {

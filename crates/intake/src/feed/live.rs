@@ -50,12 +50,11 @@ impl RecentBatches {
 }
 
 impl LiveFeed {
-    pub fn start(sources: FeedSources) -> Self {
+    pub fn start(sources: FeedSources, cursor: FeedCursor) -> Self {
         let (sources, ended) = (Arc::new(sources), CancellationToken::new());
-        let progress = sources.progress.borrow().clone();
-        let mut reader = FeedReader::start(&sources, FeedCursor::at(progress.network, &progress.saved));
-        let (batches, recent) =
-            watch::channel(RecentBatches { batches: VecDeque::new(), bytes: 0, start: progress.saved });
+        let start = cursor.positions();
+        let mut reader = FeedReader::start(&sources, cursor);
+        let (batches, recent) = watch::channel(RecentBatches { batches: VecDeque::new(), bytes: 0, start });
         let (kept, guard) = (Arc::clone(&sources), ended.clone().drop_guard());
         tokio::spawn(ended.clone().run_until_cancelled_owned(async move {
             let read = async {

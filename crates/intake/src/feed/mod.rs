@@ -16,7 +16,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use http::StatusCode;
 use larkspur_history::feed::FeedCursor;
-use larkspur_protocol::{LogProgress, MAX_INTAKES, Refusal};
+use larkspur_protocol::{LogProgress, Refusal};
 use larkspur_service::pool::FairPool;
 use larkspur_service::{CancellationToken, workers};
 use tokio::runtime::Handle;
@@ -78,7 +78,7 @@ impl PurgeFeed {
         let (live, now) = self.live().await?;
         let start = match &request.after {
             Some(cursor) => self.check(&live.sources, cursor, &request).await.map(|()| cursor.clone())?,
-            None => FeedCursor::at(now.network, &now.saved),
+            None => now,
         };
         if live.sources.is_cut_off() {
             return Err(Refusal::NoMajority.into());
@@ -94,16 +94,19 @@ impl PurgeFeed {
         Ok(body)
     }
 
-    async fn live(&self) -> Result<(Arc<LiveFeed>, LogProgress), ApiError> {
+    /// With the cursor of the present.
+    async fn live(&self) -> Result<(Arc<LiveFeed>, FeedCursor), ApiError> {
         let mut shared = self.live.lock().await;
         let look = self.parts.peers.protocol.call(|machine, now| machine.core().log_progress(now));
         let progress = look.await.ok_or(ApiError::BUSY)?;
         progress.confirmed_as_of.ok_or(Refusal::Recovering)?;
+        let (parts, seen) = (Arc::clone(&self.parts), progress.clone());
+        let now = spawn_blocking(move || parts.end_of(&seen)).await.map_err(|_| ApiError::ShuttingDown)?;
         let live = shared.upgrade().filter(|live| !live.ended.is_cancelled()).unwrap_or_else(|| {
-            Arc::new(LiveFeed::start(FeedSources::new(Arc::clone(&self.parts), progress.clone())))
+            Arc::new(LiveFeed::start(FeedSources::new(Arc::clone(&self.parts), progress), now.clone()))
         });
         *shared = Arc::downgrade(&live);
-        Ok((live, progress))
+        Ok((live, now))
     }
 
     /// Refuses a cursor from which this intake cannot go on.
@@ -123,9 +126,7 @@ impl PurgeFeed {
         };
         let is_kept = cursor.issued_s >= self.parts.recorder.expired_ms() / 1000;
         let (sources, cursor) = (Arc::clone(sources), cursor.clone());
-        let has_frames =
-            move || (0..MAX_INTAKES as u8).all(|it| sources.read_after(it, cursor.place(it), 1).is_ok());
-        if is_here && is_kept && spawn_blocking(has_frames).await.unwrap_or(false) {
+        if is_here && is_kept && spawn_blocking(move || sources.continues(&cursor)).await.unwrap_or(false) {
             return Ok(());
         }
         let message = "this intake no longer has the purges after that cursor. If no other does, follow from now, and then flush";

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use larkspur_history::feed::{LoggedFrame, RecordPage, RecordSet, StreamPlace};
+use larkspur_history::feed::{FeedCursor, LoggedFrame, RecordPage, RecordSet, StreamPlace};
 use larkspur_history::witness::{Assembler, WitnessMessage};
 use larkspur_history::{PurgeRecord, Recorder};
 use larkspur_log::LogReader;
 use larkspur_protocol::{
-    Frame, LogProgress, PeerStatus, Position, Positions, Read, RepeatMemo, Span, Standing,
+    Frame, LogProgress, MAX_INTAKES, PeerStatus, Position, Positions, Read, RepeatMemo, Span, Standing,
 };
 use larkspur_runtime::Clock;
 use larkspur_types::Time;
@@ -64,6 +64,18 @@ pub enum Turnout {
     Everyone,
     AllInTouch,
     Fewer,
+}
+
+impl FeedParts {
+    fn frames_at(&self, stream: u8, position: Position) -> Vec<Frame> {
+        self.log.read(Read { stream, span: Span::at(position) })
+    }
+
+    /// The cursor of all that is saved. It waits for the disk.
+    pub fn end_of(&self, progress: &LogProgress) -> FeedCursor {
+        let place = |(stream, &position)| StreamPlace::at(position, &self.frames_at(stream, position));
+        FeedCursor::new(progress.network, (0..).zip(progress.saved.iter()).map(place))
+    }
 }
 
 impl FeedSources {
@@ -147,6 +159,15 @@ impl FeedSources {
         looks.get(covered.checked_sub(1)?)?.1.confirmed_as_of
     }
 
+    /// Whether the log has the same past as the cursor, and the frames that follow. It waits for the disk.
+    pub fn continues(&self, cursor: &FeedCursor) -> bool {
+        (0..MAX_INTAKES as u8).all(|stream| {
+            let place = cursor.place(stream);
+            place.is_among(&self.parts.frames_at(stream, place.position()))
+                && self.read_after(stream, place, 1).is_ok()
+        })
+    }
+
     /// The next of the saved frames after `place`, if any. It waits for the disk.
     pub fn read_after(
         &self,
@@ -179,8 +200,7 @@ impl FeedSources {
         let mut memos = RepeatMemo::all_in(frame);
         for RepeatMemo { part, purges, .. } in memos.iter_mut().filter(|memo| memo.is_repeat) {
             let beside = requests.entry((part.stream, part.position)).or_insert_with(|| {
-                let read = Read { stream: part.stream, span: Span::at(part.position) };
-                self.parts.log.read(read).iter().flat_map(RepeatMemo::all_in).collect()
+                self.parts.frames_at(part.stream, part.position).iter().flat_map(RepeatMemo::all_in).collect()
             });
             purges.extend(beside.iter().filter(|it| it.part == *part).flat_map(|it| &it.purges));
         }

@@ -1,6 +1,8 @@
 //! What the feed says when intakes fail.
 
 use std::collections::HashSet;
+use std::path::Path;
+use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -86,4 +88,51 @@ fn a_sweep_gives_a_flush() {
     assert!(
         field(&network.lines_after("paris", network.operator(), &start), "cause").contains(&&json!("sweep"))
     );
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    _ = std::fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// The second time, the intakes give other purges the same positions, and the next start covers the rest of them.
+#[test]
+fn no_cursor_skips_purges_in_silence_when_the_same_disks_are_put_back_twice() {
+    let mut network = Network::start(&THREE);
+    let (disks, snapshot) = (network.testbed.dir().join("nodes"), network.testbed.dir().join("snapshot"));
+    network.testbed.stop(Signal::TERM).unwrap();
+    copy_folder(&disks, &snapshot);
+    let restart = |network: &mut Network| {
+        network.testbed.restart(&["--servers", "1", "--intakes", &THREE.join(",")]).unwrap();
+        network.cluster = network.testbed.manifest().unwrap();
+    };
+    let purge = |network: &Network, tag: &str| {
+        network.post("london", "/v1/purges?wait=applied", network.token(0), &json!({"tags": [tag]}))["id"]
+            .take()
+    };
+    restart(&mut network);
+    let start = network.cursor("london");
+    purge(&network, "first");
+    let lines = network.lines_after("london", network.operator(), &start);
+    let cursors = [network.cursor("london"), lines.last().unwrap()["cursor"].as_str().unwrap().into()];
+
+    network.testbed.stop(Signal::TERM).unwrap();
+    copy_folder(&snapshot, &disks);
+    restart(&mut network);
+    let id = purge(&network, "second");
+    let assert_none_skips = |network: &Network| {
+        for cursor in &cursors {
+            if network.ask("london", network.operator(), &format!("after={cursor}")).status() != 410 {
+                let lines = network.lines_after("london", network.operator(), cursor);
+                let has_it =
+                    |line: &serde_json::Value| line["flush"] == true || line["tags"] == json!(["second"]);
+                assert!(lines.iter().any(has_it), "{id} is skipped: {lines:?}");
+            }
+        }
+    };
+    assert_none_skips(&network);
+    purge(&network, "third");
+    assert_none_skips(&network);
+    restart(&mut network);
+    assert_none_skips(&network);
 }
