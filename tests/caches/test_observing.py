@@ -204,6 +204,33 @@ class Pilot(Site):
         self.await_counts()
         self.assertEqual(self.fetches(stock + stamped), 0)
 
+    def tagged_without_the_module(self) -> str:
+        """A stamped page, to which a 304 has brought a tag after the module was removed."""
+        self.load_module()
+        page = PAGES[path := f"/{self.id()}"]
+        page.text, page.headers = "old", {"Cache-Control": "max-age=5"}
+        self.read([path])
+        self.stop("agent", signal.SIGTERM)
+        self.drop_module()
+        self.reload()
+        page.headers = {"Surrogate-Key": path}
+        eventually("it is revalidated", lambda: self.read([path]) and page.requests[-1]["If-None-Match"])
+        eventually("it is a hit again", lambda: not self.fetches([path]))
+        page.text, page.version = "new", 2
+        return path
+
+    def test_a_pilot_that_left_warm_and_returns_misses_no_tag_that_a_304_brought_meanwhile(self) -> None:
+        path = self.tagged_without_the_module()
+        self.config.write_text(self.with_module)
+        self.reload()
+        eventually("the module is in use", self.passes_health_check)
+        self.start_agent()
+        self.await_agent()
+        self.assertEqual(self.read([path])[0].body, b"old")
+        self.observe(False)
+        self.purge_and_wait([path])
+        self.assertEqual(self.read([path])[0].body, b"new")
+
     def test_conditions_and_ranges_get_the_stock_answers_from_purged_copies(self) -> None:
         asks = [
             {"If-None-Match": '"1"'},
@@ -332,6 +359,17 @@ class Nginx(Pilot):
         self.boot()
         self.observe(True)
         self.assertEqual(self.stale(hidden), [])
+
+    def test_a_pilot_that_left_warm_misses_no_tag_if_it_returns_by_a_reboot_and_enforces_at_once(
+        self,
+    ) -> None:
+        path = self.tagged_without_the_module()
+        self.stop("cache", signal.SIGTERM)
+        self.config.write_text(self.with_module)
+        self.write_setting("false")
+        self.boot()
+        self.purge_and_wait([path])
+        self.assertEqual(self.read([path])[0].body, b"new")
 
     def test_a_list_that_has_grown_to_all_hosts_outlasts_a_reboot(self) -> None:
         self.observe([HOSTS[0]])

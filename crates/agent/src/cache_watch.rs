@@ -85,6 +85,8 @@ impl CacheWatch {
     }
 
     fn update(&mut self) {
+        // Enforcing does this too, but the counts of hits should show what it will cost.
+        self.gate.writer.lock().sweep_unattended();
         let state = self.look().unwrap_or_else(|error| {
             CacheState::Unguarded(format!("the agent cannot see who listens: {error}"))
         });

@@ -84,6 +84,10 @@ impl<'a> Spells<'a> {
         self.0.others.load(SeqCst) != ENFORCED
     }
 
+    pub fn has_never_enforced_any(self) -> bool {
+        self.0.others.load(SeqCst) == 1
+    }
+
     pub fn has_never_enforced_some(self) -> bool {
         self.live().map(|[_, spell]| spell).chain([&self.0.others]).any(|spell| spell.load(SeqCst) == 1)
     }

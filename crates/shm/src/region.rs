@@ -90,6 +90,8 @@ pub struct RegionHeader {
     pub cache_beats: CacheBeats,
     spells: ObservedSpells,
     pub observed: ObservedCounters,
+    /// On the machine's clock, when a cache last began to attend while no other did.
+    pub attended_since: AtomicU64,
 }
 
 impl RegionHeader {

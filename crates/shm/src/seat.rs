@@ -2,9 +2,11 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
+
+use larkspur_clock::boot_time;
 
 use crate::attendance::own_sockets;
 use crate::file_id::FileId;
@@ -13,6 +15,9 @@ use crate::socket_locks;
 
 /// A cache that is starting may open its sockets one by one. Listing them takes too long to do all the time.
 const LISTS_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+/// Every cache that attends also locks this byte, which is no socket's. Unlike the file's lock, it can be tested untaken.
+const ANY_CACHE: u64 = 0;
 
 struct Taken {
     file: File,
@@ -44,6 +49,15 @@ impl Taken {
     }
 }
 
+fn lock(file: &File, region: &Region) -> bool {
+    // First, so that whoever finds the lock taken finds the time too.
+    if !socket_locks::is_held(file, ANY_CACHE).unwrap_or(false) {
+        region.header().attended_since.fetch_max(boot_time().as_nanos(), SeqCst);
+    }
+    _ = socket_locks::take(file, ANY_CACHE);
+    file.try_lock_shared().is_ok()
+}
+
 /// A cache's handle on the file, while it holds the lock.
 #[derive(Default)]
 pub struct CacheSeat(Mutex<Option<Taken>>);
@@ -60,7 +74,7 @@ impl CacheSeat {
         region.header().heartbeat.beat();
         let mut taken = self.taken();
         if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {
-            let file = File::open(path).ok().filter(|file| is_it(file) && file.try_lock_shared().is_ok());
+            let file = File::open(path).ok().filter(|file| is_it(file) && lock(file, region));
             *taken = file.map(|file| Taken { file, first_socket: None, next_listing: None, roll_calls: 0 });
         }
         if let Some(taken) = taken.as_mut() {

@@ -138,11 +138,15 @@ impl GateWriter {
     /// Begins a checkpoint. The rest of the work needs no writer.
     pub fn commit(&self) -> CheckpointCommit {
         let header = self.region.header();
-        let commit = CheckpointCommit {
+        let mut commit = CheckpointCommit {
             nobody: header.nobody.each_ref().map(|word| word.load(Relaxed)),
             table: header.bookmark.table.load(Relaxed),
             ..CheckpointCommit::new(&self.region.tables, self.region.network(), header.bookmark.positions())
         };
+        // Nothing would show whether the cache ran without its module before the next gate was made.
+        if self.region.spells().has_never_enforced_any() {
+            commit.ancestors.clear();
+        }
         self.purger.empty_inbox();
         commit
     }
@@ -276,8 +280,23 @@ impl GateWriter {
         (!hosts.has_all).then(|| hosts.hosts().map(|host| self.region.tenure_key(&host).to_bits()).collect())
     }
 
+    /// A cache that has never enforced may run without its module, and a 304 may then bring a tag that the stamp lacks.
+    /// So this kills its stamps from before the present stretch of attendance. It takes a system call or two.
+    pub fn sweep_unattended(&mut self) {
+        if self.region.spells().has_never_enforced_any() {
+            let until = match self.attendance() {
+                Attendance::Guarded => Time::from_nanos(self.region.header().attended_since.load(SeqCst)),
+                _ => boot_time(),
+            };
+            if self.region.tables.swept_before() < self.region.lineage().time(until) {
+                self.apply([Purge::SWEEP], until);
+            }
+        }
+    }
+
     /// Returns whether all of these are observed already.
     pub fn enforce_all_but(&mut self, hosts: &HostChoice) -> io::Result<bool> {
+        self.sweep_unattended();
         let Some(keys) = self.spell_keys(hosts) else { return Ok(self.region.spells().has_all()) };
         self.region.spells().keep_only(&keys)?;
         Ok(keys.iter().all(|&key| self.region.spells().since(|| Some(key)).is_some()))
