@@ -117,9 +117,7 @@ impl<'a> PurgeOrder<'a> {
                 let (readings, steps) = meaning::readings_and_steps(kind, &key);
                 self.steps += steps;
                 match readings {
-                    Ok(readings) => {
-                        self.push(readings, kind == LiteralKind::Url && !meaning::ends_in_wildcard(&key))
-                    }
+                    Ok(readings) => self.push(readings, !meaning::names_its_reach(kind, &key)),
                     Err(cause) => self.refuse(kind, &key, cause),
                 }
             }

@@ -19,7 +19,7 @@ use key::{Distinct, MAX_TAG_BYTES};
 pub use key::{LiteralKey, LiteralKind, MAX_READINGS, MAX_READINGS_BYTES, Unclear, without_comment};
 use larkspur_keys::{KeyError, Tag, refuse_controls};
 pub use urls::{before_escaping_again, from_target};
-pub use wildcards::{ends_in_wildcard, sign_in_tag};
+pub use wildcards::{ends_in_wildcard, names_its_reach, sign_in_tag};
 
 const SCANNED_BYTES_PER_STEP: usize = 32;
 
@@ -35,6 +35,7 @@ pub fn is_plain(kind: LiteralKind, text: &[u8]) -> bool {
 /// The readings of a key that was spelled out from a pattern, and so has no wildcard or escape left.
 pub fn of_literal(kind: LiteralKind, text: &[u8]) -> Result<Vec<Vec<u8>>, Unclear> {
     scripts::refuse(kind, text)?;
+    let text = &*urls::with_final_blanks_escaped(text);
     let urls = zope::readers_url(kind, text)?.into_iter().chain([text.to_vec()]);
     Ok(urls.flat_map(|url| [urls::as_parsed(kind, &url), Some(url)].into_iter().rev().flatten()).collect())
 }

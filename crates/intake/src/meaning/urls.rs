@@ -1,5 +1,7 @@
 //! The readings of a URL or a prefix. A percent-escaped character is always literal.
 
+use std::borrow::Cow;
+
 use larkspur_keys::{Escape, KeyError, Prefix, Url, is_invisible};
 
 use super::key::{Distinct, LiteralKind, Unclear, without_comment};
@@ -132,6 +134,17 @@ fn trimmed(address: &str) -> &str {
     address.trim_matches(|letter| is_invisible(letter) || ",;|\"'`<>‘’‚“”„«»‹›".contains(letter))
 }
 
+/// For a part of a key, whose last spaces belong to a name. Parsing would trim them off.
+pub fn with_final_blanks_escaped(page: &[u8]) -> Cow<'_, [u8]> {
+    match page.split_at(page.trim_ascii_end().len()) {
+        (_, []) => page.into(),
+        (name, blanks) => {
+            let escapes = blanks.iter().flat_map(|&byte| percent_encoding::percent_encode_byte(byte).bytes());
+            name.iter().copied().chain(escapes).collect()
+        }
+    }
+}
+
 /// Adds the least that covers the address both as text and as the pattern that it may be. Returns the widest kind.
 fn add(kind: LiteralKind, address: &[u8], found: &mut Distinct) -> Result<LiteralKind, Unclear> {
     let widened = placeholders::widened(address)?;
@@ -141,14 +154,15 @@ fn add(kind: LiteralKind, address: &[u8], found: &mut Distinct) -> Result<Litera
         found.add(kind, start);
         Ok(kind)
     } else if kind == LiteralKind::Prefix {
-        found.add(kind, wildcards::any_query(address).unwrap_or(address));
+        found.add(kind, &with_final_blanks_escaped(wildcards::any_query(address).unwrap_or(address)));
         Ok(kind)
     } else if let Some(spellings) = query::spellings(query).filter(|_| !wildcards::is_in_query(query)) {
         spellings.iter().for_each(|query| found.add(kind, &[page, query].concat()));
         Ok(kind)
     } else {
-        found.add(LiteralKind::Url, page);
-        found.add(LiteralKind::Queries, page);
+        let page = with_final_blanks_escaped(page);
+        found.add(LiteralKind::Url, &page);
+        found.add(LiteralKind::Queries, &page);
         Ok(LiteralKind::Queries)
     }
 }

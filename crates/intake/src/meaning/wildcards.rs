@@ -3,6 +3,7 @@
 use larkspur_keys::{Tag, Url};
 
 use super::key::{LiteralKind, Unclear};
+use super::placeholders;
 
 /// The prefix or stem of every page that `page` may stand for, if it may be a pattern. `query` is the rest of its URL.
 pub fn common_start<'a>(page: &'a [u8], query: &[u8]) -> Result<Option<(LiteralKind, &'a [u8])>, Unclear> {
@@ -39,6 +40,12 @@ fn stem(path: &[u8]) -> Option<&[u8]> {
 /// Whether a URL says outright that it stands for many pages.
 pub fn ends_in_wildcard(url: &[u8]) -> bool {
     under(url).or(any_query(url)).is_some()
+}
+
+/// Whether a key says outright which folder it stands for, or which page with every query.
+pub fn names_its_reach(kind: LiteralKind, key: &[u8]) -> bool {
+    let name = under(key).or(any_query(key)).or((kind != LiteralKind::Url).then_some(key));
+    name.is_some_and(|name| sign(name).is_none() && !placeholders::may_be_in(name))
 }
 
 /// The prefix, if a URL ends in a wildcard for everything under it.

@@ -83,6 +83,9 @@ fn the_reply_says_what_a_pattern_was_widened_to() {
         ("/c++/intro*", json!(["https://p0.example/c%2B%2B/*"])),
         ("/img/hero.jpg*", json!(["https://p0.example/img/*"])),
         ("/img/*.jpg", json!(["https://p0.example/img/*"])),
+        ("/img/*/thumbs/*", json!(["https://p0.example/img/*"])),
+        ("/img/:size/*", json!(["https://p0.example/img/*"])),
+        ("/img/*.jpg?*", json!(["https://p0.example/img/*"])),
         ("/hat?size=*", json!(["https://p0.example/hat?*"])),
         (&deep, json!([deepest])),
         ("/*", Value::Null),
@@ -95,9 +98,55 @@ fn the_reply_says_what_a_pattern_was_widened_to() {
             assert_eq!(widened_to(&reply), wanted, "{target}: {reply:?}");
         }
     }
+    for (prefix, wanted) in
+        [("/img/*/thumbs", json!(["https://p0.example/img/*"])), ("/img/a,b", Value::Null)]
+    {
+        let body = json!({"prefixes": [format!("p0.example{prefix}")]}).to_string();
+        assert_eq!(
+            widened_to(&intake.call("POST /v1/purges", &[&intake.bearer(0)], body)),
+            wanted,
+            "{prefix}"
+        );
+    }
     let both = json!({"urls": ["p0.example/a*", "p0.example/b*"]}).to_string();
     let waited = intake.call("POST /v1/purges?wait=applied&timeout_s=0", &[&intake.bearer(0)], both);
     assert_eq!(widened_to(&waited), json!(["https://p0.example/*"]));
+}
+
+#[test]
+fn a_wildcard_reaches_a_page_whose_path_ends_in_a_space() {
+    let intake = Fixture::start();
+    let (keys, bearer) = (intake.keys(0), intake.bearer(0));
+    let purge =
+        |field: &str, key: &str| request("POST /v1/purges", &[&bearer], json!({field: [key]}).to_string());
+    let ban = |pattern| request("BAN /", &[&bearer, "Host: p0.example", &format!("X-Url: {pattern}")], "");
+    for (request, target) in [
+        (purge("urls", "p0.example/a ?*"), "/a%20"),
+        (purge("urls", "p0.example/a ?*"), "/a%20?b=1"),
+        (purge("urls", "p0.example/f/a  ?b=*"), "/f/a%20%20?b=1"),
+        (purge("urls", "p0.example/f/ ?b=1*"), "/f/%20?b=12"),
+        (purge("prefixes", "p0.example/a ?*"), "/a%20?b=1"),
+        (ban("^/a $"), "/a%20"),
+        (ban(r"^/a (\?.*)?$"), "/a%20?b=1"),
+    ] {
+        let before = intake.saved().len();
+        let reply = intake.wire().send(&request).reply();
+        let purged = Vec::from_iter(intake.saved()[before..].iter().map(|purge| purge.fingerprint()));
+        let url = Url::parse(format!("p0.example{target}")).unwrap();
+        assert!(keys.implicit(&url).any(|key| purged.contains(&key)), "{target} is missed: {reply:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it got 200 and missed")]
+fn known_issue_a_variable_with_an_unusual_name_inside_a_word_is_taken_for_text() {
+    let intake = Fixture::start();
+    let body = json!({"urls": ["p0.example/blog/post$foo"]}).to_string();
+    let reply = intake.call("POST /v1/purges", &[&intake.bearer(0)], body);
+    let purged = Vec::from_iter(intake.saved().iter().map(|purge| purge.fingerprint()));
+    let meant = Url::parse("p0.example/blog/post17").unwrap();
+    let is_purged = intake.keys(0).implicit(&meant).any(|key| purged.contains(&key));
+    assert!(reply.status == 400 || is_purged, "it got {} and missed", reply.status);
 }
 
 #[test]
