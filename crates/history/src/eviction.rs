@@ -28,13 +28,15 @@ pub struct HistoryReach {
 
 impl HistoryStore {
     /// Call it after [`Self::expire`].
-    pub fn reach(&self, now_ms: u64, cap_bytes: u64) -> Result<HistoryReach> {
+    pub fn reach(&self, now_ms: u64, retention_ms: u64, cap_bytes: u64) -> Result<HistoryReach> {
         let (evicted_ms, oldest_ms): (Option<u64>, Option<u64>) = self.0.query_row(
-            "SELECT (SELECT max(last_ms) FROM gaps WHERE owner NOT LIKE '/%'), (SELECT min(last_ms) FROM rows)",
-            [],
+            "SELECT (SELECT max(last_ms) FROM gaps WHERE owner = ? OR owner NOT LIKE '/%'), (SELECT min(last_ms) FROM rows)",
+            [owner::TAIL],
             |row| row.try_into(),
         )?;
-        let reach_s = evicted_ms.or(oldest_ms).map_or(0, |since_ms| now_ms.saturating_sub(since_ms) / 1000);
+        // Rows from before a long stop outlast the retention, and the other intakes no longer had those that followed.
+        let reach_ms = evicted_ms.or(oldest_ms).map_or(0, |since_ms| now_ms.saturating_sub(since_ms));
+        let reach_s = reach_ms.min(retention_ms) / 1000;
         Ok(HistoryReach { cap_bytes, reach_s, is_short: evicted_ms.is_some() })
     }
 
@@ -125,4 +127,25 @@ fn cuts(mut sizes: Vec<(String, u64)>, mut room: u64) -> Vec<(String, u64)> {
     }
     let level = room / (sizes.len() - spared).max(1) as u64;
     sizes.drain(spared..).map(|(owner, bytes)| (owner, bytes - level)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::packer::Packer;
+    use crate::row::Rows;
+
+    #[test]
+    fn the_reach_ends_at_the_retention_and_at_records_that_could_not_be_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = HistoryStore::open(folder.path()).unwrap();
+        let rows = Rows { rows: Packer::new(1000, 0, 0).end(1000), gaps: Vec::new() };
+        store.commit([&rows].into_iter()).unwrap();
+        let reach = |now_ms| store.reach(now_ms, 60_000, 0).map(|it| (it.reach_s, it.is_short)).unwrap();
+        assert_eq!([31_000, 500_000].map(reach), [(30, false), (60, false)]);
+        store
+            .add_gap(&Gap { owner: owner::TAIL.into(), times_ms: Range { first: 5000, last: 21_000 } })
+            .unwrap();
+        assert_eq!(reach(31_000), (10, true));
+    }
 }

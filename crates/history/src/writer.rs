@@ -276,13 +276,11 @@ impl HistoryWriter {
         if is_upkeep_due {
             self.next_upkeep = Instant::now() + UPKEEP_INTERVAL;
             let (disk, (_, file)) = (rustix::fs::statvfs(folder)?, store.size()?);
-            let room = disk.f_bavail * disk.f_frsize + file;
-            let share = (room.saturating_sub(RESERVE_BYTES) as f64 * DISK_SHARE) as u64;
-            let share = share.max(room / SMALL_DISK_SHARE);
+            let share = share_of(disk.f_bavail * disk.f_frsize + file);
             self.shared.cap.store(share.min(*max_disk_bytes).max(LEAST_CAP_BYTES), Relaxed);
             self.shared.disk_bytes.store(file, Relaxed);
             store.expire(self.shared.expired_ms.load(Relaxed))?;
-            let reach = store.reach(self.shared.now_ms(), self.shared.cap.load(Relaxed))?;
+            let reach = store.reach(self.shared.now_ms(), retention_ms, self.shared.cap.load(Relaxed))?;
             *self.shared.reach.lock() = reach;
         }
         let changed = {
@@ -329,6 +327,7 @@ impl HistoryWriter {
         self.store = None;
         self.shared.losses.fetch_add(1, Relaxed);
         self.shared.disk_bytes.store(0, Relaxed);
+        self.shared.reach.lock().reach_s = 0;
         self.shared.written.send_replace(Vec::new());
         for suffix in ["", "-wal", "-shm"] {
             _ = fs::remove_file(folder.join(format!("{FILE_NAME}{suffix}")));
@@ -342,6 +341,11 @@ impl HistoryWriter {
     }
 }
 
+/// The history's part of the room that the disk would have without it.
+fn share_of(room: u64) -> u64 {
+    ((room.saturating_sub(RESERVE_BYTES) as f64 * DISK_SHARE) as u64).max(room / SMALL_DISK_SHARE)
+}
+
 fn code(error: &anyhow::Error) -> Option<ErrorCode> {
     error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code)
 }
@@ -350,4 +354,19 @@ pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
     matches!(code(error), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
         || error.is::<WrongChecksum>()
         || error.is::<lz4_flex::block::DecompressError>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A witness's spool may grow as large as the cap, up to 256 MiB, and the log needs room too.
+    #[test]
+    fn a_full_history_and_a_full_spool_leave_a_quarter_of_any_disk() {
+        for room in (8..4096).chain([50_000, 1_000_000]).map(|mib| mib << 20) {
+            let cap = share_of(room);
+            assert!(cap + cap.min(256 << 20) <= room / 4 * 3, "{cap} of {room} bytes");
+            assert!(cap >= room / if room < 2 << 30 { 8 } else { 2 }, "{cap} of {room} bytes");
+        }
+    }
 }

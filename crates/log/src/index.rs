@@ -128,6 +128,13 @@ impl LogIndex {
         self.0[stream].highest
     }
 
+    /// Whether it has frames that a discarded one follows, so that the stream cannot be read on from them.
+    pub fn precedes(&self, stream: usize, discarded: Position) -> bool {
+        let StreamIndex { chunks, highest, .. } = &self.0[stream];
+        (Position(1)..discarded).contains(highest)
+            || chunks.first().is_some_and(|it| it.0 < chunk_of(discarded))
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         let bytes =
             |stream: &StreamIndex| size_of_val(&stream.chunks[..]) + size_of_val(&stream.openings[..]);

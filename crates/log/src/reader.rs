@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use larkspur_protocol::{Frame, Read};
+use larkspur_protocol::{Frame, Positions, Read};
 use parking_lot::RwLock;
 
 use crate::index::Extent;
@@ -19,6 +19,7 @@ pub struct LogShared {
     pub storage: Box<dyn Storage>,
     /// Oldest first, never empty, and listing only synced frames. Nobody holds the lock during IO.
     pub segments: RwLock<VecDeque<Segment>>,
+    pub discarded: RwLock<Positions>,
     pub damage: Damage,
     pub damaged_reads: AtomicU64,
     pub segments_dropped_early: AtomicU64,
@@ -43,7 +44,7 @@ pub struct Stats {
     /// Segments that the disk cap or a full disk removed before their retention was up.
     pub segments_dropped_early: u64,
     pub cap_bytes: u64,
-    /// How much of the intake's running time it holds.
+    /// How much of the intake's running time it holds, with no frame discarded since.
     pub reach_s: u64,
     /// Whether that is less than the retention, for lack of room.
     pub is_short: bool,
@@ -66,9 +67,15 @@ impl LogReader {
 
     pub fn stats(&self) -> Stats {
         let segments = self.0.segments.read();
-        let reach =
-            Duration::from_millis(self.0.uptime_ms.load(Ordering::Relaxed)).saturating_sub(segments[0].began);
-        let segments_dropped_early = self.0.segments_dropped_early.load(Ordering::Relaxed);
+        let uptime = Duration::from_millis(self.0.uptime_ms.load(Ordering::Relaxed));
+        let age =
+            |place: usize| segments.get(place).map_or(Duration::ZERO, |it| uptime.saturating_sub(it.began));
+        // An absence or a full disk leaves a gap after frames that stay until their segment goes.
+        let discarded = self.0.discarded.read().clone();
+        let has_gap_after = |segment: &Segment| {
+            (0..).zip(discarded.iter()).any(|(stream, &at)| segment.index.precedes(stream, at))
+        };
+        let reach = age(segments.iter().rposition(has_gap_after).map_or(0, |last| last + 1));
         Stats {
             segments: segments.len() as u64,
             disk_bytes: segments.iter().map(|segment| segment.file_bytes).sum::<u64>()
@@ -76,10 +83,11 @@ impl LogReader {
             index_bytes: segments.iter().map(|segment| segment.index.memory_bytes()).sum(),
             damage: self.0.damage,
             damaged_reads: self.0.damaged_reads.load(Ordering::Relaxed),
-            segments_dropped_early,
+            segments_dropped_early: self.0.segments_dropped_early.load(Ordering::Relaxed),
             cap_bytes: self.0.cap_bytes.load(Ordering::Relaxed),
             reach_s: reach.as_secs(),
-            is_short: segments_dropped_early > 0 && reach + Duration::from_millis(1) < self.0.retention,
+            // Age alone removes no segment until the next one is as old as the retention.
+            is_short: segments[0].name.number > 1 && age(0) + Duration::from_millis(1) < self.0.retention,
         }
     }
 }

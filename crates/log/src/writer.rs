@@ -117,6 +117,7 @@ impl Log {
             shared: Arc::new(LogShared {
                 storage: Box::new(storage),
                 segments: weighed.into(),
+                discarded: marks.discarded.clone().into(),
                 damage,
                 damaged_reads: 0.into(),
                 segments_dropped_early: 0.into(),
@@ -381,6 +382,7 @@ impl Log {
     }
 
     fn count_discarded_as_held(&mut self) {
+        self.shared.discarded.write().clone_from(&self.state.marks.discarded);
         for (held, &through) in self.held.iter_mut().zip(self.state.marks.discarded.iter()) {
             held.insert(Span { after: Position(0), through });
         }

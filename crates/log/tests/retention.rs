@@ -173,3 +173,33 @@ fn fresh_frames_among_the_oldest_do_not_take_all_between_with_them() {
     }
     assert!(discarded > 50_000 && !log.damage().is_corruption());
 }
+
+#[test]
+fn a_log_that_lacks_room_still_says_so_after_a_restart() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open(&disk, small());
+    log.commit(at(0), &batch(0, [1])).unwrap();
+    assert!(!log.reader().stats().is_short);
+    for commit in 1..200 {
+        log.commit(at(0), &batch(0, commit * 10 - 8..=commit * 10 + 1)).unwrap();
+    }
+    assert!(log.reader().stats().is_short && open(&disk, small()).0.reader().stats().is_short);
+}
+
+#[test]
+fn the_reach_ends_at_the_frames_that_were_given_up_after_an_absence() {
+    for missed in [20, 5000] {
+        let disk = MemoryDisk::default();
+        let (mut log, _) = open(&disk, small());
+        (1..60).for_each(|second| _ = log.commit(at(second), &batch(0, [second])).unwrap());
+        assert_eq!(log.reader().stats().reach_s, 59);
+        let mut given_up = marks(0);
+        given_up.discarded[0] = Position(59 + missed);
+        log.commit(at(60), &Batch { marks: Some(given_up), frames: Vec::new() }).unwrap();
+        (60..=75).for_each(|second| _ = log.commit(at(second), &batch(0, [second + missed])).unwrap());
+        for log in [log, open(&disk, small()).0] {
+            let stats = log.reader().stats();
+            assert!(stats.reach_s == 15 && !stats.is_short, "{stats:?}");
+        }
+    }
+}
