@@ -125,9 +125,10 @@ impl KeyList {
         self.packed.push(END);
     }
 
-    /// Names the holder of a reused publisher ID.
+    /// Names the holder of a reused publisher ID. The plus says that the purge's ID covers that too, and every release
+    /// reads it as the number's sign.
     pub fn in_tenure(self, tenure: u64) -> Self {
-        self.with_label(TENURE, (tenure > 0).then_some(tenure))
+        self.with_label(TENURE, (tenure > 0).then(|| format!("+{tenure}")))
     }
 
     pub fn with_reason(self, reason: Option<&str>) -> Self {
@@ -166,6 +167,11 @@ impl KeyList {
     /// Each holder of a publisher's ID has a greater one than the last, and the first has 0.
     pub fn tenure(&self) -> u64 {
         self.label(TENURE).and_then(|digits| digits.parse().ok()).unwrap_or(0)
+    }
+
+    /// The tenure that the purge's ID was issued to. Releases up to 0.5.1 left it out of every ID.
+    pub fn tenure_in_id(&self) -> u64 {
+        self.label(TENURE).and_then(|text| text.strip_prefix('+')?.parse().ok()).unwrap_or(0)
     }
 
     pub fn reason(&self) -> Option<&str> {

@@ -126,7 +126,7 @@ impl FeedBatch {
                     }
                     FeedItem::Purge { record, is_repeat } => {
                         let PurgeRecord { spot, request } = &**record;
-                        let (publisher, tenure) = (&request.publisher, request.keys.tenure());
+                        let (publisher, tenure) = (&request.publisher, request.keys.tenure_in_id());
                         let id =
                             parts.ids.issue(IdHolder { network: spot.network, publisher, tenure }, spot.id());
                         write_purge(

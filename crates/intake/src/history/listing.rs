@@ -115,11 +115,8 @@ impl History {
         text: &str,
     ) -> Result<PurgeListing, ApiError> {
         let id = parse_id(text).ok_or(ApiError::NO_SUCH_PURGE)?;
-        // Releases up to 0.5.1 left the tenure out of every ID. The record shows whose the purge was.
         let is_issued = |network, publisher: &str, tenure| {
-            [tenure, 0]
-                .iter()
-                .any(|&tenure| self.ids.verify(IdHolder { network, publisher, tenure }, text).is_some())
+            self.ids.verify(IdHolder { network, publisher, tenure }, text).is_some()
         };
         let is_listed = |network, publisher: &str, tenure| {
             is_issued(network, publisher, tenure) || is_issued(network, &when_refused(publisher), tenure)
@@ -127,14 +124,17 @@ impl History {
         let (network, table) = (self.recorder.network(), Arc::clone(&self.publishers.current()));
         let publisher = publisher.or_else(|| {
             let mut known = table.iter().map(|one| &one.id).chain(table.former_ids());
-            known.find(|id| is_listed(network, id, table.tenure_began_ms(id))).cloned()
+            known
+                .find(|id| [table.tenure_began_ms(id), 0].iter().any(|&it| is_listed(network, id, it)))
+                .cloned()
         });
         let publisher = publisher.ok_or(ApiError::NotFound(
             "no known publisher was given that ID; if it is from before a restore, an upgrade or a reuse of its publisher's ID, name its publisher",
         ))?;
         // Only its record can show that an ID is from before a restore.
-        let is_named =
-            |record: &PurgeRecord| is_listed(record.spot.network, &publisher, record.request.keys.tenure());
+        let is_named = |record: &PurgeRecord| {
+            is_listed(record.spot.network, &publisher, record.request.keys.tenure_in_id())
+        };
         let found = self.find(&publisher, id, is_named).await?;
         let holder = IdHolder { network, publisher: &publisher, tenure: table.tenure_began_ms(&publisher) };
         if found.is_none() && self.ids.verify(holder, text).is_none() {
@@ -144,8 +144,11 @@ impl History {
             "that purge was saved, but its record has expired, was dropped or was lost",
         ))?;
         // The record may be a witness's, which knows nothing of a refusal.
-        if is_issued(found.record.spot.network, &when_refused(&publisher), found.record.request.keys.tenure())
-        {
+        if is_issued(
+            found.record.spot.network,
+            &when_refused(&publisher),
+            found.record.request.keys.tenure_in_id(),
+        ) {
             found.record.request.keys = found.record.request.keys.unacknowledged();
         }
         if let Some(asker) = asker {
@@ -194,7 +197,7 @@ impl History {
             ListedPurge {
                 id: self
                     .ids
-                    .issue(IdHolder { network, publisher: &holder, tenure: request.keys.tenure() }, id),
+                    .issue(IdHolder { network, publisher: &holder, tenure: request.keys.tenure_in_id() }, id),
                 at: timestamp(record.spot.at_ms),
                 acknowledged,
                 done: acknowledged && (done_ms.is_some() || is_done),
