@@ -170,6 +170,15 @@ mod tests {
         assert_eq!(clock.date_ms(now), TRUE_MS);
     }
 
+    /// It sees just what it would if its own clock were right, and its peer's a month behind.
+    #[test]
+    #[should_panic(expected = "the record is misdated")]
+    fn known_issue_a_start_on_a_wrong_wall_clock_beside_one_peer_misdates_records() {
+        let (mut clock, now) = started(TRUE_MS + MONTH_MS, &[TRUE_MS]);
+        clock.copied_ms = Some(TRUE_MS - 5);
+        assert_eq!(clock.date_ms(now), TRUE_MS, "the record is misdated");
+    }
+
     #[test]
     fn a_start_expires_nothing_by_a_wall_clock_that_no_other_has_borne_out() {
         let (mut clock, now) = started(TRUE_MS + MONTH_MS, &[]);

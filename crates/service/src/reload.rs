@@ -134,3 +134,84 @@ async fn is_unconfirmed<M: Machine>(protocol: &Protocol<M>) -> Result<bool> {
     let age_ms = protocol.call(|machine, now| machine.brief_report(now).node().confirmation_age_ms);
     Ok(age_ms.await.context(BUSY)?.is_none_or(|ms| Duration::from_millis(ms) > STALENESS_BOUND))
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_runtime::{CoreReport, Seams, SocketOutbox};
+    use larkspur_types::Time;
+
+    use super::*;
+    use crate::{Admin, BoundNode, IntakeEntry, NodeConfig, RoleSettings, Secrets};
+
+    #[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
+    struct Idle {}
+
+    impl RoleSettings for Idle {
+        const SECTION: &'static str = "edge";
+
+        fn resolve(&mut self, _: &std::path::Path) -> Result<()> {
+            Ok(())
+        }
+    }
+
+    impl Machine for Idle {
+        type Command = ();
+
+        fn handle_message(&mut self, _: Time, _: Time, _: &[u8], _: &mut SocketOutbox) {}
+
+        fn handle_command(&mut self, _: Time, (): (), _: &mut SocketOutbox) {}
+
+        fn poll(&mut self, _: Time, _: &mut SocketOutbox) -> Time {
+            Time::NEVER
+        }
+
+        fn report(&self, _: Time) -> CoreReport {
+            let status = serde_json::json!({
+                "role": "leaf", "confirmation_age_ms": 0, "catching_up": false, "parents": [], "table_version": 1,
+                "subscribers": 0, "state_bytes": 0, "largest_digest_bytes": 0,
+                "counters": larkspur_protocol::Counters::default(),
+            });
+            CoreReport::Edge(serde_json::from_value(status).unwrap())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_trade_that_comes_while_a_new_file_is_taken_up_is_dropped() {
+        let (folder, secrets) = (tempfile::tempdir().unwrap(), Secrets::generate());
+        let ip = std::net::Ipv4Addr::from(0x7f80_0000 | std::process::id());
+        let config = NodeConfig {
+            admin: (ip, 11_001).into(),
+            secrets: folder.path().join("secrets.toml"),
+            ..NodeConfig::new(
+                (ip, 11_000).into(),
+                "lima",
+                vec![IntakeEntry::new("oslo", (ip, 11_002))],
+                Idle {},
+            )
+        };
+        // Before the file is written, so that it counts as new.
+        let watch = FileWatch::new(&config.secrets);
+        secrets.enrol("lima-1").unwrap().write(&config.secrets).unwrap();
+        let mut node = BoundNode::start(&config, Seams::default()).unwrap();
+        let (files, (traded, trades)) = (KeyFiles::of(&config), mpsc::channel(2));
+        let trade = |name: &str| {
+            let mut keys = files.load().unwrap().edge.unwrap();
+            keys.secrets.name = name.into();
+            traded.try_send(keys).unwrap();
+        };
+        let is_saved = |name: &str| folder.path().join(format!("{name}.traded.toml")).exists();
+        trade("before");
+        trade("meanwhile");
+        let (error, mut reloads) = watch::channel(None);
+        let (name, publishers, keys) =
+            (node.name.clone(), node.publishers.clone(), watch::Sender::new(node.keys.borrow().clone()));
+        let reloader = Reloader { files: files.clone(), name, watch, trades, keys, publishers, error };
+        tokio::spawn(reloader.run(node.run(Idle {}, Admin::default()).unwrap()));
+        reloads.changed().await.unwrap();
+        trade("after");
+        while !is_saved("after") {
+            reloads.changed().await.unwrap();
+        }
+        assert_eq!([is_saved("before"), is_saved("meanwhile")], [false; 2]);
+    }
+}

@@ -110,3 +110,20 @@ fn a_cursor_of_another_network_gets_410_and_then_a_flush_and_no_two_share_a_file
     let second = command(&network, &THREE, folder).output().unwrap();
     assert!(String::from_utf8_lossy(&second.stderr).contains("another follower is using"), "{second:?}");
 }
+
+#[test]
+fn it_refuses_a_damaged_cursor_file_and_leaves_it_as_it_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("cursor");
+    for text in ["", r#"{"cursor": "AAAA", "owes_fl"#, r#"{"owes_flush": false}"#, r#"{"cursor": null}"#] {
+        fs::write(&file, text).unwrap();
+        let mut command = Command::new(LARKSPUR);
+        command.args(["follow", "--intake", "http://127.0.0.1:9", "--cursor-file"]).arg(&file);
+        let mut follower =
+            Follower(command.env("LARKSPUR_TOKEN", "t").stderr(Stdio::piped()).spawn().unwrap());
+        eventually("it ends", || follower.0.try_wait().unwrap().is_some());
+        let error = std::io::read_to_string(follower.0.stderr.take().unwrap()).unwrap();
+        assert!(!follower.0.wait().unwrap().success() && error.contains("is damaged"), "{text}: {error}");
+        assert_eq!(fs::read_to_string(&file).unwrap(), text);
+    }
+}

@@ -90,6 +90,29 @@ fn a_token_sees_only_its_own_and_loses_the_feed_when_it_is_revoked() {
     assert_eq!(network.ask("paris", token, "").status(), 401);
 }
 
+/// The next heartbeat ends the feed in any case, so each round sends its purge as soon as it can.
+#[test]
+fn a_feed_has_no_purge_from_after_its_token_was_revoked() {
+    let network = Network::start(&["london", "paris", "amsterdam"]);
+    for _ in 0..8 {
+        let issued = network.post("london", "/v1/publishers/p0/tokens", network.operator(), &json!({}));
+        let token = issued["token"].as_str().unwrap();
+        let feed = network.feed("london", token, "");
+        let url =
+            format!("{}/v1/publishers/p0/tokens/{}", network.url("london"), issued["id"].as_str().unwrap());
+        let revoke = || client().delete(&url).bearer_auth(network.operator()).send().unwrap().status() != 503;
+        let id = std::thread::scope(|threads| {
+            threads.spawn(|| eventually("it is revoked", revoke));
+            eventually("it is refused", || network.ask("london", token, "after=damaged").status() == 401);
+            network.purge("london", 0, json!({"tags": ["secret"]}))
+        });
+        let began = Instant::now();
+        feed.for_each(|line| {
+            assert!(line["id"] != id && began.elapsed() < Duration::from_secs(60), "{line}")
+        });
+    }
+}
+
 #[test]
 fn a_purge_has_its_line_though_a_later_one_with_a_repeat_has_its_key() {
     let network = Network::start(&THREE);

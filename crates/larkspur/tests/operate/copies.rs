@@ -117,6 +117,20 @@ fn an_edge_that_returns_after_the_approval_gives_only_its_revocations() {
     assert!(!pull(&machines).contains(NEW_ORIGIN) && machines.site.purge(0, &token) == 401);
 }
 
+/// The intakes hear and hold just what they would if nothing had changed since the backup.
+#[test]
+#[should_panic(expected = "the change is lost")]
+fn known_issue_a_restore_loses_the_changes_that_no_server_gives_back() {
+    let mut machines = Machines::start();
+    let backup = pull(&machines);
+    let token = make_changes(&machines);
+    machines.daemons[EDGE] = None;
+    lose_the_intakes(&mut machines, &backup);
+    machines.start_intakes();
+    machines.approve_publishers();
+    assert_nothing_is_lost(&machines, &token);
+}
+
 #[test]
 fn a_copy_with_one_changed_byte_gives_nothing() {
     let mut machines = Machines::start();
