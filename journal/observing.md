@@ -21,7 +21,7 @@ Removing it brought a purged page back, and stalled every receipt.
 | The agent is dead | The mode is in the gate. Intakes count a silent or missing observer until it is retired |
 | A receipt says `applied` too early | The gate enforces first, and the asks change afterwards |
 
-`lab/model/src/observing.rs` has six of these, and breaks without any one.
+`lab/model/src/observing.rs` has nine such rules, and breaks without any one.
 
 ## Options
 
@@ -33,7 +33,7 @@ Removing it brought a purged page back, and stalled every receipt.
 | A bit or a number in each stamp, for the spell that made it | The date that is already there does that, with no new format |
 | Let a cut-off server go back at once | It is the switch that an operator wants most in an outage. But receipts then count it as barred while it serves old pages |
 | Count an observer only in its own publishers' receipts | Every intake would need every agent's list |
-| Say `observing` in every ask, always | A fleet's pilot would send full asks ten times a second. An intake that hears nothing for the 3 s can miscount for 16 s more, and that was accepted |
+| Say `observing` in every ask, always | A fleet's pilot would send full asks ten times a second. An intake that hears nothing for the 3 s [calls for a full ask](bugs/an-observer-counted-as-applied.md) instead |
 | A directive in the cache's config | The agent would not know, and receipts would be false |
 
 ## Varnish's hash

@@ -9,14 +9,14 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 |---|---|---|
 | [Recovery, restores and the roster](#recovery-restores-and-the-roster) | 66 | 3 |
 | [The table, tokens and keys](#the-table-tokens-and-keys) | 64 | 4 |
-| [Leases, receipts and clocks](#leases-receipts-and-clocks) | 26 | 1 |
+| [Leases, receipts and clocks](#leases-receipts-and-clocks) | 27 | 1 |
 | [Origin leases, graces and retirements](#origin-leases-graces-and-retirements) | 57 | 1 |
 | [Second purges](#second-purges) | 8 | 0 |
 | [The push and catch-up](#the-push-and-catch-up) | 33 | 6 |
-| [Reading purge requests](#reading-purge-requests) | 34 | 0 |
+| [Reading purge requests](#reading-purge-requests) | 35 | 0 |
 | [The intake and shared plumbing](#the-intake-and-shared-plumbing) | 15 | 1 |
-| [The history, `explain` and the status](#the-history-explain-and-the-status) | 51 | 0 |
-| [The shared gate and its checkpoint](#the-shared-gate-and-its-checkpoint) | 11 | 0 |
+| [The history, `explain` and the status](#the-history-explain-and-the-status) | 54 | 0 |
+| [The shared gate and its checkpoint](#the-shared-gate-and-its-checkpoint) | 12 | 0 |
 | [The watch for unguarded caches](#the-watch-for-unguarded-caches) | 37 | 1 |
 | [The built-in edge](#the-built-in-edge) | 66 | 4 |
 | [The caches' modules](#the-caches-modules) | 73 | 2 |
@@ -187,6 +187,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Plain drift made a hard purge act as a soft one](drift-softened-a-hard-purge.md)
 - [Restarts began a dead intake's wait again](a-dead-intakes-wait-began-again.md)
 - [Two clocks that raced in turn ended a wait early](two-clocks-that-race-in-turn.md)
+- [An intake that missed a server's return to observing counted it as applied](an-observer-counted-as-applied.md)
 
 ## Origin leases, graces and retirements
 
@@ -331,6 +332,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
 - [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
 - [`larkspur purge` could never finish a long list on a slow link or under a low rate](a-long-list-never-got-through.md)
+- [A wildcard missed a path that ends in a space, and some replies hid a widening](a-wildcard-lost-a-final-space.md)
 
 ## The intake and shared plumbing
 
@@ -403,6 +405,9 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [`status` exited 0 before the history's copy had caught up](status-exited-0-before-the-history-caught-up.md)
 - [`status` exited 0 for an empty intake whose link to its keeper was cut](status-exits-0-beside-a-cut-link.md)
 - [`status` exited 0 when its output was lost](a-lost-status-exited-0.md)
+- [A feed's cursor crossed a fork with no flush](a-cursor-crossed-a-fork.md)
+- [`status` overstated how far back the log and the history reach](status-overstated-the-reach.md)
+- [After an upgrade, the history listed a purge under another ID](an-upgrade-listed-a-purge-under-another-id.md)
 
 ## The shared gate and its checkpoint
 
@@ -417,6 +422,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
 - [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
 - [With two million keys, checkpoints came a minute apart](checkpoints-came-a-minute-apart.md)
+- [A cache that left a pilot warm and returned missed the tags that came meanwhile](a-pilot-that-returned-missed-tags.md)
 
 ## The watch for unguarded caches
 
