@@ -39,6 +39,7 @@ The [changelog](../CHANGELOG.md) names each release's main changes. These are th
 - An invalid `CDN-Cache-Control` overrode `no-store`, and some valid ones stopped caching.
 - Purges got 200 and missed: a file's name with `#` or `?`, Plone's virtual hosting paths, a name as git quotes it, a key with an
   unexpanded variable, a tag that Fastly's SDKs had altered, and a Next.js page's data at `?_rsc`.
+- A purge missed a path that ends in a space, before `?*` or in a pattern.
 - `larkspur purge` says when its list was empty, and the built-in edge reports a `POST` as `fwd=method`.
 - Snapshots of removed intakes could displace the real ones, and a replacement on an old disk could stay unlisted for good.
 - An unchanged `ETag` could keep a page whose hard purge the intakes had lost, and a step of their wall clocks could turn a hard purge soft.
