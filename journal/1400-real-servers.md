@@ -82,3 +82,9 @@ Three limits were reached at once, and the run cannot rank them.
 
 **Wrong guess.** The load generator took three cores on that intake's machine, and I suspected that it closed and opened connections. A profile of it on one machine, with requests refused alike, was flat.
 The emulator is no way out either: no function of it took over 0.5% of the servers' time.
+
+## The third run
+
+Backlogs and thin sites have changed since, and the machines of [the 4,000](where-the-time-goes.md) are at hand. So:
+
+4. Do thin sites now keep their leases on real machines, and is the burst still slowed if its intake feeds fewer cities?

@@ -119,6 +119,12 @@ An intake now sends from another thread, which took up to 15% of a core. These m
 **Why the last were last.** In the first three runs every server that missed sat on a machine that lost at least 13% of its time. The one in `long-split` had a p99.9 of 1,136 ms. Its machine lost 6.5% over the whole run, but 27 to 83% for the 24 s
 around that miss. By the rule that was fixed beforehand it is sound, so the run fails. The one server outside Europe that lost its lease was on a machine that lost 36%. I did not run it a second time, since the code will change again.
 
+## After the new link layer
+
+The link layer has been rebuilt since the third set, and only the simulator has run it at this size. So:
+
+6. Do the four scenarios keep every promise on every sound machine, and `long-split` twice? The seeds are 641 to 645, and every run will be listed.
+
 ## Against 23fc18e8, on one machine
 
 a73cfb5c and 23fc18e8 ran in turn, three times each, on 32 cores with nothing else, without link-time optimisation. The world was `crowded-europe`, with 10% loss and seed 701.
