@@ -16,6 +16,7 @@ USUAL = [
     "http-cache",
     "install",
     "lint",
+    "operations",
     "promises",
     "runner",
     "rust",
@@ -116,6 +117,7 @@ def jobs_of(checks: list[str], folder: Path, wants: Callable[[str], bool]) -> li
         "nginx-http2": [
             unittests("nginx-http2", needs=(modules,), suite="caches", modules=["test_nginx_http2"])
         ],
+        "operations": [unittests("operations")],
         "promises": [
             unittests("promises"),
             Job("promises/lanes", 'tests/promises/run "$LARKSPUR"', needs=(build,)),
