@@ -40,20 +40,8 @@ fn the_farthest_cities_keep_the_promise() {
 
 /// Montevideo has 5 ms to spare, so it must win its fastest routes however the others have settled.
 #[test]
-fn the_farthest_city_is_on_time_under_loss_in_other_seeds() {
-    let seeds = (3..15).into_par_iter().filter(|&seed| seed != JUST_LATE_SEED);
-    seeds.for_each(|seed| _ = lossy_in_all_cities(seed, 1).passes(&["fast"]));
-}
-
-const JUST_LATE_SEED: u64 = 8;
-
-/// São Paulo's route is 4 ms over its floor of 143. A longer delay fails the first assertion, which is not expected.
-#[test]
-#[should_panic(expected = "a far server is late")]
-fn known_issue_a_detour_can_make_the_farthest_servers_just_late() {
-    let Run { report, .. } = lossy_in_all_cities(JUST_LATE_SEED, 4);
-    assert!(report.latency.worst_server_ms.p95.0 < 151.0, "{report}");
-    assert!(report.checks["fast"].passed(), "a far server is late");
+fn the_farthest_city_is_on_time_under_loss_in_every_seed() {
+    (3..15).into_par_iter().for_each(|seed| _ = lossy_in_all_cities(seed, 1).passes(&["fast"]));
 }
 
 /// Without the direct push about a third of all seeds miss, most of them on a single server.

@@ -37,6 +37,9 @@ const OFFERS_CHECKED: [usize; 2] = [2, 12];
 const LARGE_GAIN_US: f32 = 10_000.0;
 /// What a move must gain at least, for the first parent and the second. Round trips vary by less.
 const GAINS_US: [f32; WAYS] = [700.0, 3000.0];
+/// How much longer than the fastest route a site's first way and its second may be, where that is past the deadline.
+/// If both were held to the fastest, they would crowd other cities off it.
+const LATE_DETOURS_US: [u32; WAYS] = [2000, 10_000];
 /// The chance of taking a better offer at each look. All who see it would otherwise move at once.
 const MOVE_CHANCE: f32 = 0.4;
 /// One of two feeders takes a spare parent from the first of these weights until it is under the second. Lighter ones
@@ -275,10 +278,10 @@ impl Overlay {
         let has_no_spare = weight < SPARE_FROM_WEIGHTS[0] || seeker.is_stub;
         let mut beside = self.fellows_route(stream).filter(|_| way.index > 0 && has_no_spare).cloned();
         let is_short_of_time = self.flows[usize::from(stream)].spacing <= SPARE_UP_TO_SPACING;
-        // With less time to spare, the site is heavy enough to win its place.
-        let deadline_us = DEADLINE.as_micros() as u32;
-        let has_time = fastest_us.is_some_and(|it| it <= deadline_us - LARGE_GAIN_US as u32);
-        let (latest_us, mut taken) = (if has_time { deadline_us } else { u32::MAX }, None);
+        let allowed_us = LATE_DETOURS_US[usize::from(!self.leads(stream))];
+        let latest_us =
+            fastest_us.map_or(u32::MAX, |it| it.saturating_add(allowed_us).max(DEADLINE.as_micros() as u32));
+        let mut taken = None;
         let detour_us = BY_HUB_WITHIN_US.saturating_sub(fastest_us.unwrap_or(0)).max(GAINS_US[1] as u32);
         for (slot, gain_us) in GAINS_US.into_iter().enumerate() {
             let old = std::mem::take(&mut self.choices[usize::from(stream)][slot]);

@@ -41,8 +41,8 @@ const LOSSY_US: u32 = 20_000;
 /// while all are slow.
 const LAG_FACTOR: u32 = 6;
 const MOST_LAG_US: u32 = 200_000;
-/// Each microsecond beyond a seeker's latest counts so many times more. A site's weight goes by its fastest route, so
-/// tolls would otherwise keep a near site on a detour that breaks the promise.
+/// Each microsecond beyond a seeker's latest counts so many times more. Tolls would otherwise keep a site on a detour
+/// that breaks the promise. It holds for the farthest sites too, or those with time to spare would outbid them.
 const LATE_FACTOR: f32 = 64.0;
 
 /// How one way of a stream reaches this node.
