@@ -81,6 +81,8 @@ pub struct CityView {
     pub neighbours: NearestSites,
     /// For a member whose parents are the feeders: the other city from which to pull each stream if both fall silent.
     pub stand_ins: PerIntake<Option<SocketAddr>>,
+    /// The capacity of the city's link, if the head finds it so thin that the city is a stub.
+    pub stub_link_bytes_per_s: Option<u32>,
 }
 
 impl CityView {

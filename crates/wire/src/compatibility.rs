@@ -168,6 +168,7 @@ fn view() -> Placement {
         peer: address(5),
         neighbours: [address(7)].into_iter().collect(),
         stand_ins: [None, Some(address(9))].into_iter().collect(),
+        stub_link_bytes_per_s: Some(3_000_000),
     }))
 }
 

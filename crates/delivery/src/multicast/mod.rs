@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_base::timing::{LATE_AFTER, LONGEST_QUEUE, MEMBER_SILENT_AFTER, TREE_OUTLASTS_SPLIT_FOR};
+use larkspur_base::timing::{LATE_AFTER, LONGEST_QUEUE, MEMBER_SILENT_AFTER};
 use larkspur_base::{Config, MAX_WHOLE_BYTES, Network};
 use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
@@ -92,7 +92,7 @@ impl Multicast {
         if let Some((former, _)) = speaks_for.and_then(|place| self.speakers.remove(&place)) {
             self.push.shorten(former, now + MEMBER_SILENT_AFTER);
         }
-        let until = now + if profile.is_some() { TREE_OUTLASTS_SPLIT_FOR } else { MEMBER_SILENT_AFTER };
+        let until = now + profile.map_or(MEMBER_SILENT_AFTER, |_| overlay::subscription_lasts(subscription));
         let is_far = profile.is_some_and(|profile| profile.city != self.city);
         let kind = match profile.map(|profile| profile.intake()) {
             None => SubscriberKind::Member,

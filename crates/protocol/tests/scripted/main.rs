@@ -34,6 +34,7 @@ mod rosters;
 mod routes;
 mod signed_runs;
 mod starts;
+mod stubs;
 mod successions;
 mod table;
 mod trust;

@@ -72,7 +72,7 @@ impl World {
     }
 }
 
-fn measured_kbit_s(net: &Net, edge: NodeId) -> Option<u32> {
+pub fn measured_kbit_s(net: &Net, edge: NodeId) -> Option<u32> {
     let events = net[edge].edge().unwrap().events().read(&mut EventCursor::default()).1;
     events.fold(None, |last, (_, it)| if let Event::LinkChanged { kbit_s } = it { kbit_s } else { last })
 }

@@ -225,6 +225,7 @@ impl Membership {
             peer: tree.peer(place),
             neighbours: overlay.neighbours().clone(),
             stand_ins: (0..streams).map(stand_in).collect(),
+            stub_link_bytes_per_s: overlay.stub_link_bytes_per_s(),
         })
     }
 

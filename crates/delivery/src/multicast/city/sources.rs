@@ -203,6 +203,10 @@ impl Membership {
             return overlay.repair_source(now, PullReason::News { stream }, tries);
         }
         let view = self.view.as_ref()?;
+        // No pacer would see a member's pulls, and one answer can fill a stub's link for a tenth of a second.
+        if view.stub_link_bytes_per_s.is_some() {
+            return Some(self.near_source(in_turn(view.feeders(), tries)?));
+        }
         let standbys = view.line[view.feeders().len()..].iter().copied();
         let mut near = [view.peer].into_iter().chain(standbys).filter(|_| view.stand_ins.is_empty());
         if let Some(address) = near.nth(tries.into()) {

@@ -8,10 +8,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_base::timing::{
-    ASK_CALMLY, Cadence, EXPLORES_FOR, GOSSIP_BURST, HEAD_KNOWN_FOR, LAG_ALLOWANCE, PEER_STALE_AFTER, TICK,
-    WIDE_RETRY,
+    ASK_AS_FEEDER, ASK_CALMLY, Cadence, EXPLORES_FOR, GOSSIP_BURST, HEAD_KNOWN_FOR, LAG_ALLOWANCE,
+    PEER_STALE_AFTER, TICK, TREE_OUTLASTS_SPLIT_FOR, WIDE_RETRY,
 };
 use larkspur_base::{Event, Network, Tuning};
+use larkspur_push::Subscription;
 use larkspur_types::Time;
 use larkspur_wire::{Body, Context, GossipAnswer, GossipAsk, OverlayMessage, OverlayRole, Profile, Way};
 
@@ -27,6 +28,24 @@ const RUNNERS_UP: usize = 12;
 const LINK_BYTES_FOR_AN_ASK: u32 = 16_000;
 /// Below a megabit, more would take room that catch-up needs in order to end in time.
 const LEAST_ASKS_PER_S: u32 = 5;
+
+/// A subscription is renewed once in the time that its link has for so many asks. A site has up to 14 parents.
+const ASKS_BETWEEN_RENEWALS: u32 = 24;
+/// It lapses when so many renewals in a row have failed to come.
+const RENEWALS_MISSED: u32 = 5;
+
+/// How often a feeder renews a subscription across a thin link.
+fn renewal_interval(subscription: &Subscription) -> Option<Duration> {
+    let asks_per_s = (subscription.link_bytes_per_s? / LINK_BYTES_FOR_AN_ASK).max(1);
+    Some((Duration::from_secs(ASKS_BETWEEN_RENEWALS.into()) / asks_per_s).max(ASK_AS_FEEDER.interval))
+}
+
+/// How long a parent goes on pushing to a site that no longer asks. It may be only cut off. But if its feeder is gone,
+/// a thin link has no room for that one's push beside its successor's.
+pub fn subscription_lasts(subscription: &Subscription) -> Duration {
+    let lasts = renewal_interval(subscription).map(|interval| RENEWALS_MISSED * interval);
+    lasts.unwrap_or(Duration::MAX).min(TREE_OUTLASTS_SPLIT_FOR)
+}
 
 impl Overlay {
     pub fn hear_ask(&mut self, now: Time, from: SocketAddr, ask: &GossipAsk) {
@@ -237,7 +256,9 @@ impl Overlay {
             } else {
                 continue;
             };
-            if peer.contact.take_turn(now, cadence, self.lag.queue()) {
+            let renewal = peer.subscription.as_ref().filter(|_| is_parent).and_then(renewal_interval);
+            let [interval, retry] = [cadence.interval, cadence.retry].map(|it| it.min(renewal.unwrap_or(it)));
+            if peer.contact.take_turn(now, Cadence { interval, retry }, self.lag.queue()) {
                 self.asks_sent.spend(now, 1);
                 // An intake that comes back into reach knows others that came back with it.
                 let wants_peers = if is_known { std::mem::take(&mut self.wants_list) } else { is_intake };

@@ -33,6 +33,8 @@ pub(super) struct SiteLink {
     /// It follows the rates only in large steps, since parents are told of each.
     bytes_per_s: f32,
     pub has_changed: bool,
+    /// Some train or overflow has shown it, so it is no longer only presumed to be ample.
+    pub is_known: bool,
     /// Some train was so even that no jitter can have spread it.
     pub is_certain: bool,
     next_train: Time,
@@ -56,6 +58,7 @@ impl SiteLink {
             rates: [f32::INFINITY; _],
             bytes_per_s: f32::INFINITY,
             has_changed: false,
+            is_known: false,
             is_certain: false,
             next_train: now,
             hurries_until: now,
@@ -99,7 +102,7 @@ impl SiteLink {
         if self.bytes_per_s.is_infinite() {
             self.bytes_per_s =
                 if self.is_certain && self.rates[0].is_finite() { self.rates[0] } else { bytes_per_s };
-            (self.rates, self.has_changed) = ([self.bytes_per_s; _], true);
+            (self.rates, self.has_changed, self.is_known) = ([self.bytes_per_s; _], true, true);
             self.hurry(now);
         }
         self.next_train = self.next_train.min(now + LONGEST_QUEUE);
@@ -131,6 +134,7 @@ impl SiteLink {
             }
             return;
         };
+        self.is_known = true;
         for _ in 0..=usize::from(train.is_exact()) {
             self.rates.rotate_right(1);
             self.rates[0] = rate;

@@ -97,7 +97,7 @@ impl Overlay {
             PullReason::Backlog { stream } if !self.takes_first_way(stream) => None,
             PullReason::Gap { stream, .. } | PullReason::Backlog { stream } => {
                 let parent = self.parents(stream).get(turn / 2).and_then(|&parent| self.source(now, parent));
-                let nearest = self.is_stub().then(|| self.stand_in(now, stream, 0)).flatten();
+                let nearest = self.is_stub.then(|| self.stand_in(now, stream, 0)).flatten();
                 // A stub has no other way, and its parent for a far stream may be far too.
                 if nearest.is_some_and(|near| parent.is_none_or(|it| near.round_trip < it.round_trip)) {
                     return self.stand_in(now, stream, turn % 3);
@@ -132,7 +132,7 @@ impl Overlay {
                 (
                     passes(&self.city.tag()),
                     contact.is_doubtful() || profile.link_bytes_per_s.is_some(),
-                    match self.is_stub() {
+                    match self.is_stub {
                         true => parent.is_some_and(|(_, it)| it.city == profile.city),
                         false => own.and_then(parents_city).as_ref().is_some_and(passes),
                     },

@@ -25,6 +25,7 @@ use larkspur_wire::{CityId, CityView, MemberReport, NearestSites, Profile, Route
 
 use crate::lag::OwnLag;
 use flow::FlowWatch;
+pub(super) use gossip::subscription_lasts;
 use heads::Heads;
 use link::SiteLink;
 use peers::OverlayPeers;
@@ -60,6 +61,8 @@ pub struct Overlay {
     pub own_stream: Option<u8>,
     way: Way,
     is_one_machine: bool,
+    /// The head decides it for both feeders, or each might leave a stream's first way to the other.
+    is_stub: bool,
     peers: OverlayPeers,
     /// The city's other feeder.
     fellow: Option<SocketAddr>,
@@ -114,6 +117,7 @@ impl Overlay {
             own_stream,
             way: Way::ONLY,
             is_one_machine: true,
+            is_stub: false,
             peers: OverlayPeers::new(now, config),
             fellow: None,
             link: SiteLink::new(now),
@@ -160,6 +164,13 @@ impl Overlay {
     /// Takes a feeder's place in its city. A new feeder starts from the head's neighbours.
     pub(crate) fn follow_view(&mut self, now: Time, view: &CityView) {
         (self.way, self.is_one_machine) = (view.way, view.is_one_machine);
+        if std::mem::replace(&mut self.is_stub, view.stub_link_bytes_per_s.is_some()) != self.is_stub {
+            self.next_choice = now;
+        }
+        // A new feeder would otherwise ask for two whole copies, until it had measured the link itself.
+        if let Some(bytes_per_s @ 1..) = view.stub_link_bytes_per_s.filter(|_| !self.link.is_known) {
+            self.link.hear_overflow(now, bytes_per_s as f32);
+        }
         if self.peers.neighbours.is_empty() {
             view.neighbours.iter().for_each(|&address| self.learn(now, address));
             self.peers.neighbours.clone_from(&view.neighbours);
@@ -232,6 +243,11 @@ impl Overlay {
         }
         let kept = 1.0 - LOAD_INTERVAL.div_duration_f32(PEAK_LOAD_FADES_OVER);
         self.peak_purges_per_s = (self.peak_purges_per_s * kept).max(rate);
+    }
+
+    /// The site's link by this node's own measure, if that makes the site a stub.
+    pub(crate) fn stub_link_bytes_per_s(&self) -> Option<u32> {
+        self.link.bytes_per_s().filter(|&link| peers::is_stub(Some(link)))
     }
 
     /// This node's share of the site's link to other cities, unless that is too wide to measure.

@@ -26,7 +26,7 @@ use larkspur_types::position::PerIntake;
 use larkspur_wire::{Context, OverlayRole, Profile, Route, WAYS, Way};
 
 use super::Overlay;
-use super::peers::{OverlayPeer, is_stub};
+use super::peers::OverlayPeer;
 use super::routes::{ParentChoice, RouteOffer, Seeker, parents_city, weight};
 
 /// Acknowledgements wait for an intake, so it weighs as much as this many near cities.
@@ -231,7 +231,7 @@ impl Overlay {
             way: self.way,
             is_intake: self.own_stream.is_some(),
             is_lossy: self.link.is_lossy,
-            is_stub: self.is_stub(),
+            is_stub: self.is_stub,
             shuns_stubs: true,
             ran_dry: self.flows[usize::from(stream)].ran_dry(now),
             weight: 1.0,
@@ -258,8 +258,7 @@ impl Overlay {
             };
             self.other_intakes().map(for_stream).sum::<u128>()
         };
-        let peers =
-            self.peers.all.values().filter(|it| self.is_stub() && !it.is_silent(now) && !it.is_stub());
+        let peers = self.peers.all.values().filter(|it| self.is_stub && !it.is_silent(now) && !it.is_stub());
         peers.min_by_key(|peer| score_us(peer)).map(|peer| peer.contact.address)
     }
 
@@ -331,7 +330,9 @@ impl Overlay {
                 let is_best = best.is_some_and(|best| {
                     !offers.iter().any(|(_, it)| it.beats(best) && !it.peer.is_silent(now))
                 });
-                new.former.take_if(|&mut it| is_proven || is_best && !may_be_cut_off(it));
+                // A stub has no room for a third copy, and a stream that flows shows that there is no split.
+                let is_surplus = self.is_stub && !is_idle;
+                new.former.take_if(|&mut it| is_proven || is_surplus || is_best && !may_be_cut_off(it));
             }
             // A thin link carries no second way for others, even while that has no successor.
             let is_shunned =
@@ -365,7 +366,7 @@ impl Overlay {
     fn announce(&mut self, now: Time) {
         let new = self.routes();
         let old = std::mem::replace(&mut self.announced, new.clone());
-        let is_poor = [self.link.is_lossy, self.is_stub()];
+        let is_poor = [self.link.is_lossy, self.is_stub];
         let was_poor = std::mem::replace(&mut self.announced_poor, is_poor);
         let has_turned_poor = is_poor.into_iter().zip(was_poor).any(|(is, was)| is && !was);
         for (stream, routes) in (0..).zip(new.iter().zip(&old)) {
@@ -414,11 +415,7 @@ impl Overlay {
 
     /// Whether this feeder's way is the stream's first in its city. At a stub one hub brings all first ways.
     pub(crate) fn leads(&self, stream: u8) -> bool {
-        if self.is_stub() { self.way.index == 0 } else { self.way.leads(stream) }
-    }
-
-    pub(super) fn is_stub(&self) -> bool {
-        self.own_stream.is_none() && is_stub(self.link.bytes_per_s())
+        if self.is_stub { self.way.index == 0 } else { self.way.leads(stream) }
     }
 
     fn renew_subscriptions(&mut self, now: Time) {
