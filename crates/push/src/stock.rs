@@ -1,5 +1,6 @@
 //! What repair is shown of a node's streams.
 
+use larkspur_types::position::Position;
 use larkspur_types::span::{Span, SpanSet};
 
 /// A longer gap is better read in chunks than pulled frame by frame.
@@ -21,4 +22,12 @@ pub trait FrameStock {
 
     /// The mean size of the stream's frames in a datagram.
     fn mean_frame_bytes(&self, stream: u8) -> usize;
+}
+
+pub(crate) fn has_long_gap(held: &SpanSet, newest: Position) -> bool {
+    let mut missing = 0;
+    held.gaps(Span { after: Position(0), through: newest }).any(|gap| {
+        missing += gap.len();
+        missing > LONG_GAP_FRAMES
+    })
 }

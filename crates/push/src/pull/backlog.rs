@@ -7,14 +7,19 @@ use larkspur_types::Time;
 use larkspur_types::position::Position;
 use larkspur_types::span::{Span, SpanSet};
 
-use crate::stock::{FrameStock, SHORT_GAP_FRAMES};
-use crate::timing::{LONGEST_QUEUE, OFFER_KEPT_FOR};
+use super::backoff::MAX_TRIES;
+use super::gaps::Gaps;
+use super::pace::repair_bytes;
+use super::{PullReason, PullRound};
+use crate::pacer::Precedence;
+use crate::stock::{FrameStock, SHORT_GAP_FRAMES, has_long_gap};
+use crate::timing::{BEAT, LATE_AFTER, LONGEST_QUEUE, OFFER_KEPT_FOR};
 
 /// It looks no further ahead. An offer may be false, and a gap that spans a change of epoch is vast.
 const MOST_FRAMES: u64 = 1 << 16;
 
 #[derive(Default)]
-pub(crate) struct BacklogCursor {
+pub(super) struct BacklogCursor {
     /// The newest frame that another city has offered, and when. An offer lapses, since it may be false.
     offered: (Position, Time),
     /// What is on order, with when its answer should come and when that is overdue.
@@ -44,35 +49,52 @@ impl BacklogCursor {
         }
     }
 
+    /// How many frames it has yet to read.
+    pub fn frames(&self, now: Time, held: &SpanSet) -> u64 {
+        held.gaps(self.reach(now, held)).map(Span::len).sum()
+    }
+
     /// How often the source should have changed, since the oldest frame fails to come.
-    pub fn tries(&mut self, now: Time, held: &SpanSet) -> u8 {
+    fn tries(&mut self, now: Time, held: &SpanSet) -> u8 {
         if self.stuck.0 != held.prefix() || self.orders.is_empty() && now - self.stuck.1 > OFFER_KEPT_FOR {
             self.stuck = (held.prefix(), now);
         }
         (now - self.stuck.1).div_duration_f32(LONGEST_QUEUE * 3 / 2) as u8
     }
 
-    /// The oldest spans that are not `wanted` otherwise, with so many `frames` in all. They are on order until `due`.
-    pub fn order(
+    /// Orders the oldest frames that are not among the `gaps`, as far as the link has room.
+    pub fn pull(
         &mut self,
-        (now, read_through): (Time, Time),
-        due: [Time; 2],
-        (stream, stock): (u8, &impl FrameStock),
-        mut wanted: SpanSet,
-        (most_spans, mut frames): (usize, u64),
-    ) -> Vec<Span> {
-        self.orders.retain(|&(_, [_, due])| due > read_through);
+        stream: u8,
+        gaps: &Gaps,
+        is_confirmed: bool,
+        round: &mut PullRound<impl FrameStock>,
+    ) -> Option<()> {
+        let (now, stock, held) = (round.now, round.stock, round.stock.held(stream));
+        let (tries, reach, frame_bytes) =
+            (self.tries(now, held), self.reach(now, held), repair_bytes(stream, stock));
+        let mut frames = round.link.as_ref()?.room(now, Precedence::Backlog).div_ceil(frame_bytes) as u64;
+        // After an outage a whole region may lack the same frames, and share a link. Catch-up fetches them only once.
+        let is_outage =
+            || !is_confirmed && !self.is_ordering(now - LONGEST_QUEUE) && has_long_gap(held, reach.through);
+        if frames == 0 || reach.is_empty() || is_outage() {
+            return None;
+        }
+        let asked = (round.source)(PullReason::Backlog { stream }, tries)?;
+        let overdue = now + round.backoff.timeout(asked.round_trip, tries.min(MAX_TRIES)) + LATE_AFTER;
+        let mut wanted = gaps.wanted(stream);
+        self.orders.retain(|&(_, [_, overdue])| overdue > round.read_through);
         self.orders.iter().for_each(|&(span, _)| wanted.insert(span));
-        let holes = stock.holes(stream, self.reach(now, stock.held(stream)));
-        let spans = Vec::from_iter(
-            holes.into_iter().flat_map(|hole| wanted.gaps(hole)).take(most_spans).map_while(|span| {
-                let taken = span.len().min(frames);
-                frames -= taken;
-                (taken > 0).then_some(Span { through: Position(span.after.0 + taken), ..span })
-            }),
-        );
-        self.orders.extend(spans.iter().map(|&span| (span, due)));
-        spans
+        let holes = stock.holes(stream, reach).into_iter().flat_map(|hole| wanted.gaps(hole));
+        let spans = Vec::from_iter(holes.take(round.spans_left(asked.address)).map_while(|span| {
+            let taken = span.len().min(frames);
+            frames -= taken;
+            (taken > 0).then_some(Span { through: Position(span.after.0 + taken), ..span })
+        }));
+        self.orders.extend(spans.iter().map(|&span| (span, [now + asked.round_trip + BEAT, overdue])));
+        let bytes = round.order(asked.address, stream, spans) * frame_bytes;
+        round.link.as_mut()?.spend(now, bytes, Precedence::Backlog);
+        Some(())
     }
 
     /// When a frame that is on order should have come.
