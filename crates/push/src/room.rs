@@ -25,6 +25,8 @@ const SUMS_FOR_A_LOSS: f32 = 5.0;
 /// The most copies of the streams beside a backlog, and while that still grows. With more, 25 Mbit/s would lose its lease
 /// in a burst of 500,000 purges a second.
 const COPIES_BESIDE_A_BACKLOG: [f32; 2] = [1.5, 1.1];
+/// Light streams may have more copies, up to this share of the room. Those hardly slow a backlog, and save many pulls.
+const SHARE_BESIDE_A_BACKLOG: f32 = 0.1;
 
 #[derive(Clone, Copy, Default)]
 struct Rate {
@@ -88,7 +90,7 @@ impl Inflow {
         let all = PUSH_SHARE * wants.link_bytes_per_s.unwrap_or(u32::MAX) as f32 / taken.max(1.0);
         let all = match fits.iter().any(|[fits, _]| !fits) {
             is_growing if is_growing || wants.has_backlog => {
-                all.min(COPIES_BESIDE_A_BACKLOG[usize::from(is_growing)])
+                all.min(COPIES_BESIDE_A_BACKLOG[usize::from(is_growing)].max(all * SHARE_BESIDE_A_BACKLOG))
             }
             _ => all,
         };

@@ -121,8 +121,6 @@ impl Puller {
         // A backlog may be all that crosses the link.
         self.backoff.queue = queue.max(self.backlog_queue.take().unwrap_or_default());
         let share = self.pace.share(self.backoff.queue);
-        // Catch-up is paced apart, and its chunks bring most gaps anyway.
-        let share = if self.standing.is_catching_up { share / 8.0 } else { share };
         self.link = bytes_per_s.map(|bytes_per_s| {
             let mut link = self.link.unwrap_or_default();
             link.set_rate(share * bytes_per_s as f32, 1.0);
@@ -246,8 +244,7 @@ impl Puller {
         let mut round =
             PullRound { now, read_through, stock, source: &source, backoff, link, pulls: Pulls::new() };
         for (stream, cursor) in streams.clone().zip(&*cursors) {
-            let is_left_out = round.link.is_some() && standing.is_catching_up
-                || cursor.newest_offered(now) > stock.held(stream).highest();
+            let is_left_out = cursor.newest_offered(now) > stock.held(stream).highest();
             prober.probe(stream, is_left_out, &mut round);
         }
         round.backoff.ordered_frames += round.pulls.len();

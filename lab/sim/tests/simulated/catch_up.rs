@@ -132,13 +132,11 @@ fn short_split() -> Trial {
     trial.and_load(&format!("{backlog}, from_s = 2, to_s = 8")).cut_off(1.0..10.0, &["eu"]).lossy(10.0..16.0)
 }
 
-/// Repairs get an eighth of a thin link while catch-up reads, which is too little at 10% loss.
 #[test]
-#[should_panic(expected = "fast did not pass")]
-fn known_issue_fresh_purges_are_late_while_a_backlog_fills_their_link() {
+fn fresh_purges_are_on_time_while_a_backlog_fills_their_link() {
     let trial = short_split().fault("bandwidth", 9.0..22.0, "where = 'eu', mbit_s = 30");
     let run = trial.run();
-    run.is_safe().hits(21.0..22.0, &["eu"]).passes(&["fast"]);
+    run.is_safe().passes(&["fast"]).hits(21.0..22.0, &["eu"]);
 }
 
 #[test]
