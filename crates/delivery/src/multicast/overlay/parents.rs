@@ -57,6 +57,9 @@ const PUSH_SHARE: f32 = 0.45;
 const BYTES_PER_PURGE: f32 = 16.0;
 /// Fewer purges take about as much, since each has a frame of its own.
 const LEAST_PURGES_PER_S: f32 = 3000.0;
+/// Up to this load, a copy on the second way takes about 1% of a gigabit. That is cheaper than the pulls between cities
+/// which the first stall on a route would need.
+const COPIED_UP_TO_PURGES_PER_S: f32 = 80_000.0;
 /// A stub's stream comes by its hub if it is then there within this time, which leaves enough for a pull.
 const BY_HUB_WITHIN_US: u32 = 100_000;
 
@@ -442,14 +445,17 @@ impl Overlay {
                     (false, false) => first,
                 };
                 // About two spacings are left when a run has been announced.
-                let has_time = is_spare || is_second && peer.contact.round_trip() + BEAT <= 2 * first;
+                let has_time = is_second && peer.contact.round_trip() + BEAT <= 2 * first;
+                let is_worth_a_pull =
+                    is_spare || has_time && self.peak_purges_per_s >= COPIED_UP_TO_PURGES_PER_S;
                 // Otherwise many runs would be pulled, at one hop after another.
                 let routes = [
                     self.announced[usize::from(stream)].as_ref(),
                     self.fellows_route(stream),
                     ways[slot].route(),
                 ];
-                let may_announce = has_time && routes.into_iter().flatten().all(|route| !route.is_shaky);
+                let may_announce =
+                    is_worth_a_pull && routes.into_iter().flatten().all(|route| !route.is_shaky);
                 Some(Feed { spacing: Spacing::new(spacing), is_second, may_announce })
             };
             let new =
