@@ -35,7 +35,7 @@ pub use direct::Direct;
 pub use overflow::Overflow;
 pub use pacer::{Pacer, Precedence};
 pub use packet::{PushPacket, Sum};
-pub use pull::{PullReason, PullSource, Puller, Pulls, Standing};
+pub use pull::{CatchUpState, PullReason, PullSource, Puller, Pulls};
 pub use receiver::{FrameConsumer, Receiver};
 pub use sender::{Outgoing, PushSender, Subscriber, SubscriberKind};
 pub use stock::{FrameStock, LONG_GAP_FRAMES, SHORT_GAP_FRAMES};

@@ -18,8 +18,8 @@ use larkspur_base::{Config, MAX_WHOLE_BYTES, Network};
 use larkspur_frame::signature::Signature;
 use larkspur_frame::trailer::Link;
 use larkspur_push::{
-    Direct, FrameStock, LONG_GAP_FRAMES, Outgoing, Overflow, Pacer, PullReason, PullSource, Puller,
-    PushSender, Receiver, SHORT_GAP_FRAMES, Spacing, Standing, Subscriber, SubscriberKind, Subscription,
+    CatchUpState, Direct, FrameStock, LONG_GAP_FRAMES, Outgoing, Overflow, Pacer, PullReason, PullSource,
+    Puller, PushSender, Receiver, SHORT_GAP_FRAMES, Spacing, Subscriber, SubscriberKind, Subscription,
 };
 use larkspur_streams::{Arrival, Streams, Via};
 use larkspur_types::Time;
@@ -114,7 +114,7 @@ impl Multicast {
             None => self.receiver.loss_percent(parent),
         };
         // No pacer sees catch-up, so half of the link is set aside for it, and all while a deep queue drains.
-        if subscription.has_backlog && self.puller.standing.is_catching_up {
+        if subscription.has_backlog && self.puller.state.is_catching_up {
             let half = subscription.link_bytes_per_s.filter(|_| self.deep_queue_ticks == 0).unwrap_or(0) / 2;
             subscription.link_bytes_per_s = Some(half);
         }
@@ -155,7 +155,7 @@ impl Multicast {
             // Trains take long to cross a deep queue, and all that is lost meanwhile adds to the backlog.
             let is_full = overlay.push_bytes_per_s().is_some() || self.deep_queue_ticks > 0;
             let least = if overlay.has_backlog { SHORT_GAP_FRAMES } else { LONG_GAP_FRAMES / 2 };
-            overlay.set_backlog(now, frames > least || self.puller.standing.is_catching_up && is_full);
+            overlay.set_backlog(now, frames > least || self.puller.state.is_catching_up && is_full);
         }
         let overlay = overlay.as_deref();
         if let Some(overlay) = overlay.filter(|_| self.is_intake) {
@@ -167,7 +167,7 @@ impl Multicast {
         self.push.fed_by_others = overlay.map(|it| it.fed_by_site(now)).unwrap_or_default();
         self.puller.is_in_overlay = overlay.is_some();
         // Elsewhere a delay is more likely a path that has grown.
-        let is_queue = link.is_some() || self.puller.standing.is_catching_up && overlay.is_some();
+        let is_queue = link.is_some() || self.puller.state.is_catching_up && overlay.is_some();
         self.puller.set_link(link, self.overflow.present_queue * u32::from(is_queue));
         self.deep_queue_ticks = self.deep_queue_ticks.saturating_sub(1);
         self.spare_bytes_per_s = overlay.and_then(|overlay| overlay.spare_bytes_per_s(&self.overflow));
@@ -175,7 +175,7 @@ impl Multicast {
 
     /// Takes whether catch-up is reading a long gap, and whether the node has a lease.
     pub fn leave_backlog(&mut self, is_reading: bool, is_confirmed: bool) {
-        self.puller.standing = Standing { is_catching_up: is_reading, is_confirmed };
+        self.puller.state = CatchUpState { is_catching_up: is_reading, is_confirmed };
     }
 
     pub fn pass_on(
@@ -188,7 +188,7 @@ impl Multicast {
     ) {
         // The rest of the city gets a thin link's backlog as it gets any other frame.
         if arrival.is_fresh
-            || from.is_some() && self.spare_bytes_per_s.is_some() && !self.puller.standing.is_catching_up
+            || from.is_some() && self.spare_bytes_per_s.is_some() && !self.puller.state.is_catching_up
         {
             let (count, newest) = &mut self.new_frames[usize::from(arrival.frame.stream)];
             (*count, *newest) = (*count + 1, arrival.frame.position.max(*newest));

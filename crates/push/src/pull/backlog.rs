@@ -10,7 +10,7 @@ use larkspur_types::span::{Span, SpanSet};
 use super::backoff::MAX_TRIES;
 use super::gaps::Gaps;
 use super::pace::repair_bytes;
-use super::{PullReason, PullRound};
+use super::round::{PullReason, PullRound};
 use crate::pacer::Precedence;
 use crate::stock::{FrameStock, SHORT_GAP_FRAMES, has_long_gap};
 use crate::timing::{BEAT, LATE_AFTER, LONGEST_QUEUE, OFFER_KEPT_FOR};

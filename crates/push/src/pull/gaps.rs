@@ -12,13 +12,21 @@ use larkspur_types::span::{Span, SpanSet};
 
 use super::backoff::MAX_TRIES;
 use super::pace::repair_bytes;
-use super::{PullReason, PullRound, PullSource, Standing};
+use super::round::{PullReason, PullRound, PullSource};
 use crate::pacer::Precedence;
 use crate::stock::{FrameStock, LONG_GAP_FRAMES, SHORT_GAP_FRAMES, has_long_gap};
 use crate::subscription::Spacing;
 use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, OTHER_WAY_AWAITED_FOR};
 
 const MAX_WANTS: usize = 512;
+
+/// How far a node is behind, which decides how much pulls leave to catch-up.
+#[derive(Clone, Copy, Default)]
+pub struct CatchUpState {
+    /// Catch-up is reading a long gap.
+    pub is_catching_up: bool,
+    pub is_confirmed: bool,
+}
 
 struct WantedSpan {
     stream: u8,
@@ -67,7 +75,7 @@ impl Gaps {
         earliest: Time,
         (stream, span): (u8, Span),
         holder: Option<PullSource>,
-        standing: Standing,
+        state: CatchUpState,
         stock: &impl FrameStock,
     ) {
         let (held, spacing) = (stock.held(stream), self.spacing(stream));
@@ -76,7 +84,7 @@ impl Gaps {
         }
         // Of a long gap only the newest frames are pulled. They may have been issued since the heal, or open an epoch.
         let newest = span.through.max(held.highest());
-        let left = match standing.is_catching_up || has_long_gap(held, newest) {
+        let left = match state.is_catching_up || has_long_gap(held, newest) {
             true => Position(newest.0.saturating_sub(LONG_GAP_FRAMES / 2))
                 .max(self.newest_stale[usize::from(stream)]),
             false => Position(0),
@@ -85,8 +93,7 @@ impl Gaps {
             (earliest + spacing.min(OTHER_WAY_AWAITED_FOR).max(spacing * 3 / 5), self.wanted(stream));
         let lacking = stock.holes(stream, span).into_iter().flat_map(|hole| settled.gaps(hole));
         // Chunks leave no short gaps, and a backlog that is being pushed on does.
-        let is_short =
-            |it: Span| standing.is_confirmed && !standing.is_catching_up && it.len() <= SHORT_GAP_FRAMES;
+        let is_short = |it: Span| state.is_confirmed && !state.is_catching_up && it.len() <= SHORT_GAP_FRAMES;
         let lacking =
             lacking.map(|it| if is_short(it) { it } else { Span { after: it.after.max(left), ..it } });
         let wants = lacking.filter(|span| !span.is_empty()).map(|span| {

@@ -11,10 +11,10 @@ mod backoff;
 mod gaps;
 mod pace;
 mod probe;
+mod round;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -29,73 +29,18 @@ use crate::subscription::Spacing;
 use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, PUSH_FLOWING_FOR, next_beat};
 use backlog::BacklogCursor;
 use backoff::Backoff;
+pub use gaps::CatchUpState;
 use gaps::Gaps;
 use pace::LinkPace;
 use probe::Prober;
-
-const MAX_SPANS_IN_A_PULL: usize = 48;
-
-/// What to ask of each node.
-pub type Pulls = BTreeMap<SocketAddr, Vec<(u8, Span)>>;
-
-/// A node that can be asked for something.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct PullSource {
-    pub address: SocketAddr,
-    pub round_trip: Duration,
-}
-
-/// What a pull is for.
-#[derive(Clone, Copy, PartialEq)]
-pub enum PullReason {
-    /// Frames that are known to exist.
-    Gap { stream: u8 },
-    /// Whatever a parent that has fallen silent would have brought.
-    News { stream: u8 },
-    /// The oldest frames that a thin link has had no room for.
-    Backlog { stream: u8 },
-}
-
-/// How far a node is behind, which decides how much pulls leave to catch-up.
-#[derive(Clone, Copy, Default)]
-pub struct Standing {
-    /// Catch-up is reading a long gap.
-    pub is_catching_up: bool,
-    pub is_confirmed: bool,
-}
-
-/// The pulls of one turn, and what is needed to add to them.
-struct PullRound<'a, S> {
-    now: Time,
-    /// The node has read all that came until then.
-    read_through: Time,
-    stock: &'a S,
-    source: &'a dyn Fn(PullReason, u8) -> Option<PullSource>,
-    backoff: &'a mut Backoff,
-    link: &'a mut Option<Pacer>,
-    pulls: Pulls,
-}
-
-impl<S> PullRound<'_, S> {
-    /// Orders the spans that fit the datagram, and returns how many frames those have.
-    fn order(&mut self, asked: SocketAddr, stream: u8, spans: Vec<Span>) -> usize {
-        let spans = &spans[..spans.len().min(self.spans_left(asked))];
-        let frames = spans.iter().map(|span| span.len() as usize).sum();
-        spans.iter().for_each(|&span| self.pulls.entry(asked).or_default().push((stream, span)));
-        self.backoff.ordered_frames += frames;
-        frames
-    }
-
-    fn spans_left(&self, asked: SocketAddr) -> usize {
-        MAX_SPANS_IN_A_PULL.saturating_sub(self.pulls.get(&asked).map_or(0, Vec::len))
-    }
-}
+use round::PullRound;
+pub use round::{PullReason, PullSource, Pulls};
 
 #[derive(Default)]
 pub struct Puller {
     /// What came in this last stretch of time may still lie in the node's socket.
     pub unread: Duration,
-    pub standing: Standing,
+    pub state: CatchUpState,
     /// The node is a feeder or an intake.
     pub is_in_overlay: bool,
     gaps: Gaps,
@@ -219,7 +164,7 @@ impl Puller {
         holder: Option<PullSource>,
         stock: &impl FrameStock,
     ) {
-        self.gaps.notice(now + self.backoff.loss_delay(), (stream, span), holder, self.standing, stock);
+        self.gaps.notice(now + self.backoff.loss_delay(), (stream, span), holder, self.state, stock);
     }
 
     pub fn review(&mut self) {
@@ -239,7 +184,7 @@ impl Puller {
         stock: &impl FrameStock,
         source: impl Fn(PullReason, u8) -> Option<PullSource>,
     ) -> Pulls {
-        let Self { gaps, prober, cursors, backoff, link, standing, .. } = self;
+        let Self { gaps, prober, cursors, backoff, link, state, .. } = self;
         let (read_through, streams) = (now - self.unread, 0..stock.streams() as u8);
         let mut round =
             PullRound { now, read_through, stock, source: &source, backoff, link, pulls: Pulls::new() };
@@ -252,11 +197,11 @@ impl Puller {
         if round.link.is_some() && self.next_order <= now {
             self.next_order = next_beat(now);
             // A lease needs every stream, so a few frames of one must not wait for the whole backlog of another.
-            let mut streams = PerIntake::from_iter(streams.filter(|_| !standing.is_catching_up));
+            let mut streams = PerIntake::from_iter(streams.filter(|_| !state.is_catching_up));
             streams
                 .sort_by_cached_key(|&stream| cursors[usize::from(stream)].frames(now, stock.held(stream)));
             for stream in streams {
-                cursors[usize::from(stream)].pull(stream, gaps, standing.is_confirmed, &mut round);
+                cursors[usize::from(stream)].pull(stream, gaps, state.is_confirmed, &mut round);
             }
         }
         round.pulls

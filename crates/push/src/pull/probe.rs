@@ -9,7 +9,7 @@ use larkspur_types::position::{MAX_INTAKES, Position};
 use larkspur_types::span::Span;
 
 use super::backoff::{Backoff, MAX_TRIES, MOST_HESITATION};
-use super::{MAX_SPANS_IN_A_PULL, PullReason, PullRound, PullSource};
+use super::round::{MAX_SPANS_IN_A_PULL, PullReason, PullRound, PullSource};
 use crate::pacer::Precedence;
 use crate::stock::{FrameStock, LONG_GAP_FRAMES};
 use crate::timing::{BEAT, LATE_AFTER, next_beat};

@@ -1,4 +1,5 @@
 use super::backoff::MAX_STEPS;
+use super::round::MAX_SPANS_IN_A_PULL;
 use super::*;
 use crate::timing::{BEAT, LATE_AFTER};
 
@@ -17,7 +18,7 @@ impl FrameStock for SpanSet {
 }
 
 fn confirmed() -> Puller {
-    Puller { standing: Standing { is_confirmed: true, is_catching_up: false }, ..Puller::default() }
+    Puller { state: CatchUpState { is_confirmed: true, is_catching_up: false }, ..Puller::default() }
 }
 
 #[test]
