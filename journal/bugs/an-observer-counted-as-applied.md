@@ -23,4 +23,9 @@ If the agent had died meanwhile, they counted it as `barred` for good. Either wa
 
 **Left.** The count is not part of the majority's answers. An intake misses it if it hears no sightings from any intake that knows.
 
+The count also only relabels servers that the intake lists. A model tester cut one intake off, started an observing agent, killed it and healed the cut.
+On real processes that intake's receipts then had no `observing`, while the other two had 1. With no cut, all three had 1.
+Taking the others' count outright was not done: no count is sent once it falls to zero, so receipts would show observers for 3 s after every pilot's end.
+`done` stays true as it is defined, since it never covers an observer. Both cases are `known_issue_` tests in `crates/protocol/tests/scripted/counts.rs`.
+
 **Tests.** `an_intake_that_missed_a_return_to_observing_…`, and the rules `GapNeedsFullAsk` and `TakesOthersCount` in `lab/model/src/observing.rs`.

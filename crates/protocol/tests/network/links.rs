@@ -26,6 +26,7 @@ pub mod kind {
     pub const LEASE_GRANT: u8 = 19;
     pub const TABLE_FETCH: u8 = 23;
     pub const TABLE_PIECE: u8 = 24;
+    pub const SIGHTINGS: u8 = 25;
     pub const BLANK: u8 = 28;
     pub const ORIGINS: u8 = 30;
     /// Catch-up has kinds of its own, which are counted from here.

@@ -2,7 +2,7 @@
 
 use larkspur_protocol::{OperatorsWord, PurgeId, Receipt, ServerName, Symptom};
 
-use crate::network::{Net, NodeId, ms, secs};
+use crate::network::{Net, NodeId, kind, ms, secs};
 
 fn purge(net: &mut Net, intake: NodeId) -> PurgeId {
     let ticket = net.acknowledged_purge(intake);
@@ -398,4 +398,40 @@ fn an_intake_that_missed_a_return_to_observing_counts_that_server_as_neither_app
         let Receipt { done, applied, barred, .. } = receipt(&mut net, 0, id);
         assert_eq!((done, applied, barred), (true, 2, 0));
     }
+}
+
+#[test]
+#[should_panic(expected = "the observer is left out")]
+fn known_issue_an_observer_that_came_and_died_while_an_intake_was_cut_off_is_not_counted_there() {
+    let mut net = Net::new(3);
+    let [_, _] = net.add_city("north");
+    net.run(secs(20));
+    net.drop_if(|packet| packet.involves(0));
+    let [observer] = net.add_city("south");
+    net[observer].uses_origins = false;
+    net.restart(observer);
+    net[observer].edge_mut().unwrap().set_symptoms([Symptom::Observing]);
+    net.run(secs(3));
+    net.crash(observer);
+    net.run(secs(1));
+    net.heal();
+    let id = purge(&mut net, 1);
+    net.run(secs(30));
+    let counts = [0, 1, 2].map(|intake| receipt(&mut net, intake, id)).map(|it| (it.done, it.observing));
+    assert_eq!((counts[0].0, &counts[1..]), (true, &[(true, 1); 2][..]));
+    assert_eq!(counts[0].1, 1, "the observer is left out");
+}
+
+#[test]
+#[should_panic(expected = "the observer counts as barred")]
+fn known_issue_an_intake_that_hears_no_count_of_observers_calls_a_silent_one_barred() {
+    let (mut net, observer) = miss_a_return_to_observing();
+    net.crash(observer);
+    let id = purge(&mut net, 1);
+    net.heal();
+    net.drop_if(|packet| packet.to == 0 && packet.kind() == kind::SIGHTINGS);
+    net.run(secs(15));
+    let Receipt { done, barred, .. } = receipt(&mut net, 0, id);
+    assert!(done);
+    assert_eq!(barred, 0, "the observer counts as barred");
 }
