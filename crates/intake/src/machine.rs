@@ -431,7 +431,7 @@ impl Machine for IntakeMachine {
             }
             IntakeCommand::SendRecords(pieces) => self.unsettled.sender.handle_pieces(pieces),
             IntakeCommand::AnswerForRecords(answers) => {
-                answers.iter().for_each(|(to, answer)| self.intake.send_to_witness(now, *to, answer, outbox))
+                answers.iter().for_each(|(to, it)| self.intake.send_to_witnesses(now, &[*to], it, outbox))
             }
             IntakeCommand::Synced { discarded, expiring } => {
                 self.intake.handle_synced(now, &discarded);

@@ -71,7 +71,7 @@ pub trait IntakeHost: TableHost {
     /// Ends a request from [`crate::Intake::submit`]. It is called once for each ticket.
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>);
 
-    /// Takes what another intake's host gave to [`crate::Intake::send_to_witness`].
+    /// Takes what another intake's host gave to [`crate::Intake::send_to_witnesses`].
     fn hear_witness(&mut self, _now: Time, _message: &[u8]) {}
 
     /// Appends and syncs without delaying `write`, then calls [`crate::Intake::handle_table_synced`] or

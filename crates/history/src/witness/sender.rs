@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_types::position::PerIntake;
 use larkspur_types::{Time, TokenBucket};
 
 use super::{BatchName, Pieces, Series, WitnessMessage};
@@ -171,7 +172,10 @@ impl WitnessSender {
         if !self.open.tickets.is_empty() && self.next_close <= now {
             let least = if self.open.records.len() > BUSY_BYTES { 2 * SPACING } else { SPACING };
             self.next_close = now + (self.lead_on_majority() / 4).clamp(least, LONGEST_SPACING);
-            self.closed.insert(0, std::mem::take(&mut self.open));
+            // The next batch is likely to be as long, and growing would copy it several times.
+            let records = Vec::with_capacity(self.open.records.len() * 3 / 2);
+            let next = GatheredRecords { records, ..GatheredRecords::default() };
+            self.closed.insert(0, std::mem::replace(&mut self.open, next));
         }
         let launch = |GatheredRecords { records, tickets, guard }| {
             self.last_number += 1;
@@ -243,8 +247,9 @@ impl WitnessSender {
         if self.open.tickets.is_empty() { self.due } else { self.due.min(self.next_close) }
     }
 
-    /// `in_touch` has the index of each other voter that is, and the round trip to it.
-    pub fn poll(&mut self, now: Time, in_touch: Vec<(u8, Duration)>, send: impl FnMut(u8, &[u8])) {
+    /// `in_touch` has the index of each other voter that is, and the round trip to it. `send` takes a message with all its
+    /// receivers, so that it is proven and sealed once.
+    pub fn poll(&mut self, now: Time, in_touch: Vec<(u8, Duration)>, send: impl FnMut(&[u8], &[u8])) {
         self.recorded_through();
         for (_, flight) in self.flights.extract_if(.., |_, flight| now - flight.began >= TIMEOUT) {
             self.outcomes.extend(flight.tickets.iter().map(|&ticket| (ticket, false)));
@@ -297,21 +302,23 @@ impl WitnessSender {
     }
 
     /// The shortest batch goes first, so that a flood of large requests delays no small one.
-    fn send_pieces(&mut self, now: Time, mut send: impl FnMut(u8, &[u8])) {
+    fn send_pieces(&mut self, now: Time, mut send: impl FnMut(&[u8], &[u8])) {
         let mut waiting = Vec::from_iter(self.flights.values_mut().filter(|flight| flight.unsent > 0));
         waiting.sort_by_key(|flight| flight.unsent);
         for flight in waiting {
+            let witnesses = PerIntake::from_iter(flight.witnesses.iter().map(|witness| witness.index));
+            let listeners =
+                self.listeners.keys().filter(|it| flight.attempts == 1 && !witnesses.contains(it));
+            let listeners = Vec::from_iter(listeners.copied());
             while flight.unsent > 0 && self.pace.is_ready(now) {
                 let unsent = &flight.pieces[flight.pieces.len() - flight.unsent..];
                 let train = &unsent[..unsent.len().min(TRAIN_PIECES)];
-                for witness in &flight.witnesses {
-                    train.iter().for_each(|piece| send(witness.index, piece));
-                    self.owes_since.entry(witness.index).or_insert(now);
+                train.iter().for_each(|piece| send(&witnesses, piece));
+                for &witness in &witnesses {
+                    self.owes_since.entry(witness).or_insert(now);
                 }
-                for &listener in self.listeners.keys().filter(|_| flight.attempts == 1) {
-                    if flight.witnesses.iter().all(|witness| witness.index != listener) {
-                        train.iter().for_each(|it| send(listener, &WitnessMessage::ForListener(it).encode()));
-                    }
+                for piece in train.iter().filter(|_| !listeners.is_empty()) {
+                    send(&listeners, &WitnessMessage::ForListener(piece).encode());
                 }
                 self.pace.spend(now, train.len());
                 flight.unsent -= train.len();

@@ -70,12 +70,14 @@ impl Links {
             }
             if sender.due() <= now {
                 let in_touch = (1..).zip(self.round_trips_ms.iter().map(|&it| it * MS)).collect();
-                sender.poll(now, in_touch, |to, piece| {
-                    if link_free - now < 50 * MS {
-                        link_free = link_free.max(now) + Duration::from_secs(1) / self.pieces_per_s;
-                        let arrives = ms + (link_free - now).as_millis() as u32 + one_way_ms(to);
-                        let is_lost = self.silent.contains(&to) || rng.f32() < self.loss;
-                        under_way.extend((!is_lost).then(|| Reverse((arrives, to, piece.into()))));
+                sender.poll(now, in_touch, |witnesses, piece| {
+                    for &to in witnesses {
+                        if link_free - now < 50 * MS {
+                            link_free = link_free.max(now) + Duration::from_secs(1) / self.pieces_per_s;
+                            let arrives = ms + (link_free - now).as_millis() as u32 + one_way_ms(to);
+                            let is_lost = self.silent.contains(&to) || rng.f32() < self.loss;
+                            under_way.extend((!is_lost).then(|| Reverse((arrives, to, piece.into()))));
+                        }
                     }
                 });
             }

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_base::{Network, NetworkId};
-use larkspur_delivery::send_to_intake;
 use larkspur_replication::{LogProgress, PurgeId};
 use larkspur_types::Time;
+use larkspur_types::position::PerIntake;
 use larkspur_wire::Body;
 
 use super::Intake;
@@ -49,19 +49,10 @@ impl Intake {
         in_touch.filter(|&index| index != own && voters.contains(index)).map(with_round_trip).collect()
     }
 
-    /// The other intake's host gets it in [`crate::IntakeHost::hear_witness`].
-    pub fn send_to_witness(&mut self, now: Time, index: u8, message: &[u8], network: &mut impl Network) {
-        if self.roster().has(index) {
-            send_to_intake(
-                now,
-                &self.overlay,
-                index,
-                &Body::Witness,
-                message,
-                &mut self.node.cx.outbox,
-                network,
-            );
-        }
+    /// The hosts of the intakes with these indexes get it in [`crate::IntakeHost::hear_witness`].
+    pub fn send_to_witnesses(&mut self, now: Time, to: &[u8], message: &[u8], network: &mut impl Network) {
+        let to = PerIntake::from_iter(to.iter().copied().filter(|&index| self.roster().has(index)));
+        self.overlay.send_to_intakes(now, to, &Body::Witness, message, &mut self.node.cx.outbox, network);
     }
 
     pub fn log_progress(&self, now: Time) -> LogProgress {
