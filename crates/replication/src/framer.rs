@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use larkspur_base::timing::{INTAKE_DOWN_AFTER, SAVE_TIMEOUT};
 use larkspur_credentials::MacKey;
-use larkspur_frame::trailer::Link;
+use larkspur_frame::trailer::{HashedFrame, Link};
 use larkspur_frame::{Frame, MAX_FRAME_PURGES, Payload};
 use larkspur_streams::Stream;
 use larkspur_types::position::Position;
@@ -45,7 +45,7 @@ pub(super) struct Framer {
     next: Position,
     /// Purges wait here even when they would fill a frame, so that a flood crosses each link in trains.
     open: Vec<u8>,
-    sealed: Vec<Frame>,
+    sealed: Vec<HashedFrame>,
     pub spacing: Duration,
     /// The most that may leave, if links are thin.
     pub purges_per_s: Option<u32>,
@@ -188,13 +188,14 @@ impl Framer {
         let bare =
             Frame { stream: self.stream, position: self.next, skipped, stamp_us, payload: Payload(purges) };
         let frame = bare.sealed(follows, &self.key);
-        self.links.push_back(frame.borrowed().tip().link);
-        self.sealed.push(frame);
+        let link = frame.borrowed().tip().link;
+        self.links.push_back(link);
+        self.sealed.push(HashedFrame { frame, link });
         (self.next, self.last_sealed) = (self.next.next(), now);
         assert_eq!(self.links.len() as u64, self.next.0 - self.saved.0, "positions are not consecutive");
     }
 
-    pub fn take_sealed(&mut self) -> impl Iterator<Item = Frame> {
+    pub fn take_sealed(&mut self) -> impl Iterator<Item = HashedFrame> {
         self.sealed.drain(..)
     }
 

@@ -56,6 +56,7 @@ use std::time::Duration;
 use larkspur_base::timing::{FROZEN_AFTER, LONGEST_FRAME_SPACING, PENDING_TIMEOUT, SAVE_TIMEOUT};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, NetworkId, Roster};
 use larkspur_frame::Frame;
+use larkspur_frame::trailer::HashedFrame;
 use larkspur_streams::Streams;
 use larkspur_table::Registers;
 use larkspur_types::position::{MAX_INTAKES, Position, Positions};
@@ -460,7 +461,7 @@ impl Replication {
     }
 
     /// The frames that were sealed since the last call. Call it after anything that takes a request or seals.
-    pub fn take_sealed(&mut self) -> impl Iterator<Item = Frame> {
+    pub fn take_sealed(&mut self) -> impl Iterator<Item = HashedFrame> {
         self.framer.iter_mut().flat_map(Framer::take_sealed)
     }
 

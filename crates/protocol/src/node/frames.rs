@@ -71,15 +71,14 @@ impl Node {
     }
 
     /// Takes the frames that this intake has just sealed. The last one's signature covers the rest.
-    pub fn publish(&mut self, now: Time, frames: impl Iterator<Item = Frame>) {
+    pub fn publish(&mut self, now: Time, frames: impl Iterator<Item = HashedFrame>) {
         let mut frames = frames.peekable();
         while let Some(frame) = frames.next() {
-            let (stream, tip) = (frame.stream, frame.borrowed().tip());
+            let (stream, tip) = (frame.stream, frame.tip());
             let is_needed = frames.peek().is_none() || tip.ends_chunk();
             let signature = is_needed.then(|| self.cx.signer().sign(stream, tip)).flatten();
             self.cx.counters.signatures_made += u64::from(is_needed);
             signature.inspect(|&signature| self.streams.keep_own_signature(stream, tip, signature));
-            let frame = HashedFrame { frame, link: tip.link };
             self.admit(now, Suspect { frame, from: None, via: Via::Push }, signature);
         }
     }
