@@ -37,13 +37,10 @@ TIMED = {
 # The counts that the rest of a thread's time is shared among.
 UNTIMED = [
     *["turn", "received_datagram", "received_byte", "sealed_datagram", "sent_datagram", "sent_byte"],
-    *["offered_frame", "accepted_frame", "accepted_purge", "request"],
+    *["offered_frame", "accepted_frame", "accepted_purge", "request", "intake_message"],
     # It stands for a run of frames, which has no count of its own.
     "signature_check",
 ]
-# On an intake a hash stands for a message between intakes. A frame costs what it does on a server, since the fit would
-# otherwise put its cost on its hashes, and frames that were caught up would be free.
-INTAKES_UNTIMED = [*(it for it in UNTIMED if it != "accepted_frame"), "hash"]
 
 PLACES = {
     "washington": "na,38.9,-77.0",
@@ -192,16 +189,11 @@ def share(threads: list[Counter[str]], times_ns: list[int], kinds: list[str]) ->
     return prices
 
 
-def fit(threads: list[Counter[str]], untimed: list[str], given: dict[str, float]) -> dict[str, float]:
+def fit(threads: list[Counter[str]]) -> dict[str, float]:
     parts = [share(threads, [it[f"{timed}_ns"] for it in threads], kinds) for timed, kinds in TIMED.items()]
-    untimed_ns = [
-        it["cpu_ns"]
-        - sum(it[f"{timed}_ns"] for timed in TIMED)
-        - round(sum(it[kind] * price for kind, price in given.items()))
-        for it in threads
-    ]
+    untimed_ns = [it["cpu_ns"] - sum(it[f"{timed}_ns"] for timed in TIMED) for it in threads]
     prices: dict[str, float] = defaultdict(float)
-    for part in [*parts, given, share(threads, untimed_ns, untimed)]:
+    for part in [*parts, share(threads, untimed_ns, UNTIMED)]:
         for kind, price in part.items():
             prices[kind] += price
     return dict(prices)
@@ -209,13 +201,7 @@ def fit(threads: list[Counter[str]], untimed: list[str], given: dict[str, float]
 
 def measure(folders: list[Path]) -> dict[str, dict[str, float]]:
     runs = [samples(folder) for folder in folders]
-    threads = {kind: [it for run in runs for it in run[kind]] for kind in ["server", "intake", "bulk"]}
-    server = fit(threads["server"], UNTIMED, {})
-    prices = {
-        "server": server,
-        "intake": fit(threads["intake"], INTAKES_UNTIMED, {"accepted_frame": server["accepted_frame"]}),
-        "bulk": fit(threads["bulk"], UNTIMED, {}),
-    }
+    prices = {kind: fit([it for run in runs for it in run[kind]]) for kind in ["server", "intake", "bulk"]}
     # Work that one kind of thread never did has the price that it had on another.
     known = prices["bulk"] | prices["intake"] | prices["server"]
     return {

@@ -20,6 +20,7 @@ use larkspur_replication::Stored;
 use larkspur_streams::{Arrival, Streams, Suspect, Via};
 use larkspur_table::{Replica, TableContent};
 use larkspur_types::position::Progress;
+use larkspur_types::work::Work;
 use larkspur_types::{STALENESS_BOUND, Time};
 use larkspur_wire::{
     Body, Context, Digest, GossipAnswer, GossipAsk, Message, Nonce, OverlayRole, Placement, Profile, Pulse,
@@ -112,6 +113,7 @@ impl Node {
         }
         let (mut message, theirs) = message.ok()?;
         if message.body.is_between_intakes() {
+            Work::IntakeMessage.count(1);
             let tail = self.cx.intake_keys().and_then(|keys| proven_tail(bytes, message.tail, keys));
             self.cx.counters.forged_messages += u64::from(tail.is_none());
             message.tail = tail?;

@@ -52,6 +52,8 @@ kinds! {
     AppliedFrame "applied_frame",
     AppliedPurge "applied_purge",
     Request "request",
+    /// A report, a record or another message between intakes, counted for each receiver at both ends.
+    IntakeMessage "intake_message",
     LeaseAsk "lease_ask",
     /// The short asks that one courier has gathered.
     AskTally "ask_tally",

@@ -6,6 +6,7 @@ use larkspur_base::Network;
 use larkspur_base::timing::PATIENT_ROUND_TRIP;
 use larkspur_types::Time;
 use larkspur_types::position::PerIntake;
+use larkspur_types::work::Work;
 use larkspur_wire::{Body, MAX_TRANSIT_CITIES, Outbox};
 
 use super::overlay::Overlay;
@@ -44,6 +45,7 @@ impl Overlay {
         }
         let message =
             outbox.encode_as(is_far && !matches!(body, Body::Report(_) | Body::Witness), body, tail);
+        Work::IntakeMessage.count(if body.is_between_intakes() { addresses.len() } else { 0 });
         network.send(&addresses, message);
         let message = if detoured.is_empty() { Vec::new() } else { message.to_vec() };
         for intake in detoured {
