@@ -16,6 +16,9 @@ const SPACING: Duration = Duration::from_millis(1);
 /// Where the nearest witness answers well before a majority does, a quarter of that lead goes on gathering, up to this.
 const LONGEST_SPACING: Duration = Duration::from_millis(8);
 const BUSY_BYTES: usize = 2 << 10;
+/// While a short batch has failed twice, the next one gathers this much longer, unless it is busy. Each is retried to
+/// every intake, so a batch each millisecond would fill their protocol threads.
+const FAILING_SPACING: Duration = Duration::from_millis(32);
 /// A request with more text has a batch of its own, which smaller ones overtake.
 const LARGE_BYTES: usize = 16 << 10;
 const FULL_BATCH_BYTES: usize = 256 << 10;
@@ -95,6 +98,8 @@ pub struct WitnessSender {
     open: GatheredRecords,
     closed: Vec<GatheredRecords>,
     next_close: Time,
+    /// Whether a short batch had failed twice at the last look.
+    is_failing: bool,
     last_number: u64,
     flights: BTreeMap<u64, BatchInFlight>,
     /// When the flights next need a look.
@@ -129,6 +134,7 @@ impl WitnessSender {
             open,
             closed,
             next_close,
+            is_failing: false,
             last_number,
             flights,
             due,
@@ -169,7 +175,7 @@ impl WitnessSender {
 
     /// Each must come back through [`Self::handle_pieces`].
     pub fn take_batches(&mut self, now: Time, series: Series, epoch: u32) -> Vec<RecordBatch> {
-        if !self.open.tickets.is_empty() && self.next_close <= now {
+        if self.closes_at() <= now {
             let least = if self.open.records.len() > BUSY_BYTES { 2 * SPACING } else { SPACING };
             self.next_close = now + (self.lead_on_majority() / 4).clamp(least, LONGEST_SPACING);
             // The next batch is likely to be as long, and growing would copy it several times.
@@ -186,6 +192,14 @@ impl WitnessSender {
             RecordBatch { name: BatchName { series, epoch, number: self.last_number }, records }
         };
         self.closed.drain(..).map(launch).collect()
+    }
+
+    fn closes_at(&self) -> Time {
+        if self.open.tickets.is_empty() {
+            return Time::NEVER;
+        }
+        self.next_close
+            + FAILING_SPACING * u32::from(self.is_failing && self.open.records.len() <= BUSY_BYTES)
     }
 
     fn lead_on_majority(&self) -> Duration {
@@ -244,7 +258,7 @@ impl WitnessSender {
 
     /// When to call [`Self::take_batches`] and [`Self::poll`] next.
     pub fn due(&self) -> Time {
-        if self.open.tickets.is_empty() { self.due } else { self.due.min(self.next_close) }
+        self.due.min(self.closes_at())
     }
 
     /// `in_touch` has the index of each other voter that is, and the round trip to it. `send` takes a message with all its
@@ -261,6 +275,7 @@ impl WitnessSender {
         self.listeners.retain(|_, asked| now - *asked < LISTENING);
         self.begin_attempts(now);
         self.send_pieces(now, send);
+        self.is_failing = self.flights.values().any(|it| it.attempts > 2 && it.pieces.len() < TELLING_PIECES);
         let due = |flight: &BatchInFlight| match flight.unsent {
             _ if flight.pieces.is_empty() => flight.began + TIMEOUT,
             0 => flight.retry_at.min(flight.began + TIMEOUT),

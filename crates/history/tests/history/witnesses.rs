@@ -148,6 +148,22 @@ fn no_request_may_be_acknowledged_while_every_witness_is_silent() {
 }
 
 #[test]
+fn silent_witnesses_are_sent_fewer_messages_than_ones_that_answer_would_be() {
+    let (mut sender, mut sent_in_second) = (WitnessSender::new(SERIES.process), [0; 5]);
+    for ms in 0..5000 {
+        let now = Time::ZERO + ms * MS;
+        sender.add(ms.into(), Spot::default(), &noise("p0", 8));
+        for batch in sender.take_batches(now, SERIES, 1) {
+            sender.handle_pieces(Pieces::cut(batch.name, batch.compressed()));
+        }
+        let in_touch = (1..=6).map(|index| (index, 150 * MS)).collect();
+        sender.poll(now, in_touch, |to, _| sent_in_second[ms as usize / 1000] += to.len());
+    }
+    // A thousand batches of three pieces, to two witnesses each.
+    assert!((1..6000).contains(&sent_in_second[4]), "{sent_in_second:?}");
+}
+
+#[test]
 fn a_request_may_go_without_a_witness_only_once_every_intake_in_touch_has_said_that_it_cannot_write() {
     let mut sender = WitnessSender::new(SERIES.process);
     sender.add(9, Spot::default(), &noise("p0", 32));
