@@ -431,7 +431,9 @@ impl Machine for IntakeMachine {
             }
             IntakeCommand::SendRecords(pieces) => self.unsettled.sender.handle_pieces(pieces),
             IntakeCommand::AnswerForRecords(answers) => {
-                answers.iter().for_each(|(to, it)| self.intake.send_to_witnesses(now, &[*to], it, outbox))
+                for (to, answer) in answers {
+                    self.intake.send_to_witnesses(now, &[to], &[answer], outbox);
+                }
             }
             IntakeCommand::Synced { discarded, expiring } => {
                 self.intake.handle_synced(now, &discarded);

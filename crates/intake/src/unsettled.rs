@@ -127,7 +127,7 @@ impl Unsettled {
         let mut due = self.sender.due();
         if due <= now {
             let in_touch = intake.voters_in_touch(now);
-            self.sender.poll(now, in_touch, |to, piece| intake.send_to_witnesses(now, to, piece, network));
+            self.sender.poll(now, in_touch, |to, train| intake.send_to_witnesses(now, to, train, network));
             due = self.sender.due();
         }
         for (number, is_witnessed) in self.sender.take_outcomes() {

@@ -79,11 +79,11 @@ impl Witnesses {
         }
         let network = &mut PastTheQueues(host);
         for (to, answer) in self.assembler.take_answers(self.series.stream) {
-            intake.send_to_witnesses(now, &[to], &answer, network);
+            intake.send_to_witnesses(now, &[to], &[answer], network);
         }
         if self.sender.due() <= now {
             let in_touch = intake.voters_in_touch(now);
-            self.sender.poll(now, in_touch, |to, piece| intake.send_to_witnesses(now, to, piece, network));
+            self.sender.poll(now, in_touch, |to, train| intake.send_to_witnesses(now, to, train, network));
         }
         self.sender.take_outcomes();
         self.sender.due()

@@ -1,6 +1,7 @@
 //! Gets a message to an intake that does not answer directly, by going up its stream's route.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_base::Network;
 use larkspur_base::timing::PATIENT_ROUND_TRIP;
@@ -40,17 +41,39 @@ impl Overlay {
         for intake in intakes {
             let round_trip = self.source(now, self.intake_address(intake)).map(|source| source.round_trip);
             addresses.push(self.intake_address(intake));
-            detoured.extend(round_trip.is_none_or(|it| self.has_shortcut(intake, it)).then_some(intake));
+            detoured.extend(self.needs_detour(intake, round_trip).then_some(intake));
             is_far |= round_trip >= Some(PATIENT_ROUND_TRIP);
         }
-        let message =
-            outbox.encode_as(is_far && !matches!(body, Body::Report(_) | Body::Witness), body, tail);
+        let message = outbox.encode_as(is_far && !matches!(body, Body::Report(_)), body, tail);
         Work::IntakeMessage.count(if body.is_between_intakes() { addresses.len() } else { 0 });
         network.send(&addresses, message);
         let message = if detoured.is_empty() { Vec::new() } else { message.to_vec() };
         for intake in detoured {
             forward(now, self, intake, MAX_TRANSIT_CITIES as u8, &message, outbox, network);
         }
+    }
+
+    /// The same for whole messages between intakes, which leave one after another.
+    pub fn send_train(
+        &self,
+        now: Time,
+        intake: u8,
+        messages: &[Vec<u8>],
+        outbox: &mut Outbox,
+        network: &mut impl Network,
+    ) {
+        let address = self.intake_address(intake);
+        Work::IntakeMessage.count(messages.len());
+        messages.iter().for_each(|message| network.send(&[address], message));
+        if self.needs_detour(intake, self.source(now, address).map(|source| source.round_trip)) {
+            for message in messages {
+                forward(now, self, intake, MAX_TRANSIT_CITIES as u8, message, outbox, network);
+            }
+        }
+    }
+
+    fn needs_detour(&self, intake: u8, round_trip: Option<Duration>) -> bool {
+        round_trip.is_none_or(|it| self.has_shortcut(intake, it))
     }
 }
 

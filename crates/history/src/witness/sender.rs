@@ -261,9 +261,9 @@ impl WitnessSender {
         self.due.min(self.closes_at())
     }
 
-    /// `in_touch` has the index of each other voter that is, and the round trip to it. `send` takes a message with all its
-    /// receivers, so that it is proven and sealed once.
-    pub fn poll(&mut self, now: Time, in_touch: Vec<(u8, Duration)>, send: impl FnMut(&[u8], &[u8])) {
+    /// `in_touch` has the index of each other voter that is, and the round trip to it. `send` takes messages with all their
+    /// receivers, so that each is proven once.
+    pub fn poll(&mut self, now: Time, in_touch: Vec<(u8, Duration)>, send: impl FnMut(&[u8], &[Vec<u8>])) {
         self.recorded_through();
         for (_, flight) in self.flights.extract_if(.., |_, flight| now - flight.began >= TIMEOUT) {
             self.outcomes.extend(flight.tickets.iter().map(|&ticket| (ticket, false)));
@@ -317,7 +317,7 @@ impl WitnessSender {
     }
 
     /// The shortest batch goes first, so that a flood of large requests delays no small one.
-    fn send_pieces(&mut self, now: Time, mut send: impl FnMut(&[u8], &[u8])) {
+    fn send_pieces(&mut self, now: Time, mut send: impl FnMut(&[u8], &[Vec<u8>])) {
         let mut waiting = Vec::from_iter(self.flights.values_mut().filter(|flight| flight.unsent > 0));
         waiting.sort_by_key(|flight| flight.unsent);
         for flight in waiting {
@@ -328,12 +328,13 @@ impl WitnessSender {
             while flight.unsent > 0 && self.pace.is_ready(now) {
                 let unsent = &flight.pieces[flight.pieces.len() - flight.unsent..];
                 let train = &unsent[..unsent.len().min(TRAIN_PIECES)];
-                train.iter().for_each(|piece| send(&witnesses, piece));
+                send(&witnesses, train);
                 for &witness in &witnesses {
                     self.owes_since.entry(witness).or_insert(now);
                 }
-                for piece in train.iter().filter(|_| !listeners.is_empty()) {
-                    send(&listeners, &WitnessMessage::ForListener(piece).encode());
+                if !listeners.is_empty() {
+                    let copies = train.iter().map(|piece| WitnessMessage::ForListener(piece).encode());
+                    send(&listeners, &Vec::from_iter(copies));
                 }
                 self.pace.spend(now, train.len());
                 flight.unsent -= train.len();

@@ -70,13 +70,13 @@ impl Links {
             }
             if sender.due() <= now {
                 let in_touch = (1..).zip(self.round_trips_ms.iter().map(|&it| it * MS)).collect();
-                sender.poll(now, in_touch, |witnesses, piece| {
-                    for &to in witnesses {
+                sender.poll(now, in_touch, |witnesses, train| {
+                    for (to, piece) in witnesses.iter().flat_map(|&to| train.iter().map(move |it| (to, it))) {
                         if link_free - now < 50 * MS {
                             link_free = link_free.max(now) + Duration::from_secs(1) / self.pieces_per_s;
                             let arrives = ms + (link_free - now).as_millis() as u32 + one_way_ms(to);
                             let is_lost = self.silent.contains(&to) || rng.f32() < self.loss;
-                            under_way.extend((!is_lost).then(|| Reverse((arrives, to, piece.into()))));
+                            under_way.extend((!is_lost).then(|| Reverse((arrives, to, piece.clone()))));
                         }
                     }
                 });
@@ -157,7 +157,7 @@ fn silent_witnesses_are_sent_fewer_messages_than_ones_that_answer_would_be() {
             sender.handle_pieces(Pieces::cut(batch.name, batch.compressed()));
         }
         let in_touch = (1..=6).map(|index| (index, 150 * MS)).collect();
-        sender.poll(now, in_touch, |to, _| sent_in_second[ms as usize / 1000] += to.len());
+        sender.poll(now, in_touch, |to, train| sent_in_second[ms as usize / 1000] += to.len() * train.len());
     }
     // A thousand batches of three pieces, to two witnesses each.
     assert!((1..6000).contains(&sent_in_second[4]), "{sent_in_second:?}");

@@ -7,7 +7,6 @@ use std::time::Duration;
 use larkspur_base::{Network, NetworkId};
 use larkspur_replication::{LogProgress, PurgeId};
 use larkspur_types::Time;
-use larkspur_types::position::PerIntake;
 use larkspur_wire::Body;
 
 use super::Intake;
@@ -49,10 +48,22 @@ impl Intake {
         in_touch.filter(|&index| index != own && voters.contains(index)).map(with_round_trip).collect()
     }
 
-    /// The hosts of the intakes with these indexes get it in [`crate::IntakeHost::hear_witness`].
-    pub fn send_to_witnesses(&mut self, now: Time, to: &[u8], message: &[u8], network: &mut impl Network) {
-        let to = PerIntake::from_iter(to.iter().copied().filter(|&index| self.roster().has(index)));
-        self.overlay.send_to_intakes(now, to, &Body::Witness, message, &mut self.node.cx.outbox, network);
+    /// The hosts of the intakes with these indexes get each message in [`crate::IntakeHost::hear_witness`]. One gets
+    /// them all before the next gets any, so that a full link spoils only the later one's copy.
+    pub fn send_to_witnesses(
+        &mut self,
+        now: Time,
+        to: &[u8],
+        messages: &[Vec<u8>],
+        network: &mut impl Network,
+    ) {
+        let cx = &mut self.node.cx;
+        let proven = Vec::from_iter(messages.iter().map(|it| cx.outbox.encode(&Body::Witness, it).to_vec()));
+        for &index in to {
+            if cx.roster().has(index) {
+                self.overlay.send_train(now, index, &proven, &mut cx.outbox, network);
+            }
+        }
     }
 
     pub fn log_progress(&self, now: Time) -> LogProgress {
