@@ -80,6 +80,7 @@ async def drive(args: argparse.Namespace, recorder: Recorder) -> None:
     network.drop("always", [(network.nodes, network.nodes)], args.loss)
     async with await wire.serve(origin.PORT, load.origin.answer), load.tasks:
         await network.start(needs_approval=load.is_current)
+        await network.reuse_an_id()
         following = followers.start_all(load) if load.is_current else []
         load.spawn(note_stalls(load))
         load.spawn(load.readers())

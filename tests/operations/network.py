@@ -33,6 +33,15 @@ def shell(script: str) -> None:
     subprocess.run(["sh", "-ec", script], check=True, stdout=subprocess.DEVNULL)
 
 
+def hashed(owner: str) -> str:
+    return hashlib.sha256(pages.token(owner).encode()).hexdigest()
+
+
+def publisher_row(name: str, tokens_owner: str) -> dict[str, Any]:
+    row = {"id": name, "hosts": pages.HOSTS[name], "origin": f"http://{origin.ADDRESS}:{origin.PORT}"}
+    return row | {"tokens": [hashed(tokens_owner)], "staleness_bound_s": pages.bound_s(name)}
+
+
 @dataclass(eq=False)
 class Node:
     """One machine. Its `kind` is `intake`, `memory` or `disk` for a built-in edge, or a cache with an agent."""
@@ -212,14 +221,7 @@ class Network:
         (server.folder / "new.toml").rename(server.folder / "secrets.toml")
 
     def write_publishers(self) -> None:
-        def hashed(owner: str) -> str:
-            return hashlib.sha256(pages.token(owner).encode()).hexdigest()
-
-        rows: list[dict[str, Any]] = [
-            {"id": name, "hosts": hosts, "origin": f"http://{origin.ADDRESS}:{origin.PORT}"}
-            | {"tokens": [hashed(name)], "staleness_bound_s": pages.bound_s(name)}
-            for name, hosts in pages.HOSTS.items()
-        ]
+        rows = [publisher_row(name, "former" if name == pages.REUSED else name) for name in pages.HOSTS]
         rows += [{"operator_token": hashed(owner), "role": role} for owner, role in OPERATORS.items()]
         (self.site / "publishers.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
 
@@ -239,6 +241,12 @@ class Network:
                 await asyncio.sleep(0.5)
             while await self.unready():
                 await asyncio.sleep(0.5)
+
+    async def reuse_an_id(self) -> None:
+        path = f"/v1/publishers/{pages.REUSED}"
+        for method, body in ("DELETE", None), ("PUT", publisher_row(pages.REUSED, pages.REUSED)):
+            if (reply := await self.intakes[0].api("admin", method, path, body)).status != 200:
+                raise RuntimeError(f"{method} {path} got {reply}")
 
     async def unready(self) -> list[str]:
         ready = await asyncio.gather(*(node.is_ready() for node in self.nodes))

@@ -20,6 +20,8 @@ HOSTS = {
 PURGED = ["shop", "news", "quick", "blog"]
 # The others' purges are all hard.
 SOFT = "news"
+# A former publisher had its ID, which changes how its purges' IDs are made.
+REUSED = "quick"
 FOLDERS = [f"/d{number}" for number in range(5)]
 NAMES = ["/img/hero-1.jpg", "/img/hero-2.png", "/img/heroes/1.jpg", "/img/logo.jpg", "/hat", "/hat?size=m"]
 # Each is a near miss of some purge: by a folder's name, a path's case, a final slash or a longer name.
