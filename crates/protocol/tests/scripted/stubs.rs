@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use larkspur_push::Subscription;
 use larkspur_wire::{Body, Message};
 
 use crate::catch_up_sources::share_link;
-use crate::network::{Net, NodeId, kind, ms, secs};
+use crate::network::{Net, NodeId, Packet, kind, ms, secs};
 use crate::routes::measured_kbit_s;
 
 const INTAKES: usize = 3;
@@ -16,6 +17,17 @@ fn city() -> (Net, [NodeId; 3]) {
     let city = net.add_city("thin");
     city.iter().for_each(|&edge| (0..INTAKES).for_each(|intake| net.set_delay(edge, intake, ms(10))));
     (net, city)
+}
+
+/// What each feeder has last asked of each intake.
+fn last_subscriptions(sent: &[Packet]) -> Vec<Subscription> {
+    let mut subscriptions = BTreeMap::new();
+    for packet in sent.iter().filter(|it| it.from >= INTAKES && it.to < INTAKES) {
+        if let Ok((Message { body: Body::Ask(ask), .. }, _)) = Message::decode(&packet.bytes, INTAKES) {
+            subscriptions.extend(ask.subscribe.map(|it| ((packet.from, packet.to), it)));
+        }
+    }
+    subscriptions.into_values().collect()
 }
 
 #[test]
@@ -52,14 +64,9 @@ fn each_stream_keeps_a_first_way_if_only_the_second_feeder_finds_the_link_thin()
         net.run(secs(2));
     });
     assert_eq!(measured_kbit_s(&net, head), None);
-    let mut subscriptions = BTreeMap::new();
-    for packet in sent.iter().filter(|it| [head, feeder].contains(&it.from) && it.to < INTAKES) {
-        if let Ok((Message { body: Body::Ask(ask), .. }, _)) = Message::decode(&packet.bytes, INTAKES) {
-            subscriptions.extend(ask.subscribe.map(|it| ((packet.from, packet.to), it)));
-        }
-    }
+    let subscriptions = last_subscriptions(&sent);
     for stream in 0..INTAKES as u8 {
-        let mut feeds = subscriptions.values().filter_map(|it| it.feed(stream));
+        let mut feeds = subscriptions.iter().filter_map(|it| it.feed(stream));
         assert!(feeds.any(|it| !it.is_second), "stream {stream} has no first way: {subscriptions:?}");
     }
 }
@@ -80,4 +87,19 @@ fn parents_stop_pushing_across_a_thin_link_to_a_feeder_that_is_gone() {
     net.isolate(&Vec::from_iter(head..head + 3));
     net.crash(head);
     assert!(!is_pushed_to_after(&mut net, secs(7)));
+}
+
+#[test]
+fn a_far_stub_is_in_a_hurry_only_on_its_first_ways() {
+    let (mut net, city) = city();
+    city.iter().for_each(|&edge| (0..INTAKES).for_each(|intake| net.set_delay(edge, intake, ms(130))));
+    share_link(&mut net, 3.0, ms(50));
+    let subscriptions = last_subscriptions(&net.record(|net| {
+        net.run_until(secs(20), |net| measured_kbit_s(net, city[0]).is_some());
+        net.run(secs(6));
+    }));
+    let feeds = || subscriptions.iter().flat_map(|it| it.feeds.iter().flatten());
+    let least =
+        |is_second| feeds().filter(|it| it.is_second == is_second).map(|it| it.spacing.duration()).min();
+    assert_eq!([false, true].map(least), [Some(ms(1)), Some(ms(8))], "{subscriptions:?}");
 }

@@ -60,6 +60,8 @@ const LEAST_PURGES_PER_S: f32 = 3000.0;
 /// Up to this load, a copy on the second way takes about 1% of a gigabit. That is cheaper than the pulls between cities
 /// which the first stall on a route would need.
 const COPIED_UP_TO_PURGES_PER_S: f32 = 80_000.0;
+/// A stub's link could carry this much between two runs on a second way, unless that is over two beats.
+const BYTES_BETWEEN_SECOND_WAYS: u64 = 32_000;
 /// A stub's stream comes by its hub if it is then there within this time, which leaves enough for a pull.
 const BY_HUB_WITHIN_US: u32 = 100_000;
 
@@ -412,6 +414,10 @@ impl Overlay {
             _ if in_city < FEEDER_RESTS_FOR / 2 => [in_city; _],
             _ => [in_city, in_city.max(FEEDER_RESTS_FOR)],
         };
+        // Each datagram of a light stream is mostly headers, a signature and a sum, which the link's plan does not count.
+        let thin_link = self.link.bytes_per_s().filter(|_| self.is_stub);
+        let between = |link: u32| Duration::from_secs(BYTES_BETWEEN_SECOND_WAYS) / link.max(1);
+        let own = [own[0], own[1].max(thin_link.map_or(Duration::ZERO, between).min(2 * BEAT))];
         let wanted = self.childrens_spacing(now, stream);
         own.map(|own| wanted.map_or(own, |wanted| wanted.min(own)))
     }
