@@ -51,6 +51,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [one-code-for-the-push](one-code-for-the-push.md) | 2027-01-08 | One sliding-window code on each link, in place of copies, repeats and parity. | **Partly**, by [one-estimate-of-a-link](one-estimate-of-a-link.md): the rules for a full link. |
 | [routes-by-tolls](routes-by-tolls.md) | 2027-01-08 | Feeders choose parents by delay and a toll for load, in place of the intakes' plans. | |
 | [stubs](stubs.md) | 2027-01-10 | A thin site feeds nobody, takes its streams from one hub, and mends spells of loss from the nearest city. | |
+| [a-thin-sites-feeders](a-thin-sites-feeders.md) | 2027-01-10 | A subscription across a thin link lapses, a stub spaces its second ways, and the farthest sites keep their fastest routes. | |
 | [a-second-way-left-unread](a-second-way-left-unread.md) | 2027-01-08 | A member reads its second way only when it is awake anyway, or the first is late. | |
 | [calm-gossip](calm-gossip.md) | 2027-01-06 | Ask few peers while all is well, and plan in steps. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): the alert. |
 | [a-million-a-second](a-million-a-second.md) | 2027-01-07 | Fit a flood to the links, and take no beat or brief gap for a queue. | |
