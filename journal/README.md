@@ -216,6 +216,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [figures-before-0.6.0](figures-before-0.6.0.md) | 2027-01-10 | Keep the figures that the speed work replaced. | |
 | [where-the-time-goes](where-the-time-goes.md) | 2027-01-10 | Measure the main job on 4,000 real servers before and after each large change. | |
 | [1400-real-servers](1400-real-servers.md) | 2027-01-10 | Run the large world on real machines, and find what limits its burst. | |
+| [20000-servers](20000-servers.md) | 2027-01-10 | Simulate the whole large world, and find who misses. | |
 | [the-probe](the-probe.md) | 2027-01-10 | Split each late purge among hops and queues, with no hook in the sender. | |
 | [latency-accounting](latency-accounting.md) | 2027-01-05 | Account for latency by frame, not by purge. | |
 | [link-emulator](link-emulator.md) | 2027-01-05 | Delay a datagram in its receiver between cities, and in its sender inside one. | |

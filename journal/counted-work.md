@@ -82,3 +82,26 @@ That test's limit is 1,000 in seed 0. It now runs twice with that limit: as an e
 
 The other test has 40 seeds of `sparse`, and in seed 34 a server in Buenos Aires had a p95 of 150.9 ms. It failed at half the prices too, so the cause is probably the 0.1 ms that each hop now takes to wake.
 It is now an expected failure, which still fails if over two seeds miss. That is weaker than it was.
+
+## Measured again, after the speed work
+
+The same command ran on a quiet machine, with a release build. Its first fit was poor. Each cell is the simulated protocol thread's error, on the runs that set no price.
+
+| Fit | Intake at 3,000; 40,000; 500,000 a second | Leaf at 500,000 | What was wrong |
+|---|---|---|---|
+| Unchanged | -49, -18, -2% | +41% | A write to the gate cost 27 µs, against 4 when timed. It stood in for the cost of a run of frames |
+| With witnesses, and a hash standing for a message between intakes | -14, +15, +21% | +28% | A hash cost 5.6 µs, against 0.2. On 20,000 servers most hashes are for leases, and took 27% of a core |
+| **With a count of those messages** | -2, +20, +3% | +28% | See below |
+
+**The intake's error was no fault of the fit.** A real intake took in 5,900 datagrams a second, and a simulated one 1,300. The rest carry [records to witnesses](witnesses.md), which the simulator had never sent.
+It now runs the product's sender and assembler. Their datagrams meet loss and delay, but pass the links' queues, and no reply waits for them. With that it takes in 6,500.
+Putting them on the links would be truer, since they add about 100 Mbit/s at an intake in the large world's burst. It was not tried.
+
+The fit had also shared the sender thread's wake-ups among the protocol thread's counts. They now go to its own.
+
+**What to doubt.**
+
+- The real runs predate the count of messages between intakes. I derived it for them, as the hashes less two for each frame, two more for each of the intake's own, and five for each full ask. A new measurement counts it directly.
+- A simulated leaf takes 700 to 1,000 turns a second at the highest rate, and a real one 400. Loopback hands over a train whole, and the simulated link one datagram at a time. So that cell misses the goal of a quarter.
+- A request again has no price of its own. With 10,000 a second an intake was priced at 24% of a core, and took 27 on a busy machine, in a test build.
+- Threads that are nearly idle are priced at 0.55 to 0.75 of their time. On other virtual machines, 1,400 real servers' intakes took 44% at 100,000 a second.

@@ -84,3 +84,41 @@ With fewer cities the far intakes have fewer detours.
 - Each ask and glimpse looks its server up in three to five tables. One record for each process would save about three points.
 - A receipt that is not done counts every server, so a publisher who polls thousands of times a second can still load the thread.
 - The search for silent holders of origin leases, and a full status, each walk the fleet in one turn.
+
+## In the large world's burst
+
+The goal there is under 50%. A profile of a real intake that took 420,000 purges a second, with three intakes and three servers, gave these shares of its protocol thread.
+
+| Work | Percent |
+|---|---|
+| Sleeping, and waking other threads | 28 |
+| Records for witnesses: gathering, proving and sending | 14 |
+| The push: batches, sums and seals | 13 |
+| Input, with the lab's emulator | 13 |
+| Sealing, hashing and signing its own frames | 8 |
+
+No function had over 5, the kernel's switches aside. Three things were done twice, and are now done once: each piece's proof, for its two witnesses; each own frame's hash; and the growth of a batch's buffer.
+Hashes fell from 25,000 a second to 17,000. These runs were in turn, with test builds, on eight cores of a busy machine. The changes were not timed apart.
+
+| Percent of a core | Before | After |
+|---|---|---|
+| Each piece also sealed once, and sent to both witnesses in turn | 35.3, 34.9, 36.0 | 29.1, 32.3, 30.3 |
+| **One witness gets its whole train first** | 29.4, 30.7, 28.2 | 27.7, 26.8, 24.0 |
+
+The first form lost, because a full link then spoilt both copies. It carried 48 large records in a test where the second carries 97.
+
+Skipping the check of an intake's own tags would save one more hash for each frame. It was not done, since that check also goes by the fence, and I had not shown it to be needless.
+Moving the push or the witnesses to threads of their own was not tried. [The whole world](20000-servers.md) has what the thread takes now.
+
+### A storm of retries
+
+Once the simulator sent records, the test of 17 s at 90% loss failed. Each millisecond's batch was retried to all six intakes for over two seconds, and the pace never fell, since only long batches tell of a full link.
+Now a batch that is not busy gathers for 32 ms more, while any short one has failed twice.
+
+| Seed 2 | Washington's messages between intakes, a second | Late purges |
+|---|---|---|
+| No witnesses in the simulator | | 235 |
+| With them | 18,900 | 5,539 |
+| **With longer batches** | 3,200 | 345. Seeds 0, 1 and 3 had 0, 271 and 556 |
+
+A budget for retries was not tried. It would leave as many batches to be retried after the heal.
