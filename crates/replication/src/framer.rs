@@ -246,8 +246,8 @@ impl Framer {
         }
     }
 
+    /// Drops any frame that a bequest has just sealed. Its sender offers it again, since it was never called saved.
     pub fn close(self, refusal: Refusal, settle: &mut impl FnMut(u64, SaveResult)) {
-        assert!(self.sealed.is_empty(), "a sealed frame was never published");
         self.unsaved.into_iter().for_each(|request| settle(request.ticket, Err(refusal)));
     }
 }
