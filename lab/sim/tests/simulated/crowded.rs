@@ -5,7 +5,8 @@ use larkspur_scenario::{Args, Plan};
 use crate::known_issues::UNTIL_ONE_MISSES;
 use crate::trial::{Run, Trial};
 
-/// A few cities are enough to fill some machines. The seed chooses which are slow, and which stall.
+/// A few cities are enough to fill some machines. The seed chooses which are slow, and which stall. The late purges
+/// wait for pulls, on a thin link or after a cable cut, and not for a core (journal/a-crowded-catch-up.md).
 #[test]
 #[should_panic(expected = "servers on sound machines miss")]
 fn known_issue_crowded_machines_are_late_in_a_burst_of_half_a_million() {
@@ -19,7 +20,7 @@ fn known_issue_crowded_machines_are_late_in_a_burst_of_half_a_million() {
     }
 }
 
-/// The cores suffice for the push, but not for a push, pulls and a catch-up of the same frames.
+/// The cores suffice for the push, but not for a push, pulls and a catch-up of the same frames. Release 0.5.1 fails it.
 #[test]
 fn crowded_machines_catch_up_and_keep_fresh_purges_on_time() {
     let world = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/catch-up/world");
@@ -32,7 +33,7 @@ fn crowded_machines_catch_up_and_keep_fresh_purges_on_time() {
         .fault(
             "stalls",
             7.0..13.0,
-            "where = 'all', role = 'edge', group = 20, cores = 2.4, mbit_s = 1000, percent = 0",
+            "where = 'all', role = 'edge', group = 20, cores = 2, mbit_s = 1000, percent = 0",
         )
         .run();
     let report = &run.report;
@@ -40,13 +41,13 @@ fn crowded_machines_catch_up_and_keep_fresh_purges_on_time() {
     assert_eq!(report.servers_missing_promise, 0, "{report}");
 }
 
-/// A burst of 40,000 purges a second fits only if servers pay for runs and not for frames.
+/// A burst of 40,000 purges a second fits only if servers pay for runs and not for frames. Release 0.5.1 fails it.
 #[test]
-fn twenty_servers_on_a_core_and_a_half_keep_a_burst_on_time() {
+fn twenty_servers_on_one_core_keep_a_burst_on_time() {
     let world = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/catch-up/world");
     for seed in 0..2 {
         let (world, servers, seconds, settle) = (Some(world.into()), Some(45), Some(3.0), Some(0.0));
-        let (group, cores) = (Some(20), Some(1.5));
+        let (group, cores) = (Some(20), Some(1.0));
         let args = Args { seed, world, servers, seconds, settle, group, cores, ..Args::scenario("burst") };
         let report = Run::of(Plan::new(&args).unwrap(), 2).report;
         assert!(report.is_safe(), "{report}");
