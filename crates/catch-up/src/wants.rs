@@ -362,7 +362,7 @@ impl WantedChunks {
         let unseen = UNSEEN * self.peak_count.min(PLENTY) as u32 / PLENTY as u32;
         (self.useful, self.needs_logs, self.needs_relay) = (0, false, false);
         let mut older = [0_u16; MAX_INTAKES];
-        self.most_sources = if is_in_order { 2 } else { MOST_SOURCES };
+        self.most_sources = if is_in_order { 2 } else { larkspur_types::knob!("SOURCES", 5) as u32 };
         for (index, want) in each_mut(&mut self.all).enumerate() {
             let older = &mut older[usize::from(want.name.stream)];
             *older += u16::from(is_in_order);

@@ -59,7 +59,7 @@ struct BulkMailbox {
 /// Makes the calling thread give way to the node's others.
 fn lower_priority() {
     // Linux keeps this for each thread, and lets any process raise its own.
-    _ = rustix::process::nice(NICENESS);
+    _ = rustix::process::nice(larkspur_types::knob!("NICE", 5) as i32);
     // A batch thread never takes a core from another when it wakes. One of the idle class would be starved.
     // SAFETY: the kernel only reads the parameters, for which all zeroes is valid.
     _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
@@ -129,7 +129,7 @@ impl BulkThread {
         while !self.0.stop.is_cancelled() {
             let began = boot_time();
             // Waking costs more than a train does, and the transport loses no speed at one turn for two bursts.
-            let spacing = if self.is_crowded(began) { 4 * BULK_BURST } else { 2 * BULK_BURST };
+            let spacing = if self.is_crowded(began) { Duration::from_millis(larkspur_types::knob!("BULK", 8)) } else { 2 * BULK_BURST };
             let is_busy = began - lateness - std::mem::replace(&mut last_began, began) < 2 * spacing;
             let bytes_before = outbox.wire.traffic.bytes_received;
             self.visit_desk(&mut outbox);
