@@ -29,6 +29,7 @@ def q(v):
     v = sorted(v); return "/".join(f"{v[int(f * (len(v) - 1))]:.1f}" for f in (0, .1, .5, .9, 1))
 @section
 def logs():
+    ends = []
     spans, sums = defaultdict(list), defaultdict(Counter)
     for path in folder.rglob("output.log"):
         last = {}; best = None
@@ -39,11 +40,23 @@ def logs():
             if e.get("took_ms", 0) > max(700, best[0] if best else 0) and e.get("topic") == "catch_up": best = (e["took_ms"], datetime.fromisoformat(e["timestamp"]).timestamp())
         if best and last.get("all", 0) > 5000:
             kind = "intake" if "intake" in path.parent.name else "edge"
+            if kind == "edge": ends.append((best[1], path))
             spans[kind].append((best[1] - best[0] / 1e3, best[1]))
             sums[kind].update({k: v for k, v in last.items() if k.endswith("_kb") or k in ("out_of_turn", "moved", "failed")})
     zero = max(e for _, e in spans["edge"]) - r["catch_up_s"]
     for kind, v in spans.items():
         print(kind, len(v), "began", q(b - zero for b, _ in v), "ended", q(e - zero for _, e in v), " ".join(f"{k[:4]} {n // len(v) // (1000 if k.endswith('kb') else 1)}" for k, n in sums[kind].items()))
+    for end, path in sorted(ends)[:-3:-1]:
+        out, stalls = [], []
+        for line in path.read_text().splitlines():
+            if line.startswith("STALL"): stalls.append(line[6:]); continue
+            try: e = json.loads(line)
+            except ValueError: continue
+            at = datetime.fromisoformat(e["timestamp"]).timestamp()
+            if "host_kb" in e and end - 2.6 < at < end + .3:
+                out.append((f"[{len(stalls)}x {stalls[-1]}] " if stalls else "") + f"{at - zero:.1f} w{e['wanted']} o{e['offered']} f{e['fetching']} {e['slowest_ms']}ms h{e['host_kb'] // 1000} F{e['feeders_kb'] // 1000} x{e['failed']} m{e['moved']}")
+            if "host_kb" in e: stalls = []
+        print(path.parent.name, f"{end - zero:.1f}:", "; ".join(out)[-520:])
 @section
 def cores():
     rows = [json.loads(l) for l in next(folder.rglob("seconds.jsonl")).read_text().splitlines()]
@@ -60,9 +73,9 @@ def cores():
             nodes[row["role"]].add(row["node"])
             work[row["role"]].update({k: v for k, v in row["work"].items() if "bulk" in k})
         if heal + 2 <= s < heal + 5: work[row["role"]].update({k: v / 3 for k, v in row["work"].items() if "protocol" in k})
-    for name, v in sorted(by.items()):
+    for name, v in [it for it in sorted(by.items()) if it[0] in ("bulk", "protocol")]:
         print(name, " ".join(f"{v[s]:.1f}" for s in range(heal, end + 1)))
-    for role in ("leaf", "relay", "feeder"):
+    for role in ("leaf",):
         w = work[role]; n = len(nodes[role]) or 1
         print(role, n, " ".join(f"{k.replace('protocol', 'p').replace('bulk', 'b').replace('received','r').replace('datagram','dg')} {v / n:.0f}" for k, v in sorted(w.items()) if k in ("bulk", "protocol", "rest") or k.replace(".", "_").replace("protocol_", "").replace("bulk_", "") in ("turn", "received_datagram", "sent_train", "signature_check")))
 if not os.environ.get("KEEP"): shutil.rmtree(folder)
