@@ -35,6 +35,10 @@ pub trait BulkMachine: Send + 'static {
 
     /// Called after each batch of messages, after [`BulkThread::wake`], and at the time that it last returned.
     fn poll(&mut self, outbox: &mut SocketOutbox) -> Time;
+
+    fn is_site(&self) -> bool {
+        false
+    }
 }
 
 /// A handle on the thread. Clones share it.
@@ -126,7 +130,12 @@ impl BulkThread {
 
     fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: SocketOutbox) {
         let (mut inbox, mut last_began, mut lateness) = (ReceiveBatch::new(), Time::ZERO, Duration::ZERO);
+        let mut was_site = false;
         while !self.0.stop.is_cancelled() {
+            if std::mem::replace(&mut was_site, machine.is_site()) != was_site {
+                let niceness = if was_site { larkspur_types::knob!("SITE", 5) } else { larkspur_types::knob!("NICE", 5) };
+                unsafe { libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as u32, niceness as i32) };
+            }
             let began = boot_time();
             // Waking costs more than a train does, and the transport loses no speed at one turn for two bursts.
             let spacing = if self.is_crowded(began) { Duration::from_millis(larkspur_types::knob!("BULK", 8)) } else { 2 * BULK_BURST };
