@@ -434,8 +434,7 @@ impl SwarmPeers {
         for tier in Tier::ALL {
             if now >= self.next_asks[tier as usize] {
                 let mut left = ready & self.mask(|peer| peer.tier == tier);
-                let more = if in_use == 0 && tier <= Tier::City { larkspur_types::knob!("ASKS", 0) as usize } else { 0 };
-                for preferred in [Mask::MAX, in_use].into_iter().chain(std::iter::repeat_n(Mask::MAX, more)) {
+                for preferred in [Mask::MAX, in_use] {
                     let among = if left & preferred != 0 { left & preferred } else { left };
                     let next =
                         slots(among).min_by_key(|&slot| self.get(slot).asked).map_or(0, |slot| 1 << slot);

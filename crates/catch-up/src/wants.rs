@@ -362,8 +362,7 @@ impl WantedChunks {
         let unseen = UNSEEN * self.peak_count.min(PLENTY) as u32 / PLENTY as u32;
         (self.useful, self.needs_logs, self.needs_relay) = (0, false, false);
         let mut older = [0_u16; MAX_INTAKES];
-        let mut said = !(self.fetching.is_empty() && self.count < 40 && self.peak_count > 100);
-        self.most_sources = if is_in_order { 2 } else { larkspur_types::knob!("SOURCES", 5) as u32 };
+        self.most_sources = if is_in_order { 2 } else { MOST_SOURCES };
         for (index, want) in each_mut(&mut self.all).enumerate() {
             let older = &mut older[usize::from(want.name.stream)];
             *older += u16::from(is_in_order);
@@ -381,9 +380,6 @@ impl WantedChunks {
             let answering = usable & (outlook.live | !outlook.reporting);
             let usable = if answering != 0 { answering } else { usable };
             if usable == 0 {
-                if !std::mem::replace(&mut said, true) {
-                    eprintln!("STALL none n{} s{} +{} r{} d{} f{} logs{}", self.count, want.name.stream, want.name.position.0 % 256, want.ready.count_ones(), want.declined.count_ones(), want.failed.count_ones(), may_read_logs);
-                }
                 continue;
             }
             let mut groups = outlook.groups.iter().filter(|group| group.members & usable != 0).peekable();
@@ -419,9 +415,6 @@ impl WantedChunks {
                 let place = want.place(group, outlook, unseen);
                 least_place = least_place.min(place);
                 sources |= if waited >= nearest.head_start * place { group.members & usable } else { 0 };
-            }
-            if sources == 0 && !std::mem::replace(&mut said, true) {
-                eprintln!("STALL wait n{} +{} r{} d{} {:?} place{} hs{} w{}", self.count, want.name.position.0 % 256, want.ready.count_ones(), want.declined.count_ones(), nearest.tier, least_place, nearest.head_start.as_millis(), waited.as_millis());
             }
             sources &= !download.map_or(0, |it| it.mask);
             if sources != 0 {

@@ -35,10 +35,6 @@ pub trait BulkMachine: Send + 'static {
 
     /// Called after each batch of messages, after [`BulkThread::wake`], and at the time that it last returned.
     fn poll(&mut self, outbox: &mut SocketOutbox) -> Time;
-
-    fn is_site(&self) -> bool {
-        false
-    }
 }
 
 /// A handle on the thread. Clones share it.
@@ -63,7 +59,7 @@ struct BulkMailbox {
 /// Makes the calling thread give way to the node's others.
 fn lower_priority() {
     // Linux keeps this for each thread, and lets any process raise its own.
-    _ = rustix::process::nice(larkspur_types::knob!("NICE", 5) as i32);
+    _ = rustix::process::nice(NICENESS);
     // A batch thread never takes a core from another when it wakes. One of the idle class would be starved.
     // SAFETY: the kernel only reads the parameters, for which all zeroes is valid.
     _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
@@ -130,15 +126,10 @@ impl BulkThread {
 
     fn run(&self, mut machine: impl BulkMachine, clock: &Clock, mut outbox: SocketOutbox) {
         let (mut inbox, mut last_began, mut lateness) = (ReceiveBatch::new(), Time::ZERO, Duration::ZERO);
-        let mut was_site = false;
         while !self.0.stop.is_cancelled() {
-            if std::mem::replace(&mut was_site, machine.is_site()) != was_site {
-                let niceness = if was_site { larkspur_types::knob!("SITE", 5) } else { larkspur_types::knob!("NICE", 5) };
-                unsafe { libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as u32, niceness as i32) };
-            }
             let began = boot_time();
             // Waking costs more than a train does, and the transport loses no speed at one turn for two bursts.
-            let spacing = if self.is_crowded(began) { Duration::from_millis(larkspur_types::knob!("BULK", 8)) } else { 2 * BULK_BURST };
+            let spacing = if self.is_crowded(began) { 4 * BULK_BURST } else { 2 * BULK_BURST };
             let is_busy = began - lateness - std::mem::replace(&mut last_began, began) < 2 * spacing;
             let bytes_before = outbox.wire.traffic.bytes_received;
             self.visit_desk(&mut outbox);

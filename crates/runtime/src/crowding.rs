@@ -25,7 +25,7 @@ pub(crate) struct Crowding {
 impl Crowding {
     /// A turn of the bulk thread began this much later than it was due, and found so many bytes.
     pub fn notice_turn(&self, real: Time, lateness: Duration, bytes: u64) {
-        if lateness >= Duration::from_micros(larkspur_types::knob!("LATE", 2000)) && bytes > larkspur_types::knob!("BYTES", 20000) {
+        if lateness > LATE_AFTER && bytes > DOWNLOAD_BYTES {
             self.until_ns.store((real + CROWDED_FOR).as_nanos(), Relaxed);
         }
     }

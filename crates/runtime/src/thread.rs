@@ -115,7 +115,7 @@ fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
         }
         let deadline = if has_more { now } else { deadline };
         if !has_more && driver.bulk.as_ref().is_some_and(|bulk| bulk.is_crowded(real)) {
-            std::thread::sleep(real + M::CROWDED_TURN_SPACING * larkspur_types::knob!("TURN", 10) as u32 / 10 - boot_time());
+            std::thread::sleep(real + M::CROWDED_TURN_SPACING - boot_time());
         }
         pause(&driver, deadline.min(now + driver.machine.turn_spacing()));
         ready = wait(&driver, protocol, deadline);

@@ -88,10 +88,6 @@ impl BulkWork {
 }
 
 impl BulkMachine for BulkWork {
-    fn is_site(&self) -> bool {
-        self.worker.is_site
-    }
-
     fn handle_message(&mut self, came: Time, message: &[u8], outbox: &mut SocketOutbox) {
         if Calls::is_call(message) {
             self.calls.take(self.clock.now() - came, message);

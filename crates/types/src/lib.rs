@@ -24,12 +24,3 @@ pub use version::{
     VERSIONS_IN_A_LEAP, ends_leap, is_last_before_leap, last_before_leap, next_version, reports_loss,
     reports_own_loss, version_past_replaced,
 };
-
-/// A trial's setting, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($usual))
-    }};
-}

@@ -13,7 +13,7 @@ pub const GAP_NEEDS_CATCH_UP_AFTER: Duration = ms(300);
 /// split.
 pub const WORD_TRUSTED_FOR: Duration = secs(3);
 /// How often a node that is still catching up says how it is going.
-pub const ACCOUNT_INTERVAL: Duration = Duration::from_millis(400);
+pub const ACCOUNT_INTERVAL: Duration = secs(2);
 /// An intake that hears from another again hurries for this long to copy what that could not save.
 pub const URGENT_FOR: Duration = secs(3);
 /// A node that reads a backlog pushes on only what is dated within this. Pushing more would delay the fresh frames, and

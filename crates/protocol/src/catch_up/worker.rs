@@ -32,7 +32,6 @@ const MOST_UNSIGNED_BYTES: usize = 2 << 20;
 /// The host gives it each [`Brief`] of the node's, and each message that [`crate::is_bulk`]. After any input it calls
 /// [`Self::deliver`] and [`Self::poll`], and then takes the [`Note`]s and the spool's jobs.
 pub struct ChunkWorker {
-    pub is_site: bool,
     swarm: Swarm,
     /// As in the last round.
     daters: Vec<Option<Dater>>,
@@ -151,7 +150,6 @@ impl ChunkWorker {
             seed: config.incarnation,
         };
         Self {
-            is_site: false,
             swarm: Swarm::new(settings),
             daters: Vec::new(),
             incarnation: config.incarnation,
@@ -330,7 +328,6 @@ impl ChunkWorker {
             self.unsigned.0 = 0;
         }
         view.is_wary |= self.unsigned.0 > MOST_UNSIGNED_BYTES;
-        self.is_site = view.around.sites.is_some();
         self.swarm.set_view(now, view);
         (self.outbox.network, self.daters, self.credentials, self.is_busy) = (id, daters, credentials, true);
         self.last_heard.take_if(|heard| now - *heard > 2 * SOURCE_SILENT_AFTER);
