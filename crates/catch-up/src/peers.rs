@@ -26,10 +26,7 @@ const MOST_IN_A_REGION: usize = 64;
 const SITES_FOR_A_SEEDER: usize = 6;
 /// So many of the remaining sites are asked for a chunk that no log has.
 const MOST_FAR_SITES: usize = 24;
-/// In a round a reader asks so many peers of each tier.
-const ASKS_IN_A_ROUND: usize = 2;
-/// An idle one asks so many in its city. Otherwise it would take half a second to find the one that has a new chunk.
-const IDLE_ASKS_IN_A_ROUND: usize = 8;
+/// A reader fetches from so many at once on its host, in its city, in its region, and beyond.
 /// Unanswered asks are counted as well as timed, so that a reader that was paused blames nobody.
 const SILENT_AFTER_ASKS: u32 = 2;
 
@@ -428,17 +425,16 @@ impl SwarmPeers {
         self.slots[slot].as_mut().expect("masks name only slots that are in use")
     }
 
-    /// Whom to ask now, of the `open` peers: all that are new, and in each tier the few that have waited longest.
+    /// Whom to ask now, of the `open` peers: all that are new, and in each tier the two that have waited longest.
     /// One that is `in_use` is asked as well, so that sources whose windows have grown stay busy.
-    pub fn due(&mut self, now: Time, open: Mask, in_use: Mask, is_idle: bool) -> Mask {
+    pub fn due(&mut self, now: Time, open: Mask, in_use: Mask) -> Mask {
         let mut due = open & self.mask(|peer| peer.asked.is_none());
         let ready =
             open & self.mask(|peer| peer.asked.is_some_and(|asked| now - asked >= self.interval(now, peer)));
         for tier in Tier::ALL {
             if now >= self.next_asks[tier as usize] {
                 let mut left = ready & self.mask(|peer| peer.tier == tier);
-                let asks = if is_idle && tier <= Tier::City { IDLE_ASKS_IN_A_ROUND } else { ASKS_IN_A_ROUND };
-                for preferred in std::iter::repeat_n(Mask::MAX, asks - 1).chain([in_use]) {
+                for preferred in [Mask::MAX, in_use] {
                     let among = if left & preferred != 0 { left & preferred } else { left };
                     let next =
                         slots(among).min_by_key(|&slot| self.get(slot).asked).map_or(0, |slot| 1 << slot);

@@ -465,8 +465,7 @@ impl Swarm {
             Tier::Far => reading.stranded.is_some(),
             _ => true,
         });
-        let open = open | self.wants.useful & !outlook.logs;
-        let mut due = self.peers.due(now, open, self.wants.in_use(), self.wants.is_idle());
+        let mut due = self.peers.due(now, open | self.wants.useful & !outlook.logs, self.wants.in_use());
         let feeders = self.peers.mask(|peer| peer.tier.is_feeder());
         let wants_list = !self.peers.is_site() && now >= reading.next_list;
         if wants_list {

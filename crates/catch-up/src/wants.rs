@@ -34,9 +34,6 @@ pub(crate) const CHUNKS_IN_DOUBT: usize = 10;
 const CROSSES_A_THIN_LINK_WITHIN: Duration = Duration::from_secs(4);
 /// So many chunks take a reader a tenth of a second at full speed.
 const PLENTY: usize = 48;
-/// The endgame, as in BitTorrent, is the last one in so many of a catch-up's chunks. The readers with earlier turns are
-/// as late as this one by then, so it waits for none before it fetches from a neighbour. Feeders on other hosts are spared.
-const ENDGAME_ONE_IN: usize = 64;
 
 /// What one nearer peer adds to a place, in head starts. One that has an earlier turn, or is a slow source, adds one.
 const COMING: u32 = 2;
@@ -233,11 +230,6 @@ impl WantedChunks {
         self.count > PLENTY
     }
 
-    /// Whether a long catch-up has nothing to fetch. Short ones follow overload, when more asks would do harm.
-    pub fn is_idle(&self) -> bool {
-        self.peak_count > PLENTY && self.fetching.is_empty()
-    }
-
     pub fn is_fetching(&self, name: ChunkName) -> bool {
         self.fetching.iter().any(|&(other, _)| other == name)
     }
@@ -366,7 +358,6 @@ impl WantedChunks {
     pub fn plan(&mut self, now: Time, outlook: &Outlook) {
         let (mut choices, mut held_back, in_use) = (Vec::new(), Vec::new(), self.in_use());
         let is_long = self.is_long();
-        let is_endgame = self.count <= self.peak_count / ENDGAME_ONE_IN;
         let is_in_order = outlook.is_in_order && self.peak_count <= 4 * PLENTY;
         let unseen = UNSEEN * self.peak_count.min(PLENTY) as u32 / PLENTY as u32;
         (self.useful, self.needs_logs, self.needs_relay) = (0, false, false);
@@ -421,8 +412,7 @@ impl WantedChunks {
             }
             let (mut sources, mut least_place) = (0, u32::MAX);
             for group in groups {
-                let is_free = is_endgame && group.tier == nearest.tier && group.tier <= Tier::City;
-                let place = if is_free { 0 } else { want.place(group, outlook, unseen) };
+                let place = want.place(group, outlook, unseen);
                 least_place = least_place.min(place);
                 sources |= if waited >= nearest.head_start * place { group.members & usable } else { 0 };
             }
