@@ -69,7 +69,10 @@ def no_going_back(story: Story) -> Verdicts:
 
 
 def may_have_lost(story: Story, earlier: Read, later: Read) -> bool:
-    return any(story.during(kind, later.server, earlier.start, later.end) for kind in ("emptied", "lost"))
+    """A sweep at an observing cache takes effect when it enforces."""
+    is_deferred = story.was_swept and story.during("observing", later.server, earlier.start, earlier.end)
+    since = 0 if is_deferred else earlier.start
+    return any(story.during(kind, later.server, since, later.end) for kind in ("emptied", "lost"))
 
 
 def no_over_purge(story: Story) -> Verdicts:

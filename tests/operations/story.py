@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import TypeVar
 
-from record import Event, Fetch, Purge, Read, Span
+from record import Event, Fetch, Line, Purge, Read, Span
 
 ACKNOWLEDGED = (200, 201, 202)
 AnyEvent = TypeVar("AnyEvent", bound=Event)
@@ -29,6 +29,7 @@ class Story:
         self.served_by_url = grouped(self.served, lambda read: read.url)
         self.served_by_copy = grouped(self.served, lambda read: (read.server, read.url))
         self.reached_origin = {fetch.read for fetch in self.all(Fetch)}
+        self.was_swept = any(line.flush == "sweep" for line in self.all(Line))
         self.spans = grouped(self.all(Span), lambda span: span.kind)
 
     def all(self, kind: type[AnyEvent]) -> list[AnyEvent]:

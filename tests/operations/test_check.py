@@ -91,6 +91,13 @@ def doctored(name: str, **fields: Any) -> dict[str, Event]:
     return events | ({name: dataclasses.replace(event, **fields)} if fields else {})
 
 
+# The sleeper was in a pilot when the intakes may have swept, and has been fetched again since.
+AFTER_A_PILOT = doctored("sleeper again", body=9) | {
+    "reboots": Span(0, 0.5, "emptied"),
+    "edge's pilot": Span(2.9, 3.2, "observing", "edge"),
+}
+
+
 def failures(events: dict[str, Event]) -> set[str]:
     story = Story(events.values())
     return {each.__name__ for each in check.SAFETY + check.LIVENESS if any(each(story))}
@@ -108,6 +115,7 @@ DOCTORED = [
     ("no_over_purge", doctored("bystander again", cache_status="fwd=miss; detail=purged")),
     ("kept", doctored("sleeper again", body=9)),
     ("kept", doctored("sleeper again", body=9) | {"": Span(61, 62, "emptied", "another")}),
+    ("kept", AFTER_A_PILOT),
     ("pilot_serves_as_before", doctored("observed stale", status=503)),
     ("pilot_serves_as_before", honest() | {"": Fetch(41, 41, 9, 410)}),
     ("feed_misses_nothing", doctored("line")),
@@ -163,6 +171,7 @@ class Checks(unittest.TestCase):
     def test_what_the_manual_allows_passes(self) -> None:
         for events in (
             doctored("sleeper again", body=9) | {"": Span(61, 62, "emptied", "edge")},
+            AFTER_A_PILOT | {"sweep": Line(0, 0.5, "late", flush="sweep")},
             doctored("line", id="", flush="records_missing"),
             doctored("search", entries=ENTRIES[:1], complete=False) | {"": Span(61, 62, "lost")},
         ):
