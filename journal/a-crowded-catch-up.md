@@ -109,4 +109,68 @@ Each run was followed by `large --servers 40` with the same seed.
 
 The [needless fetch](where-the-time-goes.md#what-stands-in-the-way) did not come again, in sixteen runs of that test's scenario at a load of about 75, or in any run here. It is still untraced.
 
-**No test guards the crowded case on real processes.** The simulator's `crowded_machines_catch_up_…` failed on the code before [repair under load](repair-under-load.md). But 23fc18e8's own binary, with its own simulator, passed a copy of that scenario with seed 0.
+## A second attempt at 6 s
+
+**The goal is still missed, and nothing was kept.** Unchanged code took 7.0 to 8.0 s. The trials are f949350d and 09ba3ca1, and the commit after each takes it out.
+
+All runs are on 32 AMD cores with thin link-time optimisation, and no server missed in any. The trials had the load cut to 55 or 56 s, and ran on three machines with various seeds.
+**A fresh machine's first run took 9.2, 10.1 and 9.5 s,** with 840 to 930 ms on a leaf's bulk thread where later runs had 600 to 730. Those three are left out below.
+
+| Nodes' files | Trial | Catch-up, s |
+|---|---|---|
+| On the disk | None | 7.0 |
+| | Protocol turns 12 ms apart, whether or not a thread wakes late | 9.6, in which nine readers in ten took 7.3 |
+| | That, and on servers that only supply others | 7.0 |
+| | Always 16 ms apart | 7.3 |
+| | 12 ms apart, and the bulk thread's 16 or 24 ms, in five variants | 7.3, 7.6, 7.6, 7.3, 7.7 |
+| | Always 12 ms apart, and two sources in place of five | 8.5 |
+| In memory | None | 7.0, 7.5 |
+| | A feeder's bulk thread at niceness 1 | 7.0, 6.6 |
+| | A reader with nothing to fetch asks eight neighbours in a round, for two | **5.9,** 6.7 |
+| | Both | 8.1 |
+
+So wider turns gain nothing more. The earlier trial's 6.8 s had its files in memory, and is within what machines differ by.
+
+The last readers' logs showed two waits. News of a chunk took half a second to cross a host of 28 readers. And a late reader waited up to 0.7 s for others' turns at its last chunk, on an idle machine.
+I built the further asks, with an endgame in which the last 64th of the chunks waits for no neighbour. It ran in turn with 2d8fd919, on the whole of `short.toml`, with files on the disk, after a run to warm the machine.
+
+| Seeds 91301 to 91303 | Catch-up, s | Europe's p95 meanwhile, ms |
+|---|---|---|
+| 2d8fd919 | 7.4, 7.0, 8.0 | 115, 109, 120 |
+| With both | 7.3, 7.6, 8.5 | 119, 113, 121 |
+
+**Wrong guess:** that the 5.9 s was the asks' doing. Two runs could not show that.
+
+| Where 7 s go | |
+|---|---|
+| Until the cores are full | About 1 s. Readers begin after 0.3 s |
+| The readers' 85 core-seconds | 5.2 s, on 16.5 cores. Protocol threads have 6.5, the intakes 4, and the servers' other threads 1. The rest is the harness's, or idle |
+| From the median reader to the last | 0.4 to 0.6 s in most runs |
+
+So 6 s needs about a seventh less work for each reader, and no long tail. That profile is flat: the kernel has 29%, the gate 9, copies 7 and the packets' tags about 9.
+
+## Tests that 23fc18e8 fails
+
+That commit passed both crowded simulations in `crowded.rs`, so they now have fewer cores. Each build ran its own simulator, at its own prices. **No test guards the crowded case on real processes.**
+
+| Cores for 20 servers | Servers that miss, of 45: 23fc18e8 | The new code |
+|---|---|---|
+| Burst, 1.5 | 0, 0 | |
+| **Burst, 1** | 1, 18, 32 | 0 in eight seeds |
+| Catch-up, 2.4 | 0 | |
+| **Catch-up, 2** | 27, 23, 31, 19 | 0 in eight seeds, on the build with the endgame |
+| Catch-up, 1.5 | 30, 30, 38, 35 | 0, 5, 12, 1, 0, 0, 0, 0 |
+
+## What still misses in the simulator
+
+These ran once each at 25c18b2e, with seed 7, except the last row.
+
+| Run | Servers that miss | Notes |
+|---|---|---|
+| `burst --servers 600 --seconds 8 --group 20 --cores 1.5` | 0 | |
+| The same with `--cores 1` | **25,** in London and Singapore, with p95 up to 160.5 ms | By the probe, a late purge waited 20 ms for a core, 11 for its signature and 7 in a socket. By the roles' means, two feeders and 18 leaves need 0.96 of a core |
+| `starved-fifth`, 400 servers | 2, both on a starved machine | |
+| The same at d6cab175 | 18, all in cities with a starved machine. I did not check each one's own | 75 lost their lease, and all of those were starved. So `not-hiding` still fails |
+
+`crowded-large` on 60 servers missed on a sound machine in three seeds of twelve. I traced two. Their late purges waited 138 and 232 ms for pulls, after a cable cut and on a thin link, and 0.1 ms for a core.
+So its test still expects a failure, though crowding is no longer the cause.
