@@ -65,6 +65,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [fewer-rules-between-cities](fewer-rules-between-cities.md) | 2027-01-06 | Try the removal of each rule of routes, gossip and MTU, and keep those that show a gain. | |
 | [one-estimate-of-a-link](one-estimate-of-a-link.md) | 2027-01-08 | One capacity for each link, handed to leases, the push, pulls and catch-up in that order. | **Partly**, by [pacers-and-the-cursor](pacers-and-the-cursor.md): how it is handed out. |
 | [pacers-and-the-cursor](pacers-and-the-cursor.md) | 2027-01-10 | Pace each link by strict priority, and let a thin site pull its backlog oldest first. | |
+| [copies-that-cost-little](copies-that-cost-little.md) | 2027-01-10 | Keep second ways and sums wherever their bytes are few: beside catch-up, and between cities under 80,000 purges a second. | |
 | [a-stream-that-runs-dry](a-stream-that-runs-dry.md) | 2027-01-08 | Find a cable cut by the frames that fail to come. | |
 | [winning-back-the-tail](winning-back-the-tail.md) | 2027-01-08 | Routes that settle, spares for remote cities, an auction that lost, and what each saving costs the last server. | **Partly**, by [waiting-by-slack](waiting-by-slack.md): the spacings. |
 | [waiting-by-slack](waiting-by-slack.md) | 2027-01-10 | Each stream waits by its farthest site's time to spare, and is cut by its own clock. | |

@@ -66,6 +66,8 @@ impl Puller {
         // A backlog may be all that crosses the link.
         self.backoff.queue = queue.max(self.backlog_queue.take().unwrap_or_default());
         let share = self.pace.share(self.backoff.queue);
+        // Catch-up is paced apart, and its chunks bring most gaps anyway.
+        let share = if self.state.is_catching_up { share / 8.0 } else { share };
         self.link = bytes_per_s.map(|bytes_per_s| {
             let mut link = self.link.unwrap_or_default();
             link.set_rate(share * bytes_per_s as f32, 1.0);
