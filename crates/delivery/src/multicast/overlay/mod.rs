@@ -280,7 +280,7 @@ impl Overlay {
     /// This node's share of what is left for catch-up, after gossip, leases and the push. A queue shows that something
     /// else takes a part.
     pub(crate) fn spare_bytes_per_s(&self, push: &Overflow) -> Option<u32> {
-        let link = self.push_bytes_per_s()? as f32;
+        let link = self.link.bytes_per_s()? as f32;
         let spare =
             (0.9 * link - push.bytes_per_s) / (1.0 + push.queue.div_duration_f32(5 * LATE_AFTER).powi(2));
         Some(spare.max(link / 10.0) as u32 / u32::from(self.way.of))
