@@ -231,6 +231,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [what-the-models-cover](what-the-models-cover.md) | 2027-01-10 | Each model's bounds, states and needed rules. | |
 | [how-the-promises-are-checked](how-the-promises-are-checked.md) | 2027-01-10 | Each phase and allowance of the checker on real processes. | |
 | [one-queue-of-tests](one-queue-of-tests.md) | 2027-01-10 | Run every test from one queue that is weighted by cores, with seeds from the tree. | |
+| [cutting-the-manual](cutting-the-manual.md) | 2027-01-10 | Cut the manual by topic, and keep exact rules beside their crates. | |
 | [a-strangers-trial-of-the-manual](a-strangers-trial-of-the-manual.md) | 2027-01-08 | Where a model tester stumbled with only the manual, and what was mended. | |
 | [a-strangers-reading-of-the-code](a-strangers-reading-of-the-code.md) | 2027-01-09 | A model reader's account of a purge, from the code alone. | |
 | [a-review-of-changed-tests](a-review-of-changed-tests.md) | 2027-01-09 | Which changed tests are as strict as before, and which are not. | |

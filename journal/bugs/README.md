@@ -7,9 +7,9 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 
 | Component | Entries | Open or partly open |
 |---|---|---|
-| [Recovery, restores and the roster](#recovery-restores-and-the-roster) | 66 | 3 |
+| [Recovery, restores and the roster](#recovery-restores-and-the-roster) | 66 | 4 |
 | [The table, tokens and keys](#the-table-tokens-and-keys) | 64 | 4 |
-| [Leases, receipts and clocks](#leases-receipts-and-clocks) | 27 | 1 |
+| [Leases, receipts and clocks](#leases-receipts-and-clocks) | 27 | 2 |
 | [Origin leases, graces and retirements](#origin-leases-graces-and-retirements) | 57 | 1 |
 | [Second purges](#second-purges) | 8 | 0 |
 | [The push and catch-up](#the-push-and-catch-up) | 33 | 6 |
@@ -27,6 +27,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 
 - **Open:** [An edge that was off at a restore on clocks that had gone back stays out](edge-stays-out-after-clocks-went-back.md)
 - **Partly open:** [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
+- **Partly open:** [A new disk discarded all that it had copied](a-new-disk-discarded-what-it-had-copied.md)
 - **Partly open:** [A restore loses the changes since its backup](a-restore-loses-later-changes.md)
 - [A backup passed for the folder if the intake died just after a change](backup-over-an-unmarked-change.md)
 - [A bare majority with a booted snapshot took a revoked token](a-bare-majority-took-a-revoked-token.md)
@@ -41,7 +42,6 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A moved folder was a copy for good](moved-folder-stayed-a-copy.md)
 - [A name that did not resolve blocked an era](unresolved-name-blocks-an-era.md)
 - [A network of one intake acknowledged on one disk, unasked](one-intake-acknowledges.md)
-- [A new disk discarded all that it had copied](a-new-disk-discarded-what-it-had-copied.md)
 - [A read that outlasted a restore left an old page as a hit](a-read-outlasted-a-restore.md)
 - [A reboot among slow peers had every copy fetched again](a-reboot-among-slow-peers-swept.md)
 - [A record of votes that could not be opened was left behind](an-unopened-record-of-votes-was-left.md)
@@ -162,6 +162,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 ## Leases, receipts and clocks
 
 - **Partly open:** [A wrong clock made a hard purge act as a soft one](a-wrong-clock-softened-a-hard-purge.md)
+- **Partly open:** [An intake that missed a server's return to observing counted it as applied](an-observer-counted-as-applied.md)
 - [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
 - [A frame of unknown age was taken for a new one](unknown-age-taken-for-new.md)
 - [A frame that was fetched again was dated anew](a-cleared-frame-was-dated-anew.md)
@@ -187,7 +188,6 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Plain drift made a hard purge act as a soft one](drift-softened-a-hard-purge.md)
 - [Restarts began a dead intake's wait again](a-dead-intakes-wait-began-again.md)
 - [Two clocks that raced in turn ended a wait early](two-clocks-that-race-in-turn.md)
-- [An intake that missed a server's return to observing counted it as applied](an-observer-counted-as-applied.md)
 
 ## Origin leases, graces and retirements
 
@@ -310,6 +310,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A sheet of prefixes was purged as single URLs](a-sheet-of-prefixes-purged-urls.md)
 - [A sheet's row with its URL in the wrong column was skipped](a-url-in-the-wrong-column.md)
 - [A title was read as part of its URL, and a list of tags as a pattern](titles-passed-for-urls.md)
+- [A wildcard missed a path that ends in a space, and some replies hid a widening](a-wildcard-lost-a-final-space.md)
 - [Cloudflare's API refused a prefix with `%23`](an-escaped-hash-in-a-prefix.md)
 - [Four regressions in the reading of purges and the record of refusals](regressions-in-readings-and-refusals.md)
 - [Letter case decided Greek, Turkish and German tags](letter-case-decided-some-tags.md)
@@ -332,7 +333,6 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
 - [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
 - [`larkspur purge` could never finish a long list on a slow link or under a low rate](a-long-list-never-got-through.md)
-- [A wildcard missed a path that ends in a space, and some replies hid a widening](a-wildcard-lost-a-final-space.md)
 
 ## The intake and shared plumbing
 
@@ -356,6 +356,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 
 - [A crash of the intakes lost a new edge's name](a-crash-lost-a-new-edges-name.md)
 - [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
+- [A feed's cursor crossed a fork with no flush](a-cursor-crossed-a-fork.md)
 - [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
 - [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
 - [A history that was still being opened passed for an empty one](an-opening-history-passed-for-empty.md)
@@ -368,6 +369,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A wall clock that was wrong by more than the retention deleted history](history-loses-purge-under-a-wrong-clock.md)
 - [After a restore, a list of purges did not say where the history began](a-restored-history-looked-whole.md)
 - [After a restore, the history mixed up two networks' purges at one position](history-mixes-two-networks.md)
+- [After an upgrade, the history listed a purge under another ID](an-upgrade-listed-a-purge-under-another-id.md)
 - [An intake took an upgraded peer for silent, and skipped a refill of its history](an-upgraded-peer-stayed-silent.md)
 - [An intake whose disk hung was shown as up](a-hung-disk-was-shown-as-up.md)
 - [An intake's last records are lost with its disk](last-records-are-lost-with-a-disk.md)
@@ -405,15 +407,14 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [`status` exited 0 before the history's copy had caught up](status-exited-0-before-the-history-caught-up.md)
 - [`status` exited 0 for an empty intake whose link to its keeper was cut](status-exits-0-beside-a-cut-link.md)
 - [`status` exited 0 when its output was lost](a-lost-status-exited-0.md)
-- [A feed's cursor crossed a fork with no flush](a-cursor-crossed-a-fork.md)
 - [`status` overstated how far back the log and the history reach](status-overstated-the-reach.md)
-- [After an upgrade, the history listed a purge under another ID](an-upgrade-listed-a-purge-under-another-id.md)
 
 ## The shared gate and its checkpoint
 
 - [A cache did not follow its agent to a new tmpfs](a-gate-on-a-new-tmpfs.md)
 - [A cache on its agent's former gate served stale after `done`](a-cache-on-a-former-gate-served-stale.md)
 - [A cache that could not open its gate said only that it was unconfirmed](a-shut-out-cache-said-only-unconfirmed.md)
+- [A cache that left a pilot warm and returned missed the tags that came meanwhile](a-pilot-that-returned-missed-tags.md)
 - [A copy from 0.4.0 ignored purges after 64 reboots](an-upgraded-copy-ignored-purges-after-64-reboots.md)
 - [A copy outlived a publisher that the cache never heard of](a-publisher-that-came-and-went.md)
 - [A deleted gate was not made again](a-deleted-gate.md)
@@ -422,7 +423,6 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
 - [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
 - [With two million keys, checkpoints came a minute apart](checkpoints-came-a-minute-apart.md)
-- [A cache that left a pilot warm and returned missed the tags that came meanwhile](a-pilot-that-returned-missed-tags.md)
 
 ## The watch for unguarded caches
 
