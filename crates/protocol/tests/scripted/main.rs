@@ -33,6 +33,7 @@ mod repeats;
 mod rosters;
 mod routes;
 mod signed_runs;
+mod softened_purges;
 mod starts;
 mod stubs;
 mod successions;
