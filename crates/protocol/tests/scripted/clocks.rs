@@ -19,7 +19,7 @@ pub fn network() -> (Net, [NodeId; 2], NodeId) {
 }
 
 /// How long before it was applied the edge dated its newest purge.
-fn lateness(net: &Net, edge: NodeId) -> Duration {
+pub fn lateness(net: &Net, edge: NodeId) -> Duration {
     let newest = net[edge].host.told.iter().rev().find_map(|(at, told)| match told {
         Told::Apply { frame, dates } if frame.purges().len() > 0 => Some((*at, dates.drop_by)),
         _ => None,

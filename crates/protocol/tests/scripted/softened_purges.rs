@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_types::Time;
 
-use crate::clocks::{SLEWED, WILD, network};
+use crate::clocks::{SLEWED, WILD, lateness, network};
 use crate::network::{Net, NodeId, Told, kind, ms, secs};
 
 /// For how long before `issued`, a time on the edge's clock, the purge has bodies checked that it should drop.
