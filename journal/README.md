@@ -234,6 +234,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [cutting-the-manual](cutting-the-manual.md) | 2027-01-10 | Cut the manual by topic, and keep exact rules beside their crates. | |
 | [a-strangers-trial-of-the-manual](a-strangers-trial-of-the-manual.md) | 2027-01-08 | Where a model tester stumbled with only the manual, and what was mended. | |
 | [a-strangers-reading-of-the-code](a-strangers-reading-of-the-code.md) | 2027-01-09 | A model reader's account of a purge, from the code alone. | |
+| [usual-words](usual-words.md) | 2027-01-10 | Rename the private words in the code. It is the key to older entries. | |
 | [a-review-of-changed-tests](a-review-of-changed-tests.md) | 2027-01-09 | Which changed tests are as strict as before, and which are not. | |
 | [independent-check](independent-check.md) | 2027-01-05 | Check the promises from outside, with a checker written from the manual alone. | |
 | [a-checker-that-hides-nothing](a-checker-that-hides-nothing.md) | 2027-01-06 | Close the checkers' blind spots, each with a planted fault. | |

@@ -62,6 +62,6 @@ Profiles after one minute and after three found one cost that grows with the log
 The script now also purges during the catch-up. With that and niceness 5, six hours took 115 s at a load of 200 to 400, with 38 s of the edge's CPU. A whole day was not run again.
 
 Two tests keep this. `a_long_backlog_takes_time_in_proportion` compares a quarter of an hour's chunks with an hour's.
-`an_edge_that_was_away_for_a_day_applies_every_purge_and_keeps_its_cache` lets 24 hours pass on every clock, which the benchmark does not: all its frames have one date.
+`a_server_that_was_away_for_a_day_applies_every_purge_and_keeps_its_cache` lets 24 hours pass on every clock, which the benchmark does not: all its frames have one date.
 
 Not shown: a day in seven streams, from a cold disk, over a lossy link, or for many edges at once.

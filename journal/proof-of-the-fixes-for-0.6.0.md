@@ -14,7 +14,7 @@ All ran on one 32-core machine, with the optimised test profile. Model testers w
 
 Of 140 scripts at 4b0c4d62, 139 were right. Their rigs were given the upgrade steps: the first file's approval, `plain_operators`, and one new wording of `status`.
 Their controls and the two timed scripts did not run. The one that shows demands that bodies survive a sweep, which they no longer do.
-`an_edge_that_starts_ahead_of_a_majority_with_an_old_disk_empties_its_cache_once` has that case.
+`a_server_that_starts_ahead_of_a_majority_with_an_old_disk_empties_its_cache_once` has that case.
 
 ## A record under faults
 

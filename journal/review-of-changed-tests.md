@@ -131,7 +131,7 @@ The same method, also model-written. This time the strict forms were run.
 
 | Tests | Verdict |
 |---|---|
-| `an_edge_that_asks_for_the_secrets_gets_no_answer` | **Weaker, and mended.** Large tables moved to the bulk transport, and it tried only the request. It now forges the fetch too, and looks for pieces. |
+| `a_server_that_asks_for_the_secrets_gets_no_answer` | **Weaker, and mended.** Large tables moved to the bulk transport, and it tried only the request. It now forges the fetch too, and looks for pieces. |
 | `a_relay_can_change_no_byte_of_a_table` | It covers only a change that fits one datagram, as before. No test alters a table that goes in pieces. |
 | `a_feeder_that_carries_nothing_…`, `leases_cost_a_member_…` | **Looser, with the mechanism.** The first receipt may take 500 ms more, not 40, and later ones 20. A far member has up to 88 exchanges in 5 s, not 55. No promise moves. |
 | `a_steady_flow_that_pauses_while_its_path_shrinks_…` | **Gone with its rule.** A path that shrinks in a short pause now loses messages until a probe times out. The guarantees allow about a second. |

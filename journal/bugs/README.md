@@ -18,7 +18,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 | [The history, `explain` and the status](#the-history-explain-and-the-status) | 54 | 0 |
 | [The shared gate and its checkpoint](#the-shared-gate-and-its-checkpoint) | 12 | 0 |
 | [The watch for unguarded caches](#the-watch-for-unguarded-caches) | 37 | 1 |
-| [The built-in edge](#the-built-in-edge) | 66 | 4 |
+| [The built-in edge](#the-built-in-edge) | 67 | 4 |
 | [The caches' modules](#the-caches-modules) | 73 | 2 |
 | [Shields and stacked caches](#shields-and-stacked-caches) | 87 | 3 |
 | [The lab and the tests](#the-lab-and-the-tests) | 17 | 1 |
@@ -526,6 +526,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Readers who log in by `X-AuthToken` counted as guests](joined-names-of-credentials.md)
 - [Slow or departed readers filled a publisher's fetches](a-crowd-filled-a-publishers-fetches.md)
 - [Slow revalidations took an edge far past `memory_mib`](revalidations-held-evicted-bodies.md)
+- [A small edge began at its limit of memory](a-small-edge-began-at-its-limit.md)
 - [Tags in a trailer were lost](tags-in-a-trailer-were-lost.md)
 - [The edge made a 304 of a new private page](edge-makes-304-of-a-private-page.md)
 - [The limit on an origin's queue outlasted the queue](a-queues-limit-outlasted-the-queue.md)

@@ -10,4 +10,4 @@
 
 **Cost.** Such a chunk no longer counts as a malformed message. False frames in it are counted when they meet the true ones.
 
-**Test.** `an_edge_catches_up_from_chunks_that_were_signed_under_a_key_that_it_no_longer_accepts`.
+**Test.** `a_server_catches_up_from_chunks_that_were_signed_under_a_key_that_it_no_longer_accepts`.

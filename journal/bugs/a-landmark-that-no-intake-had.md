@@ -10,4 +10,4 @@
 
 **Cost.** None. No format changes.
 
-**Test.** `so_it_is_if_that_intake_has_vouched_for_them_and_the_edge_has_served_since`. It passed without the fix until it let the edge renew its lease after the heal.
+**Test.** `so_it_is_if_that_intake_has_vouched_for_them_and_the_server_has_served_since`. It passed without the fix until it let the edge renew its lease after the heal.

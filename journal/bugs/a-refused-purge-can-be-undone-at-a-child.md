@@ -45,7 +45,7 @@ But the shield still met the demand from its own proof of the write-off until th
 
 The publisher has had a 503 or no reply, and sending the purge again ends it.
 
-**Tests.** `refused_purges_that_one_edge_has_applied_reach_every_edge_after_the_heal` in `crates/protocol`, and `an_intake_acknowledges_in_time_after_a_split_that_outlasts_the_history` in `lab/sim`.
+**Tests.** `refused_purges_that_one_server_has_applied_reach_every_server_after_the_heal` in `crates/protocol`, and `an_intake_acknowledges_in_time_after_a_split_that_outlasts_the_history` in `lab/sim`.
 For a lost frame, `a_shield_that_will_never_get_a_childs_refused_purge_hears_of_a_later_write_off` and `after_a_write_off_each_copy_is_checked_once_before_a_child_gets_it`.
 
 A further cost is that an intake can [refuse purges after a heal in a burst](refusals-after-a-heal-in-a-burst.md).

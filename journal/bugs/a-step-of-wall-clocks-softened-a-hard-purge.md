@@ -18,7 +18,7 @@ The simulator's audit no longer excuses a purge that a step of a wall clock has 
 
 **Cost.** If an intake stops while an agent is down, the purges that it took meanwhile also drop the matching copies that the cache fetched after them, up to the agent's return. Those used to be revalidated. The check `no-over-purge` allows that.
 
-**Test.** `a_step_of_every_intakes_wall_clock_softens_no_purge_that_a_stopped_edge_has_missed`. It was 59.7 s early before.
+**Test.** `a_step_of_every_intakes_wall_clock_softens_no_purge_that_a_stopped_server_has_missed`. It was 59.7 s early before.
 
 ## A clock that gains and loses in one split: a failed attempt
 

@@ -12,4 +12,4 @@
 
 **Limit.** An intake signs a frame before it is saved, so a purge that got 503 can still take effect.
 
-**Tests.** `a_stolen_edge_cannot_empty_other_caches_with_false_purges`, `a_forged_frame_with_no_signature_…` and `an_edge_cannot_empty_a_returning_ones_cache_…`. The simulator stops if a server applies a liar's frame.
+**Tests.** `a_stolen_server_cannot_empty_other_caches_with_false_purges`, `a_forged_frame_with_no_signature_…` and `an_edge_cannot_empty_a_returning_ones_cache_…`. The simulator stops if a server applies a liar's frame.

@@ -12,4 +12,4 @@
 
 **A change of origin** has two such histories as well. An honest server is cut off and still asks the old origin, or a thief falls silent. Either is waited for until its origin lease has run out, which `an_edge_that_is_cut_off_asks_origins_…` holds to 80 minutes. No test has a thief that goes on renewing that lease.
 
-**Tests.** `known_issue_a_stolen_edge_can_hold_up_every_receipt`. The bound is in `a_false_claim_delays_no_purge_or_change_…` and `a_revoked_edge_holds_up_no_receipt`.
+**Tests.** `known_issue_a_stolen_server_can_hold_up_every_receipt`. The bound is in `a_false_claim_delays_no_purge_or_change_…` and `a_revoked_server_holds_up_no_receipt`.

@@ -17,4 +17,4 @@ Grants in a split are few, and a single one from such a grantor looks just like 
 **Test.** `after_a_stamp_from_the_future_no_frame_passes_for_prompt_until_the_next_reading`.
 
 **Two later attempts** on what is left both failed. Holding back every pulled frame until the next reading changed nothing, since the frame that passes for prompt comes by push.
-Holding back pushed frames too made the expected failure pass, and broke `an_edge_with_a_true_clock_takes_prompt_purges_without_any_grant`. That would trade needless fetches for old pages.
+Holding back pushed frames too made the expected failure pass, and broke `a_server_with_a_true_clock_takes_prompt_purges_without_any_grant`. That would trade needless fetches for old pages.

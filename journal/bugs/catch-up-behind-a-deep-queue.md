@@ -12,7 +12,7 @@ Pulls of a backlog are repeated after 250 ms at the soonest, and once a queue ha
 
 The first window reacted only to delay that had *grown*, as the pace does. It saw nothing, since repair had filled the queue before the first chunk. The window alone brought the tester's case to 43 to 51 s.
 
-The first builds made `slow_edges_do_not_drag_the_rest_down` take 13.7 to 16.3 s, where its limit is 15 and 0.3.0 took 14.6 to 14.8. The pace now falls by half a step at a queue, which gave 13.1 to 15.1 s in three seeds.
+The first builds made `slow_servers_do_not_drag_the_rest_down` take 13.7 to 16.3 s, where its limit is 15 and 0.3.0 took 14.6 to 14.8. The pace now falls by half a step at a queue, which gave 13.1 to 15.1 s in three seeds.
 
 **Result.** The tester's case now takes 22 to 30 s and no cache is lost, on a machine with a load of over 100. A third of that link carries the push, and with a short queue 0.3.0 took 20 to 22 s.
 **It was not run again on 4,000 processes**, so it is not known whether this was the cause there.
@@ -21,4 +21,4 @@ That window proved too eager. [Its mending](catch-up-when-delay-varies.md) took 
 
 **Cost.** A transfer takes a few round trips to reach its speed, and some seconds if its path has just grown by over 80 ms.
 
-**Test.** `edges_that_share_a_link_with_a_deep_queue_do_not_fill_it`, in `crates/protocol/tests/scripted`.
+**Test.** `servers_that_share_a_link_with_a_deep_queue_do_not_fill_it`, in `crates/protocol/tests/scripted`.

@@ -42,6 +42,6 @@ Waiting 1 s between pulls gained under 2 s, and was left out. The cost is that o
 On 1 Mbit/s it takes 21 s, against 36 before. `two_feeders_on_a_link_that_the_push_half_fills_catch_up_late` (a former expected failure) shows it.
 Nothing was run on 4,000 processes.
 
-**Tests.** `catch_up_takes_what_the_push_leaves_of_a_link_and_does_not_delay_it` (since [the push came first](../congestion-control.md#what-makes-a-link-thin)), `an_edge_on_a_thin_link_with_a_deep_queue_catches_up_in_time` and `an_edge_on_a_link_of_one_megabit_catches_up_beside_the_push`, in `crates/protocol/tests/scripted`.
+**Tests.** `catch_up_takes_what_the_push_leaves_of_a_link_and_does_not_delay_it` (since [the push came first](../congestion-control.md#what-makes-a-link-thin)), `a_server_on_a_thin_link_with_a_deep_queue_catches_up_in_time` and `a_server_on_a_link_of_one_megabit_catches_up_beside_the_push`, in `crates/protocol/tests/scripted`.
 
 **Since then.** What that expected failure showed has been mended, and the test is `two_feeders_on_a_link_that_the_push_half_fills_catch_up_in_time`.

@@ -9,4 +9,4 @@ edges tell it the version that they had.
 
 **Cost.** One new kind of message.
 
-**Tests.** `the_restored_table_passes_over_the_versions_that_an_edge_had`, and `only_a_skip_past_used_versions_reads_as_a_loss`.
+**Tests.** `the_restored_table_passes_over_the_versions_that_a_server_had`, and `only_a_skip_past_used_versions_reads_as_a_loss`.

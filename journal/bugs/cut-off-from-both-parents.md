@@ -10,4 +10,4 @@
 
 **Cost.** The head feeds such edges itself. The first 0.9 s of a cut are as slow as before.
 
-**Test.** `an_edge_that_reaches_neither_parent_is_fed_by_the_head_until_it_does`, in `crates/protocol/tests/scripted`.
+**Test.** `a_server_that_reaches_neither_parent_is_fed_by_the_head_until_it_does`, in `crates/protocol/tests/scripted`.

@@ -10,4 +10,4 @@ An intake also passed a goodbye on only if its first copy had come by a courier,
 **Fix.** The asks of a process that has said goodbye are ignored, and so is any that is older than the one held. The first copy of a goodbye is always passed to the other intakes.
 That costs a datagram between each pair of intakes at each stop.
 
-**Test.** `a_late_ask_does_not_undo_a_goodbye`, `a_late_ask_does_not_undo_a_later_ones_news` and `a_goodbye_reaches_an_intake_that_the_edge_cannot`.
+**Test.** `a_late_ask_does_not_undo_a_goodbye`, `a_late_ask_does_not_undo_a_later_ones_news` and `a_goodbye_reaches_an_intake_that_the_server_cannot`.

@@ -13,4 +13,4 @@
 
 **Cost.** Chunks that were under way are fetched again.
 
-**Tests.** `an_edge_that_leaves_a_fork_holds_up_no_change_of_origin_even_after_a_crash`, and `an_edge_that_finds_a_fork_while_it_catches_up_takes_no_chunk_that_was_meant_for_its_former_self`.
+**Tests.** `a_server_that_leaves_a_fork_holds_up_no_change_of_origin_even_after_a_crash`, and `a_server_that_finds_a_fork_while_it_catches_up_takes_no_chunk_that_was_meant_for_its_former_self`.

@@ -10,4 +10,4 @@
 
 **Cost.** During an upgrade, each such server takes its own copy from the logs. That was not tried with many servers.
 
-**Test.** `an_edge_turns_to_the_logs_if_its_peers_chunks_have_no_signatures`.
+**Test.** `a_server_turns_to_the_logs_if_its_peers_chunks_have_no_signatures`.

@@ -8,4 +8,4 @@
 
 An edge that is off at such a birth is still stranded, until its memory file is deleted.
 
-**Test.** `a_network_is_born_later_than_its_edges_last_one_though_the_clocks_have_gone_back`.
+**Test.** `a_network_is_born_later_than_its_servers_last_one_though_the_clocks_have_gone_back`.

@@ -13,5 +13,5 @@ A model tester of the operator's tools found five ways to be left without servic
 The third was at first mended only by the procedure, though configs that followed the manual of 0.3.0 keep their `index`.
 Giving starved edges the first packet key back was dropped on paper, since a replaced intake in a split would then let revoked edges in. The script of the lone intake also runs as a copy, which asks for a one-disk trial.
 
-**Tests.** `an_edge_that_remembers_other_intakes_follows_a_restored_network_and_stops_none`, `an_intake_that_is_given_its_index_restarts_from_its_own_log`, `a_failed_write_is_tried_again`,
+**Tests.** `a_server_that_remembers_other_intakes_follows_a_restored_network_and_stops_none`, `an_intake_that_is_given_its_index_restarts_from_its_own_log`, `a_failed_write_is_tried_again`,
 and `restored_intakes_that_keep_their_index_learn_the_roster_from_an_edge_with_a_later_packet_key`.

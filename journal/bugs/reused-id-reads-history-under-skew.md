@@ -14,4 +14,4 @@ Equality would not do, since a restore from a master copy can bring back a small
 **Third fix.** A model tester of the table gave an ID away twice in a master copy, and sent the first copy only after making the second. The third holder read the second's history.
 The table still raised a file's time to that of its arrival, as the first fix had needed, and so the next file's was lower. A file's time now stays as it is.
 
-**Tests.** `each_hand_over_in_a_master_copy_begins_one_later_tenure_however_late_it_comes`, `a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates`, `an_id_that_was_removed_with_no_note_of_it_is_known_as_reused` and `a_new_publisher_with_a_former_ones_id_sees_only_its_own_purges`.
+**Tests.** `each_hand_over_in_a_master_copy_begins_one_later_tenure_however_late_it_comes`, `a_reused_id_sees_the_purges_of_its_own_ownership_whatever_their_dates`, `an_id_that_was_removed_with_no_note_of_it_is_known_as_reused` and `a_new_publisher_with_a_former_ones_id_sees_only_its_own_purges`.

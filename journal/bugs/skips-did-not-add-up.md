@@ -13,4 +13,4 @@ A clock that shows a time before the last vote now counts as an hour, and not as
 An outage of a day costs a hundredth of the epochs, where it cost a 1,600th.
 And a wall clock that goes back with the disk still hides the forgotten epochs. [Branches](../branches.md) have since made that safe.
 
-**Tests.** `an_edge_from_forgotten_epochs_gets_the_later_purges` waits 100 ms again. `one_skip_passes_all_that_were_made_within_its_age` has the sums.
+**Tests.** `a_server_from_forgotten_epochs_gets_the_later_purges` waits 100 ms again. `one_skip_passes_all_that_were_made_within_its_age` has the sums.

@@ -18,4 +18,4 @@ Taking a position without a link on a peer's word was considered. A lying edge c
 
 **What remains.** If every edge on the cut-off side is down at once, none of them knows a link any longer, and a new one has no start until the heal. A link that an earlier release has already deleted does not come back, and an intake that was added later never had it. Such a stream has a link again at its next frame, which a removed intake's never gets.
 
-**Tests.** `an_edge_that_starts_in_a_split_does_not_read_the_logs_from_their_beginning`, `an_edge_whose_head_resumed_in_the_same_split_keeps_its_copies` and `an_edge_whose_head_started_in_the_same_split_keeps_its_copies`, in `crates/protocol/tests/scripted`, and `a_quiet_streams_last_frame_outlives_the_retention`, in `crates/log/tests`.
+**Tests.** `a_server_that_starts_in_a_split_does_not_read_the_logs_from_their_beginning`, `a_server_whose_head_resumed_in_the_same_split_keeps_its_copies` and `a_server_whose_head_started_in_the_same_split_keeps_its_copies`, in `crates/protocol/tests/scripted`, and `a_quiet_streams_last_frame_outlives_the_retention`, in `crates/log/tests`.

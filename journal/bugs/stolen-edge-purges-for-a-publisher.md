@@ -42,9 +42,9 @@ an edge cannot tell a made-up frame from a true one, and must apply both or neit
 So an intake now takes an edge's word only for a publisher with `purge_at_edges`, which is off, also after an upgrade. Leaving it on for those would have kept every one of them open,
 while the few that need it get a 403 that names it. Dropping the feature would have lost Magento's Fastly module and `fastly-purge`, which cannot send a token there.
 
-**Test.** `they_are_refused_unless_the_publisher_has_chosen_to_trust_edges`, `they_do_not_use_up_the_rate_of_the_publishers_own` and `a_revoked_edge_holds_up_no_receipt`. Expected to fail: 
-`known_issue_a_stolen_edge_can_hold_up_every_receipt` and `a_stolen_edge_can_empty_other_caches_with_false_purges` (a former expected failure).
+**Test.** `they_are_refused_unless_the_publisher_has_chosen_to_trust_edges`, `they_do_not_use_up_the_rate_of_the_publishers_own` and `a_revoked_server_holds_up_no_receipt`. Expected to fail: 
+`known_issue_a_stolen_server_can_hold_up_every_receipt` and `a_stolen_edge_can_empty_other_caches_with_false_purges` (a former expected failure).
 
 Writing the last showed that the scripted impostors had been in another network ever since networks have identities, so some of their messages were dropped for that alone. They are now in the same one, and their tests still pass.
 
-**Since then.** [Signed frames](../signed-frames.md) ended the false purges: `a_stolen_edge_cannot_empty_other_caches_with_false_purges`.
+**Since then.** [Signed frames](../signed-frames.md) ended the false purges: `a_stolen_server_cannot_empty_other_caches_with_false_purges`.

@@ -12,4 +12,4 @@ The model checker's copy of the rule was not changed with it, and their runs in 
 
 **Cost.** Nothing with sound clocks. A wait is longer if the two clocks are slow in turn.
 
-**Test.** `two_clocks_that_race_in_turn_cannot_end_the_wait_for_a_cut_off_edge`, in `crates/protocol/tests/scripted`.
+**Test.** `two_clocks_that_race_in_turn_cannot_end_the_wait_for_a_cut_off_server`, in `crates/protocol/tests/scripted`.

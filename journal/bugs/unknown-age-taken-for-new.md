@@ -13,5 +13,5 @@ knowing it either. The exception is a push to an edge whose lease is under 2 s o
 
 **Cost.** An edge that has just started takes purges only from its first grant on. It serves nothing unchecked before that.
 
-**Tests.** In `crates/protocol/tests/scripted`: `a_cut_off_intake_does_not_push_on_the_old_frames_of_an_epoch_that_it_has_not_heard_of`, `an_edge_that_resumes_in_a_split_takes_no_late_purge_before_it_knows_the_clock`
+**Tests.** In `crates/protocol/tests/scripted`: `a_cut_off_intake_does_not_push_on_the_old_frames_of_an_epoch_that_it_has_not_heard_of`, `a_server_that_resumes_in_a_split_takes_no_late_purge_before_it_knows_the_clock`
 and `an_intake_that_was_added_in_a_split_has_its_late_purges_dated`.

@@ -13,5 +13,5 @@ Taking no roster from any edge was tried first. It stranded intakes whose config
 
 **Cost.** Every node of a network that has an identity writes a memory file. A restore can wait 10 s for the old leases to end.
 
-**Tests.** `intakes_that_have_an_index_and_have_lost_their_logs_find_the_roster`, `a_resumed_edge_does_not_go_back_to_an_earlier_network`,
-`a_restore_to_the_first_intakes_does_not_wait_for_one_that_only_the_edges_remember` and `a_folder_of_other_secrets_is_refused_unchanged`.
+**Tests.** `intakes_that_have_an_index_and_have_lost_their_logs_find_the_roster`, `a_resumed_server_does_not_go_back_to_an_earlier_network`,
+`a_restore_to_the_first_intakes_does_not_wait_for_one_that_only_the_servers_remember` and `a_folder_of_other_secrets_is_refused_unchanged`.

@@ -11,4 +11,4 @@ A clock that has stood still looks the same at first, so asks that go on coming 
 
 **Cost.** An edge that was frozen with its clock shows as silent for a second longer. An intake that has never heard an edge has nothing to compare with, and believes its first ask.
 
-**Test.** `a_woken_feeder_does_not_make_dead_edges_count_as_applied` and `an_edge_whose_clock_has_lost_time_counts_as_live_again`.
+**Test.** `a_woken_feeder_does_not_make_dead_servers_count_as_applied` and `a_server_whose_clock_has_lost_time_counts_as_live_again`.

@@ -9,4 +9,4 @@
 **Fix.** After a stall of a second, what is read in the next half second is dated at the stall's start, and is not passed to other intakes.
 Trusting only a `done` that came from reports would not have helped, since the others stop waiting for a dead edge and then report it settled.
 
-**Test.** `a_woken_intake_does_not_say_that_a_dead_edge_applied_a_purge`.
+**Test.** `a_woken_intake_does_not_say_that_a_dead_server_applied_a_purge`.

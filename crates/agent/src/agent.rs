@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use larkspur_gate::{Gate, Quota};
 use larkspur_keys::Fingerprinter;
-use larkspur_protocol::{Config, Edge, GOODBYE_TIMEOUT};
+use larkspur_protocol::{Config, GOODBYE_TIMEOUT, Server};
 use larkspur_runtime::{Clock, FreezeWatch, Protocol, Seams};
 use larkspur_service::inquiry::{PageState, RequestedPage};
 use larkspur_service::{
@@ -16,20 +16,20 @@ use larkspur_service::{
     ReplyName, RoleSettings,
 };
 use larkspur_shm::Layout;
-use larkspur_tier::{HeldStream, Holdings};
+use larkspur_tier::{AppliedSet, HeldStream};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 
+use crate::applied_set::AppliedSetOwner;
 use crate::cache_keys::{cache_keys, follow_keys};
 use crate::checkpoints::CheckpointThread;
-use crate::holdings::HoldingsOwner;
 use crate::inquiries::{self, Look};
 use crate::kept_gate::KeptGate;
 use crate::kept_lease::KeptLease;
 use crate::late::LateEffects;
-use crate::lineage::LineageFile;
 use crate::machine::{EdgeMachine, Effects, FinishedWork};
 use crate::origin_lease::OriginLease;
+use crate::predecessors::PredecessorsFile;
 use crate::quota::default_quota;
 use crate::shared::digest;
 use crate::sink::Sink;
@@ -58,7 +58,7 @@ pub struct Guard {
     /// Turns a publisher's URLs and tags into the gate's keys.
     pub fingerprinter: Fingerprinter,
     /// Which purges the gate has applied, for a cache that has a shield or is one.
-    pub holdings: Arc<Holdings>,
+    pub applied_set: Arc<AppliedSet>,
     /// For demands and for `Larkspur-Sender`. They change while the edge runs.
     pub keys: Arc<RwLock<CacheKeys>>,
     /// For the header `Larkspur-Edge`.
@@ -73,7 +73,7 @@ pub struct Agent {
     gate: Gate,
     /// The gate as it is saved across restarts, with its checkpoint's path.
     kept: Option<(Arc<KeptGate>, PathBuf)>,
-    holdings: Arc<Holdings>,
+    applied_set: Arc<AppliedSet>,
     keys: Arc<RwLock<CacheKeys>>,
     origin_lease: OriginLease,
     kept_lease: Option<Arc<Mutex<KeptLease>>>,
@@ -82,9 +82,9 @@ pub struct Agent {
     look: Option<Look>,
     ended: Option<u64>,
     /// Present once the lock is held.
-    lineage: Option<LineageFile>,
+    predecessors: Option<PredecessorsFile>,
     folder_in_memory: Option<PathBuf>,
-    /// Where the lock is lost in a reboot, the [`crate::lineage`] is kept beside this file.
+    /// Where the lock is lost in a reboot, the list of [`crate::predecessors`] is kept beside this file.
     pub(crate) lasting_file: Option<PathBuf>,
     draining: Arc<AtomicBool>,
 }
@@ -105,7 +105,7 @@ impl Agent {
             gate,
             kept: None,
             kept_lease: None,
-            holdings: Arc::default(),
+            applied_set: Arc::default(),
             spool_folder: config.spool.clone(),
             table_copies: TableCopies::new(
                 config.role.data_folder().map(|folder| folder.join(format!("{}-table", S::SECTION))),
@@ -113,7 +113,7 @@ impl Agent {
             ),
             look: None,
             ended: None,
-            lineage: None,
+            predecessors: None,
             folder_in_memory: None,
             lasting_file: None,
             draining: Arc::default(),
@@ -133,7 +133,7 @@ impl Agent {
     /// process's `gate` is unconfirmed, if it had one in shared memory.
     pub fn succeed(&mut self, lock: &Path, gate: Option<&Path>) {
         self.ended = self.take_lock(lock, gate);
-        if gate.is_none() && self.lineage.is_some() {
+        if gate.is_none() && self.predecessors.is_some() {
             self.keep_lease(lock);
         }
     }
@@ -141,10 +141,10 @@ impl Agent {
     /// For an edge with no folder. It ends the origin leases of the processes that had its name in this boot.
     pub fn succeed_in_memory(&mut self) {
         let name = digest(&self.guard().fingerprinter, &[self.node.name.get()]);
-        match crate::lineage::folder_in_memory(name) {
+        match crate::predecessors::folder_in_memory(name) {
             Ok(folder) => {
                 self.take_lock(&folder.join("process"), None);
-                self.folder_in_memory = self.lineage.is_some().then_some(folder);
+                self.folder_in_memory = self.predecessors.is_some().then_some(folder);
             }
             Err(error) => tracing::warn!(%error, "after a crash, changes may wait for an origin lease"),
         }
@@ -154,11 +154,15 @@ impl Agent {
     fn take_lock(&mut self, lock: &Path, gate: Option<&Path>) -> Option<u64> {
         // `machine` is a hash of the boot's ID.
         let Config { machine, incarnation, address, .. } = self.node.protocol;
-        match crate::tenure::take(lock, gate, machine, incarnation) {
+        match crate::process_lock::take(lock, gate, machine, incarnation) {
             Ok((held, ended)) => {
                 let path = self.lasting_file.as_deref().unwrap_or(lock).with_added_extension("lineage");
-                self.lineage =
-                    Some(LineageFile { path, witness: gate.unwrap_or(lock).into(), boot: machine, address });
+                self.predecessors = Some(PredecessorsFile {
+                    path,
+                    witness: gate.unwrap_or(lock).into(),
+                    boot: machine,
+                    address,
+                });
                 // Only the end of the process may release it.
                 std::mem::forget(held);
                 ended
@@ -171,10 +175,10 @@ impl Agent {
     }
 
     /// Returns the processes that have ended. It comes last, or starts that fail would push out one that had a lease.
-    fn extend_lineage(&self) -> Vec<u64> {
+    fn extend_predecessors(&self) -> Vec<u64> {
         let mut outlived = Vec::from_iter(self.ended);
-        if let Some(lineage) = &self.lineage {
-            outlived.extend(lineage.extend(self.node.protocol.incarnation));
+        if let Some(predecessors) = &self.predecessors {
+            outlived.extend(predecessors.extend(self.node.protocol.incarnation));
         }
         outlived.dedup();
         outlived
@@ -195,7 +199,7 @@ impl Agent {
             publishers: self.node.publishers.clone(),
             origin_lease: self.origin_lease.clone(),
             fingerprinter: Fingerprinter::new(self.node.fingerprint_key),
-            holdings: Arc::clone(&self.holdings),
+            applied_set: Arc::clone(&self.applied_set),
             keys: Arc::clone(&self.keys),
             name: self.node.name.clone(),
             draining: Arc::clone(&self.draining),
@@ -229,7 +233,7 @@ impl Agent {
             None => (Arc::new(self.gate.clone()), None),
         };
         let running =
-            Running { keeper, ..self.join(gate, self.holdings.clone(), Some(lease.clone()), admin)? };
+            Running { keeper, ..self.join(gate, self.applied_set.clone(), Some(lease.clone()), admin)? };
         let first_lease = async {
             while !lease.is_valid(self.node.clock.now()) {
                 tokio::time::sleep(START_POLL).await;
@@ -254,7 +258,7 @@ impl Agent {
     pub(crate) fn join(
         &mut self,
         gate: Arc<dyn Sink>,
-        holder: Arc<dyn HoldingsOwner>,
+        holder: Arc<dyn AppliedSetOwner>,
         origin_lease: Option<OriginLease>,
         admin: Admin,
     ) -> Result<Running> {
@@ -286,14 +290,14 @@ impl Agent {
             observer,
             origin_lease,
             kept_lease: self.kept_lease.clone(),
-            lineage: self.lineage.clone(),
+            predecessors: self.predecessors.clone(),
         };
-        let mut core = Edge::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
+        let mut core = Server::resume(self.node.protocol.clone(), self.node.clock.now(), effects.take_over());
         if effects.origin_lease.is_some() {
             core.use_origins();
         }
         self.ended.into_iter().for_each(|ended| core.succeed(ended));
-        core.outlive(&self.extend_lineage());
+        core.outlive(&self.extend_predecessors());
         if let Some(claim) = self.node.remembered_table {
             core.recall_table(claim);
         }
@@ -332,7 +336,7 @@ impl Agent {
     fn start_installer(
         &self,
         gate: Arc<dyn Sink>,
-        holder: Arc<dyn HoldingsOwner>,
+        holder: Arc<dyn AppliedSetOwner>,
         bounds: Arc<Mutex<OwnBounds>>,
         protocol: Protocol<EdgeMachine>,
     ) -> std::io::Result<Installer> {
@@ -343,7 +347,8 @@ impl Agent {
             live.clone(),
             move |old, new| {
                 kept_before.iter().for_each(|kept| kept.lock().expect_table(new.version()));
-                expecting.update(&mut |holdings| holdings.expect_through(HeldStream::Table, new.version()));
+                expecting
+                    .update(&mut |applied_set| applied_set.expect_through(HeldStream::Table, new.version()));
                 gate.prepare(&fingerprinter, old, new, clock.now());
                 OwnBounds::follow(&bounds, old, new);
                 if new.rewinds(old) {

@@ -21,10 +21,10 @@ use std::{io, thread};
 use larkspur_shm::{Attendance, SocketGuard};
 
 use crate::cache_state::CacheState;
-use crate::knock::{IDLE_AFTER, Knock};
 use crate::list_file::ListFile;
 use crate::listeners::{self, Listener};
 use crate::place::ListenAddress;
+use crate::probe::{IDLE_AFTER, Probe};
 use crate::shared::SharedGateOwner;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -43,7 +43,7 @@ pub struct CacheWatch {
     /// When those were read, and which sockets caches had named last.
     last_read: Option<(Instant, Vec<u64>)>,
     /// For the sockets that nobody vouches for, by the lowest inode at each address.
-    knocks: BTreeMap<u64, Knock>,
+    probes: BTreeMap<u64, Probe>,
     /// Those of them that no paused process has.
     idle: BTreeSet<u64>,
     /// Where those that wait came from. The next agent looks for them in the sockets' queues.
@@ -55,10 +55,10 @@ pub struct CacheWatch {
 }
 
 impl CacheWatch {
-    /// Keeps [`SharedGateOwner::cache_state`] current from now on, and its record at `path`. The file `knocks` need not
+    /// Keeps [`SharedGateOwner::cache_state`] current from now on, and its record at `path`. The file `probes` need not
     /// outlast a reboot.
-    pub fn start(gate: &Arc<SharedGateOwner>, path: &Path, knocks: PathBuf) -> io::Result<()> {
-        let sources_file = ListFile::open(knocks, "that the cache is down")?;
+    pub fn start(gate: &Arc<SharedGateOwner>, path: &Path, probes: PathBuf) -> io::Result<()> {
+        let sources_file = ListFile::open(probes, "that the cache is down")?;
         let file = ListFile::open(path.into(), "where the cache listens")?;
         let mut watch = Self {
             gate: Arc::clone(gate),
@@ -67,7 +67,7 @@ impl CacheWatch {
             path: path.into(),
             listeners: Vec::new(),
             last_read: None,
-            knocks: BTreeMap::new(),
+            probes: BTreeMap::new(),
             idle: BTreeSet::new(),
             sources: sources_file.read().lines().filter_map(parse_source).collect(),
             sources_file,
@@ -109,7 +109,7 @@ impl CacheWatch {
         if self.last_read.as_ref().is_some_and(|(at, then)| at.elapsed() < GUARDED_INTERVAL && *then == named)
         {
             let guards = self.guards()?;
-            if self.knocks.is_empty() && self.guarded_places(&guards) == self.places {
+            if self.probes.is_empty() && self.guarded_places(&guards) == self.places {
                 return Ok(guards);
             }
         }
@@ -124,7 +124,7 @@ impl CacheWatch {
 
     fn look(&mut self) -> io::Result<CacheState> {
         let guards = self.refresh()?;
-        // Measured before the knocks are, so that a socket is found idle before its time is up.
+        // Measured before the probes are, so that a socket is found idle before its time is up.
         let is_overdue = self.suspected_since.is_some_and(|since| since.elapsed() > IDLE_AFTER);
         let (impostor, has_served) = self.find_impostor(&guards);
         self.suspected_since = impostor.as_ref().map(|_| self.suspected_since.unwrap_or_else(Instant::now));
@@ -132,7 +132,7 @@ impl CacheWatch {
         let writer = self.gate.writer.lock();
         // Readers hang at a socket that is frozen or idle, whatever another cache does.
         let hangs =
-            writer.is_cache_frozen() || guards.contains(&SocketGuard::Frozen) || !self.knocks.is_empty();
+            writer.is_cache_frozen() || guards.contains(&SocketGuard::Frozen) || !self.probes.is_empty();
         Ok(match (writer.attendance(), impostor) {
             (Attendance::Unguarded(reason), _) => CacheState::Unguarded(reason),
             (_, Some(_)) if !has_served && !is_overdue => CacheState::Suspect,
@@ -149,7 +149,7 @@ impl CacheWatch {
 
     fn save_sources(&mut self) {
         let sources =
-            self.knocks.iter().filter_map(|(&inode, knock)| Some((inode, knock.source()?))).collect();
+            self.probes.iter().filter_map(|(&inode, probe)| Some((inode, probe.source()?))).collect();
         if self.sources != sources {
             self.sources = sources;
             self.sources_file.save(self.sources.iter().map(|(inode, source)| format!("{inode} {source}")));
@@ -168,33 +168,33 @@ impl CacheWatch {
                 suspects.entry(&listener.place).or_default().push(listener);
             }
         }
-        let (mut earlier, mut impostor, mut has_served) = (std::mem::take(&mut self.knocks), None, false);
+        let (mut earlier, mut impostor, mut has_served) = (std::mem::take(&mut self.probes), None, false);
         let (now, was_idle) = (Instant::now(), std::mem::take(&mut self.idle));
         let has_watched = self.last_look.replace(now).is_some_and(|last| now - last < LONGEST_GAP);
         for (place, sockets) in suspects {
             let inode = sockets.iter().map(|socket| socket.inode).min().expect("each place has one");
-            let mut knock = earlier.remove(&inode).unwrap_or_else(|| {
+            let mut probe = earlier.remove(&inode).unwrap_or_else(|| {
                 // A cache may have opened it since it last listed its own.
                 self.gate.writer.lock().call_roll();
                 match self.sources.get(&inode) {
-                    Some(&source) => Knock::Inherited(source, now),
-                    None if has_watched => Knock::Due,
-                    None => Knock::Answered,
+                    Some(&source) => Probe::Inherited(source, now),
+                    None if has_watched => Probe::Due,
+                    None => Probe::Answered,
                 }
             });
             // A socket that closes seems to answer too, so an answer counts only if the next look still finds the socket.
-            has_served |= matches!(knock, Knock::Answered);
-            let mut is_idle = knock.finds_idle(place, &sockets);
-            // It may have served readers and been paused before the knock. If the agent cannot tell, receipts wait.
+            has_served |= matches!(probe, Probe::Answered);
+            let mut is_idle = probe.finds_idle(place, &sockets);
+            // It may have served readers and been paused before the probe. If the agent cannot tell, receipts wait.
             if is_idle && !was_idle.contains(&inode) && paused::may_hold(inode).unwrap_or(true) {
-                (knock, is_idle) = (Knock::Answered, false);
+                (probe, is_idle) = (Probe::Answered, false);
             }
             if is_idle {
                 self.idle.insert(inode);
             } else {
                 impostor.get_or_insert_with(|| place.clone());
             }
-            self.knocks.insert(inode, knock);
+            self.probes.insert(inode, probe);
         }
         (impostor, has_served)
     }

@@ -9,7 +9,7 @@ use larkspur_keys::Fingerprinter;
 use larkspur_protocol::{Bookmark, Dates, FrameRef};
 use larkspur_publishers::Publishers;
 use larkspur_shm::{CheckpointCommit, Checkpoints, Layout, SavedGate};
-use larkspur_tier::Holdings;
+use larkspur_tier::AppliedSet;
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
 
@@ -50,7 +50,7 @@ impl KeptGate {
 impl Sink for KeptGate {
     fn apply(&self, frames: &[FrameRef<'_>], dates: Dates) {
         if frames.iter().any(|frame| frame.skipped > 0) {
-            self.gate.apply([Purge::new(Holdings::WRITTEN_OFF, true)], dates.heard_by);
+            self.gate.apply([Purge::new(AppliedSet::WRITTEN_OFF, true)], dates.heard_by);
         }
         Sink::apply(&self.gate, frames, dates);
     }

@@ -7,13 +7,13 @@ use larkspur_runtime::{Clock, Observer};
 use larkspur_service::{ChunkHost, Stopwatch};
 use larkspur_types::work::Work;
 
-use crate::holdings::HoldingsOwner;
+use crate::applied_set::AppliedSetOwner;
 use crate::sink::Sink;
 use crate::spool::Spool;
 
 pub struct LateEffects {
     pub gate: Arc<dyn Sink>,
-    pub holder: Arc<dyn HoldingsOwner>,
+    pub holder: Arc<dyn AppliedSetOwner>,
     pub spool: Spool,
     pub stopwatch: Arc<Stopwatch>,
     pub clock: Clock,

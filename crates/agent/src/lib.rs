@@ -21,19 +21,17 @@
 //! For a cache in another process, [`run`] is the whole daemon, and keeps the gate in shared memory.
 
 mod agent;
+mod applied_set;
 mod cache_keys;
 mod cache_state;
 mod cache_watch;
 mod checkpoints;
 mod daemon;
 mod figures;
-mod holdings;
 mod inquiries;
 mod kept_gate;
 mod kept_lease;
-mod knock;
 mod late;
-mod lineage;
 mod list_file;
 mod listeners;
 mod machine;
@@ -41,12 +39,14 @@ mod observer;
 mod origin_lease;
 mod outline;
 mod place;
+mod predecessors;
+mod probe;
+mod process_lock;
 mod quota;
 mod shared;
 mod sink;
 mod spool;
 mod table_copies;
-mod tenure;
 mod vitals;
 
 pub use agent::{Agent, Guard, Running};

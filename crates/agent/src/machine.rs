@@ -8,24 +8,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::{
-    Bookmark, Dates, Edge, EdgeHost, Events, FrameRef, Holding, Network, NetworkId, Skip, TableContent,
-    TableHost, TableUpdate,
+    AppliedRuns, Bookmark, Dates, Events, FrameRef, Network, NetworkId, Server, ServerHost, Skip,
+    TableContent, TableHost, TableUpdate,
 };
 use larkspur_runtime::{Clock, CoreReport, FreezeWatch, Machine, Observer, SocketOutbox};
 use larkspur_service::{Bulk, Installer, Stopwatch};
-use larkspur_tier::{HeldStream, Holdings};
+use larkspur_tier::{AppliedSet, HeldStream};
 use larkspur_types::Time;
 use larkspur_types::work::Work;
 
-use crate::holdings::{Editions, HoldingsOwner};
+use crate::applied_set::{AppliedSetOwner, Editions};
 use crate::kept_lease::KeptLease;
-use crate::lineage::LineageFile;
 use crate::origin_lease::OriginLease;
+use crate::predecessors::PredecessorsFile;
 use crate::sink::Sink;
 use crate::vitals::Vitals;
 
 pub struct EdgeMachine {
-    pub core: Edge,
+    pub core: Server,
     pub effects: Effects,
     pub bulk: Bulk,
     pub vitals: Vitals,
@@ -42,7 +42,7 @@ impl EdgeMachine {
 
 pub struct Effects {
     pub gate: Arc<dyn Sink>,
-    pub holder: Arc<dyn HoldingsOwner>,
+    pub holder: Arc<dyn AppliedSetOwner>,
     pub installer: Installer,
     pub stopwatch: Arc<Stopwatch>,
     pub clock: Clock,
@@ -50,7 +50,7 @@ pub struct Effects {
     /// `None` for a cache that has origins of its own.
     pub origin_lease: Option<OriginLease>,
     pub kept_lease: Option<Arc<parking_lot::Mutex<KeptLease>>>,
-    pub lineage: Option<LineageFile>,
+    pub predecessors: Option<PredecessorsFile>,
 }
 
 /// Work that another thread has finished.
@@ -62,7 +62,7 @@ pub enum FinishedWork {
 impl Effects {
     /// Where the last agent stopped, if the copies have outlived it.
     pub fn take_over(&self) -> Option<Bookmark> {
-        self.holder.update(&mut Holdings::unsettle);
+        self.holder.update(&mut AppliedSet::unsettle);
         let bookmark = self.gate.bookmark()?;
         if let Some(observer) = &self.observer {
             (0..)
@@ -128,7 +128,7 @@ impl Machine for EdgeMachine {
     fn give_up_leases(
         &mut self,
         now: Time,
-        revoked: larkspur_protocol::EdgeId,
+        revoked: larkspur_protocol::ServerId,
         outbox: &mut SocketOutbox,
     ) -> Option<u64> {
         self.core.give_up_leases(now, revoked, &mut AgentIo(&self.effects, outbox))
@@ -153,8 +153,8 @@ impl TableHost for AgentIo<'_> {
     }
 }
 
-impl EdgeHost for AgentIo<'_> {
-    fn expect(&mut self, stream: u8, holding: Option<Holding<'_>>) {
+impl ServerHost for AgentIo<'_> {
+    fn expect(&mut self, stream: u8, holding: Option<AppliedRuns<'_>>) {
         self.0.holder.expect(stream, holding);
     }
 
@@ -177,28 +177,28 @@ impl EdgeHost for AgentIo<'_> {
 
     fn enter_network(&mut self, network: NetworkId, has_left: bool) {
         self.0.kept_lease.iter().for_each(|kept| kept.lock().enter_network(network));
-        self.0.holder.update(&mut |holdings| holdings.enter(network.0));
+        self.0.holder.update(&mut |applied_set| applied_set.enter(network.0));
         if has_left {
-            self.0.holder.update(&mut Holdings::forget);
+            self.0.holder.update(&mut AppliedSet::forget);
             self.0.installer.start_over();
         }
     }
 
     fn change_incarnation(&mut self, incarnation: u64, table: u64) {
-        self.0.holder.update(&mut |holdings| {
-            holdings.forget();
-            holdings.hold_through(HeldStream::Table, table);
+        self.0.holder.update(&mut |applied_set| {
+            applied_set.forget();
+            applied_set.hold_through(HeldStream::Table, table);
         });
         // The disk may hang, and a line that comes too late only costs time.
-        if let Some(lineage) = self.0.lineage.clone()
-            && let Err(error) = std::thread::Builder::new().spawn(move || lineage.extend(incarnation))
+        if let Some(predecessors) = self.0.predecessors.clone()
+            && let Err(error) = std::thread::Builder::new().spawn(move || predecessors.extend(incarnation))
         {
             tracing::warn!(%error, "after a crash, changes may wait for an origin lease");
         }
     }
 
     fn invalidate_all(&mut self, cause: Skip) {
-        self.0.holder.update(&mut Holdings::unsettle);
+        self.0.holder.update(&mut AppliedSet::unsettle);
         self.0.gate.invalidate_all();
         if let Some(observer) = &self.0.observer {
             observer.skipped(cause);

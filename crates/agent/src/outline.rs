@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_keys::{Host, Url};
 use larkspur_service::inquiry::{CopyView, PageState, RequestedPage};
-use larkspur_shm::{Attendance, JudgedSighting};
+use larkspur_shm::{Attendance, JudgedServedCopy};
 
 use crate::agent::Guard;
 use crate::shared::SharedGateOwner;
@@ -30,7 +30,7 @@ pub fn look(
     if watch().is_none() {
         thread::sleep(PATIENCE);
     }
-    if let Some(JudgedSighting { copy, verdict, since_fetch }) = watch() {
+    if let Some(JudgedServedCopy { copy, verdict, since_fetch }) = watch() {
         let headers = copy.headers.iter().map(|(name, value)| (name.as_str(), value.as_slice()));
         let mut view = CopyView::new(copy.status, verdict, since_fetch, headers);
         view.variant.insert(0, "its last reader".into());

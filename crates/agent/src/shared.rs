@@ -7,12 +7,12 @@ use larkspur_publishers::Publishers;
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
 use larkspur_shm::{GateWriter, Purger};
-use larkspur_tier::Holdings;
+use larkspur_tier::AppliedSet;
 use larkspur_types::Time;
 use parking_lot::Mutex;
 
+use crate::applied_set::AppliedSetOwner;
 use crate::cache_state::CacheState;
-use crate::holdings::HoldingsOwner;
 use crate::observer::ModeSwitch;
 use crate::sink::Sink;
 
@@ -135,9 +135,9 @@ impl SharedGateOwner {
     }
 }
 
-impl HoldingsOwner for SharedGateOwner {
-    fn update(&self, change: &mut dyn FnMut(&Holdings)) {
-        change(self.purger.holdings());
+impl AppliedSetOwner for SharedGateOwner {
+    fn update(&self, change: &mut dyn FnMut(&AppliedSet)) {
+        change(self.purger.applied_set());
     }
 
     /// The writer knows which version the gate's hosts follow, and that may be another.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use larkspur_protocol::{Edge, Symptom};
+use larkspur_protocol::{Server, Symptom};
 use larkspur_publishers::Publishers;
 use larkspur_service::{LivePublishers, Stopwatch};
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
@@ -63,7 +63,7 @@ impl Vitals {
     }
 
     /// Call it before the protocol hears that a table is installed, and so before that confirms the cache.
-    pub fn follow_drains(&self, edge: &Edge, gate: &dyn Sink) {
+    pub fn follow_drains(&self, edge: &Server, gate: &dyn Sink) {
         // Until it has a table, a cache goes by what the last agent told it.
         if let Some(table) = Some(self.publishers.current()).filter(|table| table.version() > 0) {
             let is_draining = table.drains.cover(edge.keys().names(), &self.city);
@@ -72,7 +72,7 @@ impl Vitals {
         }
     }
 
-    pub fn check(&mut self, now: Time, edge: &mut Edge, gate: &dyn Sink, stopwatch: &Stopwatch) {
+    pub fn check(&mut self, now: Time, edge: &mut Server, gate: &dyn Sink, stopwatch: &Stopwatch) {
         if now < self.next_check {
             return;
         }

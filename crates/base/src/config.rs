@@ -23,7 +23,7 @@ pub struct Config {
     pub city: City,
     /// Who the intakes are. A node follows any later one that it is shown, and an intake keeps that in its log.
     pub roster: Roster,
-    /// The address of each member of `roster`. An edge follows one that has moved before the roster says so.
+    /// The address of each member of `roster`. A server follows one that has moved before the roster says so.
     pub intakes: Vec<SocketAddr>,
     /// Further nodes to ask when joining, in case no intake can be reached directly.
     pub seeds: Vec<SocketAddr>,
@@ -41,7 +41,7 @@ impl Config {
         (0..).zip(&self.intakes).filter(|&(index, _)| self.roster.has(index)).map(|(_, &address)| address)
     }
 
-    /// Drops the roster, for an edge that moves to an unrelated network. The former intakes' addresses become seeds.
+    /// Drops the roster, for a server that moves to an unrelated network. The former intakes' addresses become seeds.
     pub fn forget_roster(&mut self) {
         let known = Vec::from_iter(self.present_intakes().filter(|address| !self.seeds.contains(address)));
         self.seeds.extend(known);
@@ -88,9 +88,9 @@ pub struct IntakeConfig {
     pub trust_disks: bool,
     /// The wall clock at the start, since 1970. It orders a new network after earlier ones, and tells a disk's age.
     pub wall_time: Duration,
-    /// Set only by the lab, which knows that no earlier network had these keys. No edge can then hold an old lease.
+    /// Set only by the lab, which knows that no earlier network had these keys. No server can then hold an old lease.
     pub has_fresh_keys: bool,
-    /// How long an edge that is cut off may go on asking origins.
+    /// How long a server that is cut off may go on asking origins.
     pub origin_lease: Duration,
 }
 
@@ -114,7 +114,7 @@ impl IntakeConfig {
 pub struct Tuning {
     /// Without the push, gossip alone delivers everything, more slowly.
     pub push: bool,
-    /// How many edges a relay feeds, and twice what a feeder does. Fewer spreads the sending, and adds hops.
+    /// How many servers a relay feeds, and twice what a feeder does. Fewer spreads the sending, and adds hops.
     pub fan_out: u8,
     /// How many cities feed each stream to a city. A second hides the loss of a whole city.
     pub parents: u8,
@@ -122,16 +122,16 @@ pub struct Tuning {
     pub wide_fan_out: u8,
     /// The least time between an intake's frames.
     pub frame_spacing_us: u64,
-    /// The longest that a stream's frames wait for each other inside a city. Less costs every edge CPU.
+    /// The longest that a stream's frames wait for each other inside a city. Less costs every server CPU.
     pub city_spacing_us: u64,
     /// The time between gossip rounds.
     pub gossip_ms: u64,
-    /// How long an edge's progress may take to reach its intake, with the wait for a round. Less gives quicker
+    /// How long a server's progress may take to reach its intake, with the wait for a round. Less gives quicker
     /// receipts, and costs every node: see journal/leases-in-rounds.md.
     pub progress_ms: u16,
     /// What a node may send in repairs.
     pub repair_mbit_s: u32,
-    /// What a node may fetch in catch-up, and what an edge may send, less what the push takes. Keep it below the link's rate.
+    /// What a node may fetch in catch-up, and what a server may send, less what the push takes. Keep it below the link's rate.
     pub catch_up_mbit_s: u32,
     /// What an intake may send. Its link is on every purge's way.
     pub catch_up_root_mbit_s: u32,

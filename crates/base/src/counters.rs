@@ -28,10 +28,10 @@ pub struct Counters {
     #[serde(default)]
     pub sweeps: u64,
     pub route_changes: u64,
-    /// How often the edge has become a feeder or the head, or has ceased to be.
+    /// How often the server has become a feeder or the head, or has ceased to be.
     pub role_changes: u64,
     pub clock_disagreements: u64,
-    /// Asks and grants that were not made with the right edge's key, or came from an edge that is revoked.
+    /// Asks and grants that were not made with the right server's key, or came from a server that is revoked.
     pub forged_lease_messages: u64,
     /// Full and short asks that have reached this intake, with every repeat.
     pub lease_asks: u64,

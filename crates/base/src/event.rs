@@ -16,18 +16,19 @@ const KEPT_EVENTS: usize = 128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
-    /// `head` is this edge's own address if it is now the head, and absent while it looks for one.
+    /// `head` is this server's own address if it is now the head, and absent while it looks for one.
     HeadChanged {
         head: Option<SocketAddr>,
         cause: HeadCause,
     },
-    /// The edge has become one of its city's feeders, or has ceased to be.
+    /// The server has become one of its city's feeders, or has ceased to be.
     FeederChanged {
         is_feeder: bool,
     },
-    /// An edge that holds the key has asked this node to let it in, and has been told its head.
+    /// A server that holds the key has asked this node to let it in, and has been told its head.
     EdgeJoined {
-        edge: SocketAddr,
+        #[serde(rename = "edge")]
+        server: SocketAddr,
     },
     /// A feeder or an intake takes a stream from another first parent, or from none.
     RouteChanged {
@@ -39,14 +40,14 @@ pub enum Event {
         /// Absent if it is too wide to measure.
         kbit_s: Option<u32>,
     },
-    /// The edge takes asks for leases to this intake from now on.
+    /// The server takes asks for leases to this intake from now on.
     IntakeChosen {
         index: u8,
     },
     /// The node is confirmed, for the first time or again.
     LeaseGained,
     LeaseLost,
-    /// The edge has given up its lease, because its clock seems to have stood still.
+    /// The server has given up its lease, because its clock seems to have stood still.
     TimeLost,
     CatchUpBegan,
     /// Every few seconds of a catch-up, and once more when no chunk is wanted.
@@ -56,11 +57,11 @@ pub enum Event {
         took_ms: u64,
         is_complete: bool,
     },
-    /// The edge has emptied its cache, in place of reading what it missed.
+    /// The server has emptied its cache, in place of reading what it missed.
     LastResort {
         cause: Skip,
     },
-    /// The edge has emptied its cache at its first word from the network, which came long after it started.
+    /// The server has emptied its cache at its first word from the network, which came long after it started.
     StartedLate,
     EpochOpened {
         epoch: u32,
@@ -70,12 +71,12 @@ pub enum Event {
         network: NetworkId,
         has_drawn: bool,
     },
-    /// The intake has gone on without the missing ones, and so every edge drops every copy.
+    /// The intake has gone on without the missing ones, and so every server drops every copy.
     Swept,
     IntakeStateChanged {
         state: IntakeState,
     },
-    /// No log that this intake can reach has the frames. Edges that lack them must take the last resort.
+    /// No log that this intake can reach has the frames. Servers that lack them must take the last resort.
     FramesGivenUp {
         stream: u8,
         through: Position,
@@ -97,19 +98,19 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HeadCause {
-    /// A node that this edge asked to join has named the head.
+    /// A node that this server asked to join has named the head.
     Joined,
-    /// The last head stopped answering, and nobody ahead of this edge in the line of succession does.
+    /// The last head stopped answering, and nobody ahead of this server in the line of succession does.
     HeadSilent,
     /// The last head stopped answering, and nobody has taken over.
     NoSuccessor,
-    /// A node that this edge asked is the head now, or follows another one.
+    /// A node that this server asked is the head now, or follows another one.
     Redirected,
-    /// This edge was head, and has met a head of higher rank in its city.
+    /// This server was head, and has met a head of higher rank in its city.
     Outranked,
-    /// This edge was head, and lags, hears no other city, or is stopping.
+    /// This server was head, and lags, hears no other city, or is stopping.
     Unfit,
-    /// The last head has stepped down in favour of this edge.
+    /// The last head has stepped down in favour of this server.
     HandedOver,
 }
 
@@ -162,7 +163,7 @@ impl Events {
     }
 }
 
-/// Why an edge empties its cache in place of reading the frames that it lacks.
+/// Why a server empties its cache in place of reading the frames that it lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Skip {
@@ -170,7 +171,7 @@ pub enum Skip {
     FreshStart,
     /// The last resort: the logs no longer reach back.
     PastRetention,
-    /// The last resort: what this process or its bookmark holds is of a history that the intakes have forgotten.
+    /// The last resort: what this process or its bookmark holds is of a timeline that the intakes have forgotten.
     UnknownBookmark,
     /// The last resort: the intakes have begun again on empty disks.
     NewNetwork,

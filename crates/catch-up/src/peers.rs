@@ -291,7 +291,7 @@ impl SwarmPeers {
         }));
         let mut sites = Vec::from_iter(around.sites.iter().flatten().map(|&(address, _)| address));
         sites.sort_by_cached_key(|&address| self.known_round_trip(address));
-        // Publishers may be waiting for an intake, so it waits for no edge.
+        // Publishers may be waiting for an intake, so it waits for no server.
         let is_near =
             |&address: &SocketAddr| !self.is_intake && self.known_round_trip(address) < REGION_ROUND_TRIP;
         let (region, far) = sites.split_at(sites.partition_point(is_near).min(MOST_IN_A_REGION));

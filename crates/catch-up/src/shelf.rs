@@ -1,4 +1,4 @@
-//! The chunks that a node can send: the latest in memory, and the rest in an edge's spool, its history or an intake's log.
+//! The chunks that a node can send: the latest in memory, and the rest in a server's spool, its frame buffer or an intake's log.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,7 +22,7 @@ const SPOOL_CHUNKS: usize = 8192;
 /// fill an intake's rate for that long.
 pub(crate) const MOST_READS: usize = 48;
 
-/// What an edge asks of its spool: a scratch file for the chunks that it passes on. Jobs are done in order. Any write
+/// What a server asks of its spool: a scratch file for the chunks that it passes on. Jobs are done in order. Any write
 /// may fail or be left out, since what is read back is checked.
 #[derive(Clone, Debug)]
 pub enum SpoolJob {
@@ -198,7 +198,7 @@ impl ChunkShelf {
         }
     }
 
-    /// If the history or the log has it too, the next review offers it again.
+    /// If the frame buffer or the log has it too, the next review offers it again.
     fn remove(&mut self, last: ChunkName) {
         if let Some(entry) = self.entries.remove(&last).filter(|_| self.has_spool) {
             self.offered.get_mut(last.stream).remove(Span { after: entry.after, through: last.position });

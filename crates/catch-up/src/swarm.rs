@@ -33,7 +33,7 @@ const AMPLE_BYTES_PER_S: u64 = 15_000_000;
 #[derive(Clone, Copy)]
 pub struct SwarmSettings {
     pub address: SocketAddr,
-    /// An intake has a log, and an edge a spool.
+    /// An intake has a log, and a server a spool.
     pub is_intake: bool,
     pub limits: TransferLimits,
     pub fetching_mbit_s: u32,
@@ -146,7 +146,7 @@ impl Swarm {
         self.gone.take()
     }
 
-    /// A chunk to cut from the history or the log, for [`Self::handle_read`].
+    /// A chunk to cut from the frame buffer or the log, for [`Self::handle_read`].
     pub fn take_read(&mut self) -> Option<ChunkName> {
         self.shelf.reads.pop_front()
     }
@@ -214,7 +214,7 @@ impl Swarm {
         let for_others = damaged.into_iter().chain(self.relays.names(MOST_WANTS));
         let for_others = for_others
             .filter(|&(name, _)| usize::from(name.stream) < view.streams.len() && !shelf.has(name, view));
-        // A log counts only up to its first gap. An edge proves each frame by the next, and can keep few in doubt.
+        // A log counts only up to its first gap. A server proves each frame by the next, and can keep few in doubt.
         let own: &mut dyn Iterator<Item = _> =
             if self.settings.is_intake { &mut view.lacking() } else { &mut view.lacking_newest_first() };
         let own = own.take(MOST_WANTS).map(|name| (name, 0));

@@ -29,7 +29,7 @@ pub struct NodeView {
 
 pub struct StreamView {
     pub held: SpanSet,
-    /// What is held above this is in the history or the log.
+    /// What is held above this is in the frame buffer or the log.
     pub floor: Position,
     /// On an intake: its log has dropped the frames up to here.
     pub discarded: Option<Position>,
@@ -73,7 +73,7 @@ impl NodeView {
         !synced.is_empty() && 2 * holders <= intakes.len() + 1
     }
 
-    /// What the node offers from its history or its log. An edge leaves out the runs that end at a hole in the middle
+    /// What the node offers from its frame buffer or its log. A server leaves out the runs that end at a hole in the middle
     /// of a chunk, since a reader would then fetch that chunk a few frames at a time.
     pub(crate) fn offered(&self) -> impl Iterator<Item = (u8, Span)> {
         (0..).zip(&self.streams).flat_map(|(index, stream)| {

@@ -27,7 +27,7 @@ pub(crate) const MOST_WANTS: usize = 2048;
 const MOST_SOURCES: u32 = 5;
 /// Of each stream, a reader that goes in order brings only the oldest so many into its city.
 const IN_ORDER_CHUNKS: u16 = 6;
-/// A wary edge takes only the newest so many from its peers. If those drop the signatures, each chunk waits for the one
+/// A wary server takes only the newest so many from its peers. If those drop the signatures, each chunk waits for the one
 /// after it. About twelve can wait whole, and any others must be fetched again.
 pub(crate) const CHUNKS_IN_DOUBT: usize = 10;
 /// It fetches no second copy of a chunk that a nearer reader has been fetching for less.

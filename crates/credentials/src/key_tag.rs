@@ -1,4 +1,4 @@
-//! Short public names for intake keys, by which an edge says which it has.
+//! Short public names for intake keys, by which a server says which it has.
 
 use std::fmt;
 
@@ -21,7 +21,7 @@ impl fmt::Display for KeyTag {
     }
 }
 
-/// The tag of the key that an edge proves with, and above it that of any other which it accepts.
+/// The tag of the key that a server proves with, and above it that of any other which it accepts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldKeys(pub u64);
 

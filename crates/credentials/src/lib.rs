@@ -1,7 +1,7 @@
 //! The keys by which a node proves who it is. docs/operators/security.md says what each is good for.
 //!
-//! All follow from the *intake key*, which no edge holds. So an intake can work out any edge's key from its ID,
-//! and nobody keeps a list of edges.
+//! All follow from the *intake key*, which no server holds. So an intake can work out any server's key from its ID,
+//! and nobody keeps a list of servers.
 //!
 //! Every proof names its *purpose*, and is worthless for any other.
 
@@ -18,7 +18,7 @@ pub use cipher::Cipher;
 pub use exchange::KeyExchange;
 pub use key_tag::{HeldKeys, KeyTag};
 pub use mac::{Mac, MacKey};
-pub use roles::{Credentials, EdgeId, EdgeKeys, IntakeKeys, KeyGeneration};
+pub use roles::{Credentials, EdgeKeys, IntakeKeys, KeyGeneration, ServerId};
 pub use short_mac::{ShortKey, ShortMac, Subject};
 pub use signature::{PublicKey, Signature};
 

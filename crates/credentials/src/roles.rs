@@ -1,4 +1,4 @@
-//! What an intake holds, and what an edge holds.
+//! What an intake holds, and what a server holds.
 
 use std::fmt;
 use std::sync::Arc;
@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::signature::SigningKey;
 use crate::{Cipher, HeldKeys, KeyTag, MacKey, PublicKey, Secret, Signature, digest};
 
-/// Stands for the name under which an edge was enrolled.
+/// Stands for the name under which a server was enrolled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct EdgeId(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct ServerId(#[serde(with = "postcard::fixint::le")] pub u64);
 
-impl EdgeId {
+impl ServerId {
     /// Case does not matter, as in a host's name.
     pub fn named(name: &str) -> Self {
         let hash = digest(&[name.to_lowercase().as_bytes()]);
@@ -23,7 +23,7 @@ impl EdgeId {
 #[derive(Clone, Debug)]
 pub enum Credentials {
     Intake(IntakeKeys),
-    Edge(EdgeKeys),
+    Server(EdgeKeys),
 }
 
 impl Credentials {
@@ -31,27 +31,27 @@ impl Credentials {
         if let Self::Intake(keys) = self { Some(keys) } else { None }
     }
 
-    pub fn edge(&self) -> Option<&EdgeKeys> {
-        if let Self::Edge(keys) = self { Some(keys) } else { None }
+    pub fn server(&self) -> Option<&EdgeKeys> {
+        if let Self::Server(keys) = self { Some(keys) } else { None }
     }
 
     /// Checks what any intake has signed.
     pub fn intakes_public_key(&self) -> PublicKey {
         match self {
             Self::Intake(keys) => keys.public_key(),
-            Self::Edge(keys) => keys.intakes,
+            Self::Server(keys) => keys.intakes,
         }
     }
 }
 
 #[derive(Clone, Debug)]
 pub struct EdgeKeys {
-    pub id: EdgeId,
+    pub id: ServerId,
     /// What the ID was made from, if anything.
     pub name: String,
     /// The name that it had before, until it has seen that this is not drained. New keys must not end a drain.
     pub former_name: Option<String>,
-    /// Known to this edge and the intakes.
+    /// Known to this server and the intakes.
     pub key: MacKey,
     pub intakes: PublicKey,
 }
@@ -62,13 +62,13 @@ impl EdgeKeys {
         [self.name.as_str()].into_iter().chain(self.former_name.as_deref())
     }
 
-    /// The name by which to revoke the former intake key, while this edge accepts one.
+    /// The name by which to revoke the former intake key, while this server accepts one.
     pub fn former_key_name(&self) -> Option<String> {
         self.intakes.1.map(key_name)
     }
 }
 
-/// An intake key is retired by revoking this name, as if it were an edge's. That also replaces the packet key.
+/// An intake key is retired by revoking this name, as if it were a server's. That also replaces the packet key.
 fn key_name(public_key: [u8; 32]) -> String {
     format!("intake-key-{:016x}", u64::from_be_bytes(*public_key.first_chunk().expect("a key is longer")))
 }
@@ -76,7 +76,7 @@ fn key_name(public_key: [u8; 32]) -> String {
 /// One intake key. An intake has two while one replaces the other.
 pub struct KeyGeneration {
     /// By which it is revoked.
-    pub id: EdgeId,
+    pub id: ServerId,
     pub public_key: [u8; 32],
     root: MacKey,
 }
@@ -84,11 +84,11 @@ pub struct KeyGeneration {
 impl KeyGeneration {
     fn new(key: &Secret) -> Self {
         let public_key = signing_key(key).public_key().0;
-        Self { id: EdgeId::named(&key_name(public_key)), public_key, root: MacKey::new(key) }
+        Self { id: ServerId::named(&key_name(public_key)), public_key, root: MacKey::new(key) }
     }
 
-    /// What goes into the edge's file.
-    pub fn edge_secret(&self, id: EdgeId) -> Secret {
+    /// What goes into the server's file.
+    pub fn server_secret(&self, id: ServerId) -> Secret {
         self.root.derive("edge key", &id)
     }
 
@@ -151,7 +151,7 @@ impl IntakeKeys {
         self.0.next.as_ref().unwrap_or(&self.0.present).tag()
     }
 
-    /// Whether an edge with those keys has come as far as these.
+    /// Whether a server with those keys has come as far as these.
     pub fn is_abreast(&self, held: HeldKeys) -> bool {
         held.has(self.newest()) && (held.uses(self.0.present.tag()) || held.uses(self.newest()))
     }
@@ -170,7 +170,7 @@ impl IntakeKeys {
         self.0.cipher.open(purpose, sealed)
     }
 
-    /// For what edges pass to each other.
+    /// For what servers pass to each other.
     pub fn sign(&self, purpose: &str, value: &(impl Serialize + ?Sized)) -> Signature {
         self.0.signing.sign(purpose, value)
     }
@@ -179,8 +179,8 @@ impl IntakeKeys {
         self.0.public_key
     }
 
-    /// The keys that the edge holds, whether or not it has been revoked.
-    pub fn enrol(&self, id: EdgeId) -> EdgeKeys {
+    /// The keys that the server holds, whether or not it has been revoked.
+    pub fn enrol(&self, id: ServerId) -> EdgeKeys {
         EdgeKeys {
             id,
             name: String::new(),
@@ -190,8 +190,8 @@ impl IntakeKeys {
         }
     }
 
-    /// The key of every node's datagrams while just these edges are revoked. It follows from the oldest key that is not.
-    pub fn packet_key(&self, revoked: &std::collections::BTreeSet<EdgeId>) -> Secret {
+    /// The key of every node's datagrams while just these servers are revoked. It follows from the oldest key that is not.
+    pub fn packet_key(&self, revoked: &std::collections::BTreeSet<ServerId>) -> Secret {
         let all = || self.generations().into_iter().flatten();
         let key = all().find(|key| !revoked.contains(&key.id)).or(all().last()).expect("one is in use");
         key.root.derive("packet key", revoked)

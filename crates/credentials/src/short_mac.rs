@@ -1,4 +1,4 @@
-//! MACs for statements that many edges share. The statement is hashed once, and each edge's MAC takes some 20 ns.
+//! MACs for statements that many servers share. The statement is hashed once, and each server's MAC takes some 20 ns.
 
 use std::hash::Hasher;
 
@@ -35,7 +35,7 @@ impl ShortKey {
         [self.0].into_iter().chain(self.1).map(|key| Self(key, None))
     }
 
-    /// Covers the shared statement, and the numbers that are this edge's own.
+    /// Covers the shared statement, and the numbers that are this server's own.
     pub fn mac(&self, subject: &Subject, numbers: [u64; 3]) -> ShortMac {
         let mut hasher = SipHasher24::new_with_key(&self.0);
         hasher.write(&subject.0);

@@ -1,8 +1,8 @@
-//! Gets frames and leases to every edge quickly. A fault here can cost time, but never a right answer.
+//! Gets frames and leases to every server quickly. A fault here can cost time, but never a right answer.
 //!
 //! - [`Overlay`] chooses who feeds whom between cities, and [`Membership`] does so inside one.
 //! - [`Multicast`] pushes new frames along those links, and pulls the ones that were lost.
-//! - A [`courier`] carries many edges' asks for leases to an intake in one datagram, and hands out the grants.
+//! - A [`courier`] carries many servers' asks for leases to an intake in one datagram, and hands out the grants.
 //! - [`Meter`] and [`PushCapacity`] slow the intakes down when the push begins to queue.
 //!
 //! Invariant: this crate can lose, delay, repeat or misdirect messages, as the network itself can, and nothing more.

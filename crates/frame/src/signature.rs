@@ -19,7 +19,7 @@ pub struct Signer<'a> {
 }
 
 impl Signer<'_> {
-    /// `None` on an edge.
+    /// `None` on a server.
     pub fn sign(self, stream: u8, tip: Tip) -> Option<Signature> {
         Some(self.credentials.intake()?.sign(PURPOSE, &(self.network, stream, tip)))
     }
@@ -31,7 +31,7 @@ impl Signer<'_> {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_credentials::{EdgeId, IntakeKeys};
+    use larkspur_credentials::{IntakeKeys, ServerId};
     use larkspur_types::position::Position;
 
     use super::*;
@@ -40,14 +40,14 @@ mod tests {
     #[test]
     fn a_signature_holds_for_one_frame_of_one_network() {
         let keys = IntakeKeys::new(&[1; 32]);
-        let edge = Signer { network: 5, credentials: &Credentials::Edge(keys.enrol(EdgeId(1))) };
-        let intake = Signer { credentials: &Credentials::Intake(keys), ..edge };
+        let server = Signer { network: 5, credentials: &Credentials::Server(keys.enrol(ServerId(1))) };
+        let intake = Signer { credentials: &Credentials::Intake(keys), ..server };
         let tip = Tip { position: Position(9), link: Link([3; _]) };
         let signature = intake.sign(1, tip).unwrap();
-        assert!(edge.verify(1, tip, &signature) && edge.sign(1, tip).is_none());
-        assert!(!Signer { network: 6, ..edge }.verify(1, tip, &signature));
-        assert!(!edge.verify(2, tip, &signature));
-        assert!(!edge.verify(1, Tip { position: Position(10), ..tip }, &signature));
-        assert!(!edge.verify(1, Tip { link: Link([4; _]), ..tip }, &signature));
+        assert!(server.verify(1, tip, &signature) && server.sign(1, tip).is_none());
+        assert!(!Signer { network: 6, ..server }.verify(1, tip, &signature));
+        assert!(!server.verify(2, tip, &signature));
+        assert!(!server.verify(1, Tip { position: Position(10), ..tip }, &signature));
+        assert!(!server.verify(1, Tip { link: Link([4; _]), ..tip }, &signature));
     }
 }

@@ -4,7 +4,7 @@
 //! purges, 8 bytes each | tag, 8 bytes | link to the frame that it follows, 12 bytes
 //! ```
 //!
-//! Only intakes can make or check the tag. Edges go by the links: whoever knows one frame's link can check that
+//! Only intakes can make or check the tag. Servers go by the links: whoever knows one frame's link can check that
 //! frame, and so every one before it. The link covers the tag, so nobody can guess a frame before it is sealed.
 //!
 //! Frames from logs of releases 0.1.0 and 0.2.0 have no trailer, and their length shows that.

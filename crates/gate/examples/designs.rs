@@ -7,7 +7,7 @@ use std::fs::File;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::time::Instant;
 
-use larkspur_gate::raw::Tenancy;
+use larkspur_gate::raw::PinReason;
 use larkspur_gate::rule::Fetched;
 use larkspur_gate::{Gate, Quota, Verdict};
 use larkspur_types::{Fingerprint, Purge, Time};
@@ -38,7 +38,7 @@ fn time(frame: u32) -> Time {
 impl Design for Ledgered {
     fn stamp(&mut self, keys: &[Fingerprint]) {
         let editor = self.0.tables().edit();
-        keys.iter().for_each(|&key| editor.admit(key, Tenancy::Read(Time::ZERO), |dates| dates));
+        keys.iter().for_each(|&key| editor.admit(key, PinReason::Read(Time::ZERO), |dates| dates));
     }
 
     fn purge(&mut self, purges: &[Purge], now: u32) {

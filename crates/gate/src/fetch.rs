@@ -24,7 +24,7 @@ pub struct Fetch {
 impl Gate {
     /// Call it before the origin request is sent, with the keys known so far: those of the URL.
     pub fn begin_fetch(&self, now: Time, keys: impl IntoIterator<Item = Fingerprint>) -> Fetch {
-        let (epoch, began) = (self.tables().lineage().epoch(), self.tables().lineage().time(now));
+        let (epoch, began) = (self.tables().epochs().epoch(), self.tables().epochs().time(now));
         let fetch_number = self.enter_fetch(began);
         // `now` was read before the fetch was entered, so a purge that came in between may not be remembered.
         let remembered_from = began.max(self.latest_purge());

@@ -14,7 +14,7 @@ use crate::arena::Heap;
 use crate::bounds::PublisherBounds;
 use crate::recent::{RecentPurges, overtaking};
 use crate::rule::Purged;
-use crate::slot::Tenancy;
+use crate::slot::PinReason;
 use crate::tables::{Quota, Tables, in_batches};
 
 /// An object may carry thousands of tags, and must not keep a purge waiting while it indexes them.
@@ -85,7 +85,7 @@ impl Default for Gate {
     fn default() -> Self {
         let tables = Tables::new(Arc::new(Heap::default())).expect("the heap has room");
         tables.set_quota(Quota::default());
-        tables.lineage().begin_epoch();
+        tables.epochs().begin_epoch();
         Self(Arc::new(GateInner {
             standing: HitState { confirmed_until: 0.into(), tables: Arc::new(tables) },
             next_fetch: 1.into(),
@@ -112,7 +112,7 @@ impl Gate {
     /// keeps its body, and is checked.
     pub fn apply_late(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
         self.tables().note_any_lapse(self.confirmed_until(), drop_by.max(heard_by));
-        let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.tables().lineage().purge_time(date));
+        let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.tables().epochs().purge_time(date));
         if self.latest_purge() <= drop_by.max(heard_by) {
             self.0
                 .purged_before
@@ -134,7 +134,7 @@ impl Gate {
 
     /// Kills every copy and every fetch in flight. Call it before skipping any purges.
     pub fn invalidate_all(&self) {
-        self.tables().lineage().begin_epoch();
+        self.tables().epochs().begin_epoch();
     }
 
     /// Starts a lease: every purge acknowledged before `as_of` has been applied, so copies may be served for a term
@@ -143,7 +143,7 @@ impl Gate {
         let until = crate::rule::confirmed_until(as_of);
         self.tables().lapses().confirm(self.confirmed_until(), as_of);
         self.0.standing.confirmed_until.fetch_max(until.as_nanos(), Ordering::Release);
-        self.0.bounds.write().confirm(as_of, self.tables().lineage().reading(self.latest_purge()));
+        self.0.bounds.write().confirm(as_of, self.tables().epochs().reading(self.latest_purge()));
     }
 
     /// Ends the lease at once, so that every read is revalidated until the next confirmation.
@@ -249,7 +249,7 @@ impl Gate {
         for keys in keys.chunks(KEYS_PER_LOCK) {
             let editor = self.tables().edit();
             for &key in keys {
-                editor.admit(key, Tenancy::Held, |rounded| rounded.refined(remembered_from, || later(key)));
+                editor.admit(key, PinReason::Held, |rounded| rounded.refined(remembered_from, || later(key)));
             }
         }
         keys.into()

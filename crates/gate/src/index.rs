@@ -17,7 +17,7 @@ use larkspur_types::{Fingerprint, Purge, Time};
 
 use crate::arena::{Directory, prefetch};
 use crate::rule::{Purged, scatter};
-use crate::slot::{KeySlot, SLOT_WORDS, SlotWords, Tenancy};
+use crate::slot::{KeySlot, PinReason, SLOT_WORDS, SlotWords};
 
 /// How many purges are looked up together.
 pub const BATCH: usize = 160;
@@ -155,21 +155,21 @@ impl<'a> BucketGroup<'a> {
         None
     }
 
-    fn tenant(self, seat @ (bucket, way): SlotAddress) -> Option<(Fingerprint, Purged)> {
+    fn tenant(self, place @ (bucket, way): SlotAddress) -> Option<(Fingerprint, Purged)> {
         let tag = self.tags(bucket).load(Acquire) >> (8 * way) & 0xff;
-        (tag != 0).then(|| self.slot(seat).read())?.filter(|&(key, _)| Address::of(key).tag() == tag)
+        (tag != 0).then(|| self.slot(place).read())?.filter(|&(key, _)| Address::of(key).tag() == tag)
     }
 
     /// How much a key is worth keeping. One with an exact purge date counts as read an hour later, since the ledger
     /// would round that date up past copies that were fetched after the purge.
-    fn worth(self, seat: SlotAddress) -> u64 {
+    fn worth(self, place: SlotAddress) -> u64 {
         const HOUR_IN_STEPS: u64 = 52;
         let is_exact =
-            self.tenant(seat).is_some_and(|(_, purged)| purged.is_dated || purged.soft_before > Time::ZERO);
-        self.slot(seat).use_of() + u64::from(is_exact) * HOUR_IN_STEPS
+            self.tenant(place).is_some_and(|(_, purged)| purged.is_dated || purged.soft_before > Time::ZERO);
+        self.slot(place).use_of() + u64::from(is_exact) * HOUR_IN_STEPS
     }
 
-    fn free_seat(self, bucket: usize) -> Option<SlotAddress> {
+    fn free_place(self, bucket: usize) -> Option<SlotAddress> {
         ways(matches(self.tags(bucket).load(Relaxed), 0)).next().map(|way| (bucket, way))
     }
 
@@ -194,7 +194,7 @@ impl<'a> BucketGroup<'a> {
     }
 }
 
-fn seats() -> impl Iterator<Item = SlotAddress> {
+fn places() -> impl Iterator<Item = SlotAddress> {
     (0..GROUP_SLOTS).map(|number| (number / WAYS, number % WAYS))
 }
 
@@ -271,7 +271,7 @@ impl<'a> KeyIndex<'a> {
         loop {
             let groups = self.groups();
             let group = self.home(key, groups)?;
-            let found = group.find(key).map(|(seat, purged)| (group.slot(seat), purged));
+            let found = group.find(key).map(|(place, purged)| (group.slot(place), purged));
             // If the index has grown meanwhile, a missing key may have moved to the new group.
             if found.is_some() || self.groups() == groups {
                 return found;
@@ -322,8 +322,8 @@ impl<'a> KeyIndex<'a> {
         }
         for purge in suspects[..count].iter().map(|&place| purges[usize::from(place)]) {
             let group = self.group(Address::of(purge.fingerprint()).group(groups));
-            let Some((seat, _)) = group.find(purge.fingerprint()) else { continue };
-            group.slot(seat).record(purge, drop_by, heard_by);
+            let Some((place, _)) = group.find(purge.fingerprint()) else { continue };
+            group.slot(place).record(purge, drop_by, heard_by);
         }
     }
 
@@ -386,24 +386,24 @@ impl<'a> KeyIndex<'a> {
         // A writer that was killed may have left the new group half filled.
         (0..BUCKETS).for_each(|bucket| new.change_tags(bucket, |_| 0));
         let mut moved = ArrayVec::<_, GROUP_SLOTS>::new();
-        for from in seats() {
+        for from in places() {
             let Some((key, purged)) = old.tenant(from) else { continue };
             let address = Address::of(key);
             if address.group(number + 1) == number {
-                let to = address.buckets().find_map(|bucket| new.free_seat(bucket)).expect("it was empty");
+                let to = address.buckets().find_map(|bucket| new.free_place(bucket)).expect("it was empty");
                 new.slot(to).assign(key, purged, old.slot(from).earlier_soft(), old.slot(from).use_of());
                 new.link(address, to);
                 moved.push((address, from));
             }
         }
         self.header.groups.store(number as u64 + 1, Release);
-        moved.into_iter().for_each(|(address, seat)| old.unlink(address, seat));
+        moved.into_iter().for_each(|(address, place)| old.unlink(address, place));
     }
 
     /// Whether [`Self::insert`] would find a place without taking another key's.
     pub fn has_room(self, key: Fingerprint) -> bool {
         let is_free =
-            |group: BucketGroup<'_>| Address::of(key).buckets().any(|it| group.free_seat(it).is_some());
+            |group: BucketGroup<'_>| Address::of(key).buckets().any(|it| group.free_place(it).is_some());
         !self.is_crowded() && self.home(key, self.groups()).is_some_and(is_free)
     }
 
@@ -413,57 +413,57 @@ impl<'a> KeyIndex<'a> {
         self,
         key: Fingerprint,
         purged: Purged,
-        tenancy: Tenancy,
+        pin_reason: PinReason,
         is_precious: impl Fn(Purged) -> bool,
     ) {
         let Some(group) = self.home(key, self.groups()) else { return };
         let (address, is_crowded) = (Address::of(key), self.is_crowded());
         let victim = |bucket, spares: bool| {
             let may_go =
-                |&seat: &SlotAddress| !spares || !group.tenant(seat).is_some_and(|it| is_precious(it.1));
-            (0..WAYS).map(|way| (bucket, way)).filter(may_go).min_by_key(|&seat| group.worth(seat))
+                |&place: &SlotAddress| !spares || !group.tenant(place).is_some_and(|it| is_precious(it.1));
+            (0..WAYS).map(|way| (bucket, way)).filter(may_go).min_by_key(|&place| group.worth(place))
         };
-        let seat = (address.buckets())
+        let place = (address.buckets())
             .find_map(|bucket| {
-                group.free_seat(bucket).or_else(|| is_crowded.then(|| victim(bucket, true))?)
+                group.free_place(bucket).or_else(|| is_crowded.then(|| victim(bucket, true))?)
             })
             .or_else(|| victim(address.bucket(), false))
             .expect("a bucket has slots");
-        self.seat(group, seat, key, purged).enter(tenancy);
+        self.place(group, place, key, purged).enter(pin_reason);
     }
 
     /// Adds a key of a checkpoint, if there is a free slot. One that is there twice gets the later dates.
     pub fn restore(self, key: Fingerprint, purged: Purged, now: Time) {
         let Some(group) = self.home(key, self.groups()) else { return };
-        let free = || Some((Address::of(key).buckets().find_map(|bucket| group.free_seat(bucket))?, purged));
-        if let Some((seat, other)) = group.find(key).or_else(free) {
-            self.seat(group, seat, key, purged.and(other)).enter(Tenancy::Read(now));
+        let free = || Some((Address::of(key).buckets().find_map(|bucket| group.free_place(bucket))?, purged));
+        if let Some((place, other)) = group.find(key).or_else(free) {
+            self.place(group, place, key, purged.and(other)).enter(PinReason::Read(now));
         }
     }
 
-    fn seat(
+    fn place(
         self,
         group: BucketGroup<'a>,
-        seat: SlotAddress,
+        place: SlotAddress,
         key: Fingerprint,
         purged: Purged,
     ) -> KeySlot<'a> {
-        match group.tenant(seat) {
-            Some((old, _)) => group.unlink(Address::of(old), seat),
+        match group.tenant(place) {
+            Some((old, _)) => group.unlink(Address::of(old), place),
             None => self.header.keys.store(self.keys() as u64 + 1, Relaxed),
         }
-        group.slot(seat).assign(key, purged, purged.soft_before, 0);
-        group.link(Address::of(key), seat);
-        group.slot(seat)
+        group.slot(place).assign(key, purged, purged.soft_before, 0);
+        group.link(Address::of(key), place);
+        group.slot(place)
     }
 
-    /// Undoes [`Tenancy::Held`], and removes the key if no copy carries it any more.
+    /// Undoes [`PinReason::Held`], and removes the key if no copy carries it any more.
     pub fn release(self, key: Fingerprint) {
         let Some(group) = self.home(key, self.groups()) else { return };
-        let Some((seat, _)) = group.find(key) else { return };
-        group.slot(seat).leave();
-        if group.slot(seat).use_of() == 0 {
-            group.unlink(Address::of(key), seat);
+        let Some((place, _)) = group.find(key) else { return };
+        group.slot(place).leave();
+        if group.slot(place).use_of() == 0 {
+            group.unlink(Address::of(key), place);
             self.header.keys.store(self.keys() as u64 - 1, Relaxed);
         }
     }
@@ -474,7 +474,7 @@ impl<'a> KeyIndex<'a> {
             // A writer that was killed in a split leaves keys behind, which hear no more purges.
             let is_home = move |&(key, _): &(Fingerprint, _)| Address::of(key).group(self.groups()) == number;
             let group = self.group(number);
-            seats().map(move |seat| group.tenant(seat).filter(is_home))
+            places().map(move |place| group.tenant(place).filter(is_home))
         })
     }
 }

@@ -14,8 +14,8 @@ use std::time::Duration;
 use larkspur_types::{Fingerprint, Purge, Time};
 
 use crate::arena::{Directory, PARTS, prefetch};
+use crate::epochs::random;
 use crate::index::SEGMENTS;
-use crate::lineage::random;
 use crate::rule::{Purged, scatter};
 
 const FIRST_VOLUME: usize = 1 + SEGMENTS;

@@ -24,12 +24,12 @@
 
 mod arena;
 mod bounds;
+mod epochs;
 mod fetch;
 mod gate;
 mod grace;
 mod index;
 mod ledger;
-mod lineage;
 mod reader;
 mod recent;
 pub mod rule;
@@ -50,10 +50,10 @@ pub use tables::{Occupancy, Quota};
 /// What lies under a gate, for sharing it with other processes and for saving it.
 pub mod raw {
     pub use crate::arena::{Arena, PARTS};
+    pub use crate::epochs::{GateEpochs, random};
     pub use crate::grace::{GraceCap, Lapses};
     pub use crate::index::BATCH;
     pub use crate::ledger::{Ledger, Volume};
-    pub use crate::lineage::{Lineage, random};
-    pub use crate::slot::Tenancy;
+    pub use crate::slot::PinReason;
     pub use crate::tables::{KeyEditor, Tables, in_batches};
 }

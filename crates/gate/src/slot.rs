@@ -58,7 +58,7 @@ impl SoftRun {
 
 /// Why a key is to stay in the index.
 #[derive(Clone, Copy)]
-pub enum Tenancy {
+pub enum PinReason {
     /// A stamp in memory carries it, and will say when it goes.
     Held,
     /// A copy whose eviction nobody reports was read at this time.
@@ -178,19 +178,19 @@ impl KeySlot<'_> {
     }
 
     #[inline]
-    pub fn enter(self, tenancy: Tenancy) {
-        _ = self.words[3].fetch_update(Relaxed, Relaxed, |state| match tenancy {
+    pub fn enter(self, pin_reason: PinReason) {
+        _ = self.words[3].fetch_update(Relaxed, Relaxed, |state| match pin_reason {
             // The count saturates, and then never falls.
-            Tenancy::Held => ((state / HOLDER) & FIELD < FIELD).then(|| state + HOLDER),
+            PinReason::Held => ((state / HOLDER) & FIELD < FIELD).then(|| state + HOLDER),
             // In steps of 69 s, so that hits almost never write.
-            Tenancy::Read(now) => {
+            PinReason::Read(now) => {
                 let step = ((now.as_nanos() >> 36) + 1).min(FIELD);
                 (state & FIELD < step).then_some(state & !FIELD | step)
             }
         });
     }
 
-    /// Undoes [`Tenancy::Held`].
+    /// Undoes [`PinReason::Held`].
     pub fn leave(self) {
         let fewer = |state| (1..FIELD).contains(&((state / HOLDER) & FIELD)).then(|| state - HOLDER);
         _ = self.words[3].fetch_update(Relaxed, Relaxed, fewer);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use larkspur_types::{Fingerprint, Time};
 
 use crate::rule::{self, Fetched, Verdict};
-use crate::slot::{SlotWords, Tenancy, read_slot};
+use crate::slot::{PinReason, SlotWords, read_slot};
 use crate::validators::{Trust, Usable};
 use crate::{Gate, Grace};
 
@@ -37,10 +37,10 @@ pub(crate) fn no_slots(count: usize) -> Box<[AtomicPtr<SlotWords>]> {
 impl Gate {
     /// The inverse of [`Stamp::to_bytes`]. `None` if they are no stamp, or none that this gate can judge.
     pub fn stamp_from(&self, bytes: &[u8]) -> Option<Stamp> {
-        let (lineage, (words, [])) = (self.tables().lineage(), bytes.as_chunks()) else { return None };
+        let (epochs, (words, [])) = (self.tables().epochs(), bytes.as_chunks()) else { return None };
         let (fixed, keys) = words.split_first_chunk()?;
         let [epoch, count, began, at_origin, body_began, validated] = fixed.map(u64::from_le_bytes);
-        let end = lineage.end_of(epoch).filter(|_| count == keys.len() as u64)?;
+        let end = epochs.end_of(epoch).filter(|_| count == keys.len() as u64)?;
         let [began, at_origin, body_began, validated] =
             [began, at_origin, body_began, validated].map(Time::from_nanos);
         let keys = keys.iter().map(|&key| Fingerprint::from_hash(u64::from_le_bytes(key)));
@@ -99,7 +99,7 @@ impl Stamp {
 
     /// No later than the origin was asked for the body. Zero if that is not known, as for one from before a restart.
     pub fn at_origin(&self) -> Time {
-        self.gate.tables().lineage().reading(self.fetched.at_origin)
+        self.gate.tables().epochs().reading(self.fetched.at_origin)
     }
 
     /// Zero for a copy from before a restart.
@@ -131,7 +131,7 @@ impl Stamp {
     /// outlive the process if the gate's tables do, and have no checksum.
     pub fn to_bytes(&self) -> Vec<u8> {
         let Fetched { at_origin, body_began, validated } = self.fetched;
-        self.keys().for_each(|key| _ = self.gate.tables().indexed(key, Some(Tenancy::Read(validated))));
+        self.keys().for_each(|key| _ = self.gate.tables().indexed(key, Some(PinReason::Read(validated))));
         // The index may evict these keys, so the ledger must be able to answer for them.
         self.gate.tables().open_ledger();
         let times = [self.began, at_origin, body_began, validated].map(Time::as_nanos);
@@ -160,7 +160,7 @@ impl Stamp {
     /// What the purges would say of the copy if it had been fetched at these times.
     pub(crate) fn judge(&self, fetched: Fetched) -> Verdict {
         let tables = self.gate.tables();
-        if tables.lineage().end_of(self.epoch).is_none() {
+        if tables.epochs().end_of(self.epoch).is_none() {
             return Verdict::Refetch;
         }
         // SAFETY: it points into the gate's tables, whose parts never move.

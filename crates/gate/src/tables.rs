@@ -14,12 +14,12 @@ use larkspur_types::{Fingerprint, Purge, Time};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::arena::{Arena, Directory};
+use crate::epochs::GateEpochs;
 use crate::grace::{Grace, Lapses};
 use crate::index::{BATCH, IndexHeader, KEYS_AT_ONCE, KeyIndex};
 use crate::ledger::{Ledger, LedgerHeader, Volume, raise};
-use crate::lineage::Lineage;
 use crate::rule::{Fetched, Purged, Verdict};
-use crate::slot::Tenancy;
+use crate::slot::PinReason;
 
 /// The ledger reaches back this far, for readers who spell a copy's URL in another way.
 const REACH: Duration = Duration::from_hours(26);
@@ -52,14 +52,14 @@ struct TablesHeader {
     late_until: AtomicU64,
     /// The date of the last [`Purge::SWEEP`].
     swept_before: AtomicU64,
-    lineage: Lineage,
+    epochs: GateEpochs,
     lapses: Lapses,
     shortfalls: AtomicU64,
     index: IndexHeader,
     ledger: LedgerHeader,
 }
 
-/// Any process may read them, and one may write. Their times are the gate's own: see [`Lineage`].
+/// Any process may read them, and one may write. Their times are the gate's own: see [`GateEpochs`].
 pub struct Tables {
     parts: Directory,
     /// Shared to record purges, so that threads which do so never wait for each other. Exclusive to move keys.
@@ -127,8 +127,8 @@ impl Tables {
     }
 
     #[inline]
-    pub fn lineage(&self) -> &Lineage {
-        &self.header().lineage
+    pub fn epochs(&self) -> &GateEpochs {
+        &self.header().epochs
     }
 
     pub fn lapses(&self) -> &Lapses {
@@ -222,11 +222,11 @@ impl Tables {
         Some(KeyEditor { tables: self, _layout: self.layout.try_write()? })
     }
 
-    /// The key's dates, if the index has it. Any `tenancy` is added to the reasons for keeping the key.
+    /// The key's dates, if the index has it. Any `pin_reason` is added to the reasons for keeping the key.
     #[inline]
-    pub fn indexed(&self, key: Fingerprint, tenancy: Option<Tenancy>) -> Option<Purged> {
+    pub fn indexed(&self, key: Fingerprint, pin_reason: Option<PinReason>) -> Option<Purged> {
         let (slot, purged) = self.index().get(key)?;
-        tenancy.inspect(|&tenancy| slot.enter(tenancy));
+        pin_reason.inspect(|&pin_reason| slot.enter(pin_reason));
         Some(purged)
     }
 
@@ -255,7 +255,7 @@ impl Tables {
         &self,
         copy: Fetched,
         keys: &[Fingerprint],
-        tenancy: Option<Tenancy>,
+        pin_reason: Option<PinReason>,
         refine: impl Fn(Fingerprint, Purged) -> Purged,
     ) -> Verdict {
         if copy.body_began < self.swept_before() {
@@ -269,7 +269,7 @@ impl Tables {
                 #[inline(always)]
                 |key, found| {
                     let Some((slot, purged)) = found else { return lacking.push(key) };
-                    tenancy.inspect(|&tenancy| slot.enter(tenancy));
+                    pin_reason.inspect(|&pin_reason| slot.enter(pin_reason));
                     if copy.body_began < purged.last() {
                         verdict = verdict.or_worse(self.judge_key(copy, purged));
                     }
@@ -306,14 +306,14 @@ impl Tables {
         validated: Time,
         keys: &[Fingerprint],
     ) -> Option<(Time, Grace)> {
-        let (lapses, earliest) = (self.lapses(), self.lineage().reading(validated));
+        let (lapses, earliest) = (self.lapses(), self.epochs().reading(validated));
         let undated = |purged: Purged| if purged.is_dated { Time::ZERO } else { earliest };
         let soft_purged = |&key: &Fingerprint| match self.index().get(key) {
             Some((_, purged)) if purged.soft_before <= validated => None,
             Some((slot, purged)) => {
                 let first = slot.first_soft(validated, purged.soft_before);
                 let first = first.filter(|_| slot.read() == Some((key, purged)));
-                let date = |first| lapses.date_purge(self.lineage().reading(first), shortening).max(earliest);
+                let date = |first| lapses.date_purge(self.epochs().reading(first), shortening).max(earliest);
                 Some(first.map_or(undated(purged), date))
             }
             None => Some(self.unindexed(key, validated)).filter(|it| validated < it.soft_before).map(undated),
@@ -382,9 +382,9 @@ impl KeyEditor<'_> {
     }
 
     /// Puts a key in the index, or keeps it there. For a new key, `refine` may improve on the ledger's dates.
-    pub fn admit(&self, key: Fingerprint, tenancy: Tenancy, refine: impl FnOnce(Purged) -> Purged) {
+    pub fn admit(&self, key: Fingerprint, pin_reason: PinReason, refine: impl FnOnce(Purged) -> Purged) {
         let (index, ledger) = (self.tables.index(), self.tables.ledger());
-        if self.tables.indexed(key, Some(tenancy)).is_some() {
+        if self.tables.indexed(key, Some(pin_reason)).is_some() {
             return;
         }
         // While the ledger is shut the index has lost no key, so no copy has this one.
@@ -396,11 +396,12 @@ impl KeyEditor<'_> {
         }
         // A key whose date is below the ledger's floor is evicted last, since its old copies would die with it. Once
         // the ledger is out of room too, those copies must give way.
-        index
-            .insert(key, purged, tenancy, |dates| dates.hard_before < ledger.floor() && !ledger.is_cramped());
+        index.insert(key, purged, pin_reason, |dates| {
+            dates.hard_before < ledger.floor() && !ledger.is_cramped()
+        });
     }
 
-    /// Undoes [`Tenancy::Held`].
+    /// Undoes [`PinReason::Held`].
     pub(crate) fn release(&self, key: Fingerprint) {
         self.tables.index().release(key);
     }

@@ -13,7 +13,7 @@ const MAX_LIST_BYTES: usize = 1 << 20;
 /// UTF-8 never has this byte.
 const END: u8 = 0xff;
 /// In place of a [`KeyKind`], each begins a label. Labels go before the keys, and a release passes over those it does not know.
-const TENURE: u8 = b'n';
+const OWNERSHIP: u8 = b'n';
 const REASON: u8 = b'r';
 const AGAIN: u8 = b'a';
 /// Release 0.5.0 reads no label past this one, so it must lie next to the keys.
@@ -21,7 +21,7 @@ const UNACKNOWLEDGED: u8 = b'd';
 /// Begins the text of [`KeyList::with_sent`], which follows the keys.
 const AS_SENT: u8 = b'w';
 /// Each is put before the last.
-const LABELS: [u8; 4] = [UNACKNOWLEDGED, TENURE, REASON, AGAIN];
+const LABELS: [u8; 4] = [UNACKNOWLEDGED, OWNERSHIP, REASON, AGAIN];
 /// In place of a [`KeyKind`], it begins the URL before it as its sender spelt it. That is no key, and is not counted.
 const SPELLING: u8 = b's';
 
@@ -127,8 +127,8 @@ impl KeyList {
 
     /// Names the holder of a reused publisher ID. The plus says that the purge's ID covers that too, and every release
     /// reads it as the number's sign.
-    pub fn in_tenure(self, tenure: u64) -> Self {
-        self.with_label(TENURE, (tenure > 0).then(|| format!("+{tenure}")))
+    pub fn in_ownership(self, ownership: u64) -> Self {
+        self.with_label(OWNERSHIP, (ownership > 0).then(|| format!("+{ownership}")))
     }
 
     pub fn with_reason(self, reason: Option<&str>) -> Self {
@@ -165,13 +165,13 @@ impl KeyList {
     }
 
     /// Each holder of a publisher's ID has a greater one than the last, and the first has 0.
-    pub fn tenure(&self) -> u64 {
-        self.label(TENURE).and_then(|digits| digits.parse().ok()).unwrap_or(0)
+    pub fn ownership(&self) -> u64 {
+        self.label(OWNERSHIP).and_then(|digits| digits.parse().ok()).unwrap_or(0)
     }
 
-    /// The tenure that the purge's ID was issued to. Releases up to 0.5.1 left it out of every ID.
-    pub fn tenure_in_id(&self) -> u64 {
-        self.label(TENURE).and_then(|text| text.strip_prefix('+')?.parse().ok()).unwrap_or(0)
+    /// The ownership that the purge's ID was issued to. Releases up to 0.5.1 left it out of every ID.
+    pub fn ownership_in_id(&self) -> u64 {
+        self.label(OWNERSHIP).and_then(|text| text.strip_prefix('+')?.parse().ok()).unwrap_or(0)
     }
 
     pub fn reason(&self) -> Option<&str> {
@@ -258,7 +258,7 @@ impl KeyList {
     pub(crate) fn only(&self, is_kept: impl Fn((KeyKind, &[u8])) -> bool) -> Option<Self> {
         let mut kept = Self::default();
         self.iter().filter(|&key| is_kept(key)).for_each(|(kind, text)| kept.push(kind, [text]));
-        (kept.count > 0).then(|| kept.with_labels_of(self, &[UNACKNOWLEDGED, TENURE, AGAIN]))
+        (kept.count > 0).then(|| kept.with_labels_of(self, &[UNACKNOWLEDGED, OWNERSHIP, AGAIN]))
     }
 
     pub(crate) fn without_reason(&self) -> Self {

@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 
 use crate::clock::Moment;
 use crate::feed::RecordPage;
-use crate::holdings::HistoryHoldings;
+use crate::inventory::HistoryInventory;
 use crate::keys::BRIEF_KEY_BYTES;
 use crate::ledger::Claim;
 use crate::marks::{Exceptions, Mark};
@@ -207,7 +207,7 @@ impl Recorder {
     }
 
     /// It never waits for the disk.
-    pub fn holdings(&self) -> HistoryHoldings {
+    pub fn inventory(&self) -> HistoryInventory {
         // Before the cursors, so that a record which is being adopted shows in one or the other.
         let spooled = self.spooled.lock().clone();
         let mut cursors = self.shared.written.borrow().clone();
@@ -219,14 +219,15 @@ impl Recorder {
         let (ledger, stand_in) = (self.shared.ledger.lock().clone(), *self.stand_in.lock());
         let series = self.series();
         let released = Some(*self.released.lock()).filter(|it| it.0 == series).unwrap_or((series, 0));
-        HistoryHoldings { cursors, ledger, expired_ms, is_opening, is_writable, stand_in, released, spooled }
+        HistoryInventory { cursors, ledger, expired_ms, is_opening, is_writable, stand_in, released, spooled }
     }
 
     /// Takes note of the runs that another intake knows of.
-    pub fn learn(&self, holdings: &HistoryHoldings) {
-        self.shared.ledger.lock().learn(&holdings.ledger);
-        if let Some(is_unwritable) = self.unwritable.lock().get_mut(usize::from(holdings.released.0.stream)) {
-            *is_unwritable = !holdings.is_writable;
+    pub fn learn(&self, inventory: &HistoryInventory) {
+        self.shared.ledger.lock().learn(&inventory.ledger);
+        if let Some(is_unwritable) = self.unwritable.lock().get_mut(usize::from(inventory.released.0.stream))
+        {
+            *is_unwritable = !inventory.is_writable;
         }
     }
 
@@ -340,16 +341,16 @@ impl Recorder {
     }
 
     /// Takes whether every keeper that can copy has all of `held`. That counts only if `held` has this run's end.
-    pub fn note_hand_over(&self, held: &HistoryHoldings, have_all: bool) {
+    pub fn note_hand_over(&self, held: &HistoryInventory, have_all: bool) {
         self.is_handed_over.send_replace(have_all && held.cursors.iter().any(|it| self.is_own_end(it)));
     }
 
     /// Call it after [`Self::end`]. Waits until some other intake holds each row, and for [`Self::note_hand_over`].
-    /// Beyond the roster's `streams`, they ask only for the lanes in which [`Self::holdings`] shows rows.
+    /// Beyond the roster's `streams`, they ask only for the lanes in which [`Self::inventory`] shows rows.
     pub async fn copied(&self, streams: usize) {
         let lane = |cursor: &SourceCursor| (cursor.source.stream(), cursor.source.lane());
         let mut lanes = Vec::from_iter(self.shared.written.borrow().iter().map(lane));
-        let held = self.holdings();
+        let held = self.inventory();
         lanes.retain(|&(stream, lane)| usize::from(stream) < streams || held.has_rows(stream, lane));
         self.lanes_copied(&lanes).await;
         _ = self.is_handed_over.subscribe().wait_for(|&it| it).await;
@@ -460,10 +461,10 @@ mod tests {
             last_ms: 5,
             has_ended: true,
         };
-        let longer = HistoryHoldings { cursors: vec![old], ..HistoryHoldings::default() };
+        let longer = HistoryInventory { cursors: vec![old], ..HistoryInventory::default() };
         let lacked = |expired_ms| {
             longer.rows_beyond(
-                &[&HistoryHoldings { expired_ms, ..HistoryHoldings::default() }],
+                &[&HistoryInventory { expired_ms, ..HistoryInventory::default() }],
                 0,
                 CopyLane::Quiet,
             )

@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::RunLedger;
 use crate::marks;
-use crate::purview::Purview;
 use crate::record::{Api, PurgeRecord, RecordedRequest, Spot};
 use crate::relation::{Match, Matcher, Relation, SearchSubject};
 use crate::row::{Gap, Items, MAX_SPAN_MS, Range, RowSource, SourceCursor, owner};
+use crate::scope::ReadScope;
 use crate::store::{DATA, HistoryStore, checked_data};
 
 /// About a fifth of a second's work. A search that has read this much ends its page early.
@@ -38,10 +38,10 @@ pub struct Query {
     pub limit: usize,
     /// How much of each purge's keys to list.
     pub key_bytes: usize,
-    /// Purges of an earlier [`crate::KeyList::tenure`] are a former publisher's, and are left out.
-    pub tenure: u64,
+    /// Purges of an earlier [`crate::KeyList::ownership`] are a former publisher's, and are left out.
+    pub ownership: u64,
     /// Other keys are left out, unless they cover the subject's URL.
-    pub purview: Option<Purview>,
+    pub scope: Option<ReadScope>,
     pub api: Option<Api>,
     pub reason: Option<String>,
 }
@@ -74,7 +74,7 @@ impl Query {
     /// Whether the asker may see it.
     fn admits(&self, request: &RecordedRequest) -> bool {
         self.publisher.as_ref().is_none_or(|wanted| *wanted == request.publisher)
-            && request.keys.tenure() >= self.tenure
+            && request.keys.ownership() >= self.ownership
             && self.api.is_none_or(|api| api == request.api)
             && self.reason.as_deref().is_none_or(|reason| request.keys.reason() == Some(reason))
     }
@@ -118,9 +118,9 @@ impl ResultPage<'_> {
         let covers = |key: (_, &_)| matcher.and_then(|it| it.relate(key)) == Some(Relation::Covers);
         let is_abridged = keys.is_abridged();
         let is_hidden = query
-            .purview
+            .scope
             .as_ref()
-            .is_some_and(|purview| purview.shown(keys, covers).map(|shown| *keys = shown).is_none());
+            .is_some_and(|scope| scope.shown(keys, covers).map(|shown| *keys = shown).is_none());
         let matches = if is_hidden { Some(Vec::new()) } else { matcher.map(|matcher| matcher.matches(keys)) };
         match matches.as_deref() {
             Some([]) if is_abridged => {

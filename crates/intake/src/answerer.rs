@@ -47,7 +47,7 @@ impl Answerer {
     async fn answer(&self, question: &[u8]) -> Result<Vec<u8>> {
         Ok(match postcard::from_bytes(question)? {
             PeerQuestion::Rows(wanted) => self.recorder.rows_for(wanted).await?.encode()?,
-            PeerQuestion::Holdings => to_stdvec(&self.recorder.holdings())?,
+            PeerQuestion::AppliedSet => to_stdvec(&self.recorder.inventory())?,
             PeerQuestion::HasDiskFailed => to_stdvec(&self.disk_failure.get().is_some())?,
             PeerQuestion::SilentServers => {
                 to_stdvec(&self.peers.protocol.call(|it, now| it.core().silent_servers(now)).await.flatten())?

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use larkspur_history::{Api, KeyList, Purview, RecordedRequest, SearchSubject, time_bounds_ms};
+use larkspur_history::{Api, KeyList, ReadScope, RecordedRequest, SearchSubject, time_bounds_ms};
 use larkspur_publishers::{Publisher, Publishers, Token};
 
 use crate::failure::{ApiError, quote};
@@ -18,7 +18,7 @@ pub struct Caller {
     pub address: IpAddr,
     pub authority: Authority,
     /// When this publisher got its ID, which tells it from earlier publishers with the same ID.
-    pub tenure: u64,
+    pub ownership: u64,
     /// The version and digest of the table that authenticated the request.
     table: (u64, u64),
 }
@@ -49,7 +49,7 @@ impl Caller {
             token,
             address,
             authority: Authority::Own,
-            tenure: table.tenure_began_ms(&publisher.id),
+            ownership: table.ownership_began_ms(&publisher.id),
             table: (table.version(), table.digest()),
         }
     }
@@ -68,28 +68,28 @@ impl Caller {
     /// What the history keeps of one of its requests.
     pub fn request(&self, api: Api, soft: bool, keys: KeyList) -> RecordedRequest {
         let token = self.token.as_ref().map(|token| token.hash.id_bytes());
-        let keys = keys.in_tenure(self.tenure);
+        let keys = keys.in_ownership(self.ownership);
         RecordedRequest { publisher: self.id.clone(), token, from: self.address, api, soft, keys }
     }
 
     /// The token's scope, or `None` if the caller may purge anything of its publisher's.
-    pub fn purview(&self) -> Option<Purview> {
+    pub fn scope(&self) -> Option<ReadScope> {
         let token = self.token.as_ref().filter(|token| !token.scope.allows_everything())?;
-        Some(Purview { scope: token.scope.clone(), www_alias: self.www_alias })
+        Some(ReadScope { scope: token.scope.clone(), www_alias: self.www_alias })
     }
 
     /// The keys of a purge that the caller may see. A former publisher's purge under the same ID is none of its own.
     pub fn shown(&self, keys: KeyList) -> Result<KeyList, ApiError> {
-        if keys.tenure() < self.tenure {
+        if keys.ownership() < self.ownership {
             return Err(ApiError::NO_SUCH_PURGE);
         }
-        let Some(purview) = self.purview() else { return Ok(keys) };
-        purview.part_of(&keys).ok_or_else(|| ApiError::OutOfScope("that purge".into()))
+        let Some(scope) = self.scope() else { return Ok(keys) };
+        scope.part_of(&keys).ok_or_else(|| ApiError::OutOfScope("that purge".into()))
     }
 
     /// Refuses a question about a page or a tag that the caller could not purge. `text` is for the error message.
     pub fn require_reach(&self, subject: &SearchSubject, text: &str) -> Result<(), ApiError> {
-        let is_reached = self.purview().is_none_or(|purview| purview.part_of(subject.keys()).is_some());
+        let is_reached = self.scope().is_none_or(|scope| scope.part_of(subject.keys()).is_some());
         if is_reached { Ok(()) } else { Err(ApiError::OutOfScope(quote(text))) }
     }
 

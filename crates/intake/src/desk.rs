@@ -56,7 +56,7 @@ impl OperatorDesk {
     /// The watcher keeps its note of the publishers file in `folder`.
     pub fn open(
         config: &NodeConfig<IntakeSettings>,
-        seat: u8,
+        index: u8,
         fingerprint_key: [u8; 32],
         editor: Arc<TableEditor>,
         folder: PathBuf,
@@ -71,7 +71,7 @@ impl OperatorDesk {
             tracing::warn!(%error, "commands on this machine will need an operator's token");
         }
         Arc::new(Self {
-            watcher: Arc::new(Watcher::new(Arc::clone(&editor), seat, config, folder)),
+            watcher: Arc::new(Watcher::new(Arc::clone(&editor), index, config, folder)),
             editor,
             roster: RosterRules::of(config),
             city: config.city.clone(),

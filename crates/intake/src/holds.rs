@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use larkspur_protocol::{Intake, StoredHolds};
+use larkspur_protocol::{Intake, StoredReceiptBlocks};
 use larkspur_service::files;
 
 use crate::peers::OtherIntakes;
@@ -19,14 +19,14 @@ pub fn recall(path: &Path, intake: &mut Intake) -> Result<()> {
                 path.display()
             )
         })?;
-        intake.recall_holds(holds);
+        intake.recall_receipt_blocks(holds);
     }
     Ok(())
 }
 
 /// Writes the file whenever a hold begins or ends.
 pub async fn keep(path: PathBuf, peers: OtherIntakes) {
-    let (mut saved, mut has_warned) = ((!path.exists()).then(StoredHolds::default), false);
+    let (mut saved, mut has_warned) = ((!path.exists()).then(StoredReceiptBlocks::default), false);
     loop {
         tokio::time::sleep(INTERVAL).await;
         let Some(holds) = peers.protocol.call(|machine, _| machine.core().holds()).await else { continue };

@@ -17,8 +17,8 @@ const HAS_BRANCH: u8 = 0x80;
 pub struct IdHolder<'a> {
     pub network: NetworkId,
     pub publisher: &'a str,
-    /// See [`crate::caller::Caller::tenure`].
-    pub tenure: u64,
+    /// See [`crate::caller::Caller::ownership`].
+    pub ownership: u64,
 }
 
 /// Signs IDs, so that any intake can tell one that was issued from one that was made up.
@@ -41,7 +41,7 @@ impl IdKey {
         constant_time::verify_slices_are_equal(&self.sign(holder, id), &bytes).ok().map(|()| id)
     }
 
-    fn sign(&self, IdHolder { network, publisher, tenure }: IdHolder, id: PurgeId) -> Vec<u8> {
+    fn sign(&self, IdHolder { network, publisher, ownership }: IdHolder, id: PurgeId) -> Vec<u8> {
         let (branch_bytes, length) = match id.branch {
             0 => (0, SHORT_ID_BYTES),
             1..=0xffff => (2, SHORT_ID_BYTES),
@@ -57,7 +57,7 @@ impl IdKey {
         context.update(publisher.as_bytes());
         // No publisher's ID has either of these bytes. Without its number, an ID is as earlier releases issued it.
         for (mark, number) in
-            [(0, network.is_named().then_some(network.0)), (1, (tenure > 0).then_some(tenure))]
+            [(0, network.is_named().then_some(network.0)), (1, (ownership > 0).then_some(ownership))]
         {
             if let Some(number) = number {
                 context.update(&[mark]);
@@ -91,7 +91,7 @@ fn decode(text: &str) -> Option<(PurgeId, Vec<u8>)> {
 mod tests {
     use super::*;
 
-    const HOLDER: IdHolder = IdHolder { network: NetworkId(7), publisher: "p0", tenure: 0 };
+    const HOLDER: IdHolder = IdHolder { network: NetworkId(7), publisher: "p0", ownership: 0 };
     const ID: PurgeId =
         PurgeId { stream: 6, position: Position::new(3, 77_000), frames: 2, index: 159, branch: 0 };
 
@@ -124,7 +124,7 @@ mod tests {
             for other in [
                 IdHolder { network: NetworkId(8), ..HOLDER },
                 IdHolder { publisher: "p1", ..HOLDER },
-                IdHolder { tenure: 1, ..HOLDER },
+                IdHolder { ownership: 1, ..HOLDER },
             ] {
                 assert_eq!(key.verify(other, &text), None);
             }

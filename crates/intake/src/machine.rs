@@ -244,7 +244,7 @@ impl IntakeMachine {
     /// For each city: its name, the servers that this intake hears, and how many others have fallen silent.
     pub fn edges(&self, now: Time) -> Vec<(String, Vec<SocketAddr>, u32)> {
         let with_heard = |city: CityStatus| {
-            let heard = self.intake.edges_in(now, &city.name);
+            let heard = self.intake.servers_in(now, &city.name);
             let silent = city.servers + city.draining - heard.len() as u32;
             (city.name, heard, silent)
         };
@@ -547,7 +547,7 @@ impl Machine for IntakeMachine {
         self.intake.hear_of_roster(now, network, signed, outbox);
     }
 
-    fn hear_revoked_goodbye(&mut self, edge: larkspur_protocol::EdgeId, incarnation: u64) {
+    fn hear_revoked_goodbye(&mut self, edge: larkspur_protocol::ServerId, incarnation: u64) {
         self.intake.hear_revoked_goodbye(edge, incarnation);
     }
 

@@ -214,7 +214,7 @@ impl<'a> PurgeOrder<'a> {
         let mut purges = Vec::with_capacity(self.size());
         // The last host found to be the publisher's. A batch nearly always has only one.
         let mut owned = None;
-        let (purview, mut widened_to) = (publisher.purview(), WidenedTo::default());
+        let (scope, mut widened_to) = (publisher.scope(), WidenedTo::default());
         for (index, Interpretation { kind, text: key, is_guess, is_widened }) in
             self.readings.iter().enumerate()
         {
@@ -225,7 +225,7 @@ impl<'a> PurgeOrder<'a> {
                 Err(_) if *is_guess => continue,
                 parsed => parsed?,
             };
-            let outside = purview.as_ref().and_then(|purview| purview.first_outside(&parsed.alone()));
+            let outside = scope.as_ref().and_then(|scope| scope.first_outside(&parsed.alone()));
             // A token for `/blog` may purge `/blog#top`, and cannot mean a file of that name.
             if outside.is_some() && *kind == LiteralKind::File {
                 continue;

@@ -36,7 +36,7 @@ pub enum PeerQuestion {
     },
     HasDiskFailed,
     SilentServers,
-    Holdings,
+    AppliedSet,
     /// Has the intake add the silent servers of the one at this index to its list.
     RecallServers(u8),
     /// For a feed.

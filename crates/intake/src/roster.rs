@@ -146,7 +146,7 @@ pub async fn stop_when_removed(protocol: Protocol<IntakeMachine>, shutdown: Canc
         was_out = is_out;
         sleep(NOTICE).await;
     }
-    let owes = async || protocol.call(|machine, _| machine.core().owes_bequest()).await == Some(true);
+    let owes = async || protocol.call(|machine, _| machine.core().owes_handoff()).await == Some(true);
     if owes().await {
         tracing::warn!(
             "this intake has been removed, and runs on until a present intake has the purges that it holds"

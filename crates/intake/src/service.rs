@@ -282,7 +282,7 @@ impl Service {
         IdHolder {
             network: self.history.recorder.network(),
             publisher: &publisher.id,
-            tenure: publisher.tenure,
+            ownership: publisher.ownership,
         }
     }
 

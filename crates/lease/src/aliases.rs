@@ -1,17 +1,17 @@
-//! What an intake remembers of each edge's process, so that its asks can leave that out.
+//! What an intake remembers of each server's process, so that its asks can leave that out.
 //!
-//! Every intake knows every process, since they share the asks that say who an edge is. So a courier can turn to
+//! Every intake knows every process, since they share the asks that say who a server is. So a courier can turn to
 //! another intake with the asks that it has. An entry that is missing or out of date costs one full ask.
 
 use larkspur_credentials::{ShortKey, Subject};
 use larkspur_types::{STALENESS_BOUND, Time};
-use larkspur_wire::{Alias, Glimpse, Nonce, ShortAsk};
+use larkspur_wire::{Alias, BareHeartbeat, Nonce, ShortAsk};
 use rustc_hash::FxHashMap;
 
-use crate::granter::EdgeProcess;
+use crate::granter::ServerProcess;
 
 pub struct AliasEntry {
-    pub asker: EdgeProcess,
+    pub asker: ServerProcess,
     pub key: ShortKey,
     /// Its clock in the last ask that came here or to another intake, and when that was heard of.
     sent: Time,
@@ -51,14 +51,14 @@ pub struct Aliases(FxHashMap<Alias, Vec<AliasEntry>>);
 
 impl Aliases {
     /// Takes a process's newest full ask, which is authentic.
-    pub fn learn(&mut self, now: Time, asker: EdgeProcess, sent: Time, key: ShortKey) {
+    pub fn learn(&mut self, now: Time, asker: ServerProcess, sent: Time, key: ShortKey) {
         self.forget(asker);
         let entry =
             AliasEntry { asker, key, sent, heard: now, checked: Time::NEVER, shared_in: 0, is_wanted: false };
         self.0.entry(Alias::of(asker.incarnation)).or_insert_with(|| Vec::with_capacity(1)).push(entry);
     }
 
-    pub fn forget(&mut self, asker: EdgeProcess) {
+    pub fn forget(&mut self, asker: ServerProcess) {
         if let Some(entries) = self.0.get_mut(&Alias::of(asker.incarnation)) {
             entries.retain(|entry| entry.asker != asker);
         }
@@ -85,14 +85,15 @@ impl Aliases {
     }
 
     /// Whom another intake has heard.
-    pub fn identify(&mut self, now: Time, glimpse: Glimpse) -> Option<EdgeProcess> {
-        let entry = self.named(glimpse.alias).find(|entry| glimpse.is_of(entry.asker.edge))?;
-        (entry.sent, entry.heard) = (glimpse.sent().max(entry.sent), now);
+    pub fn identify(&mut self, now: Time, bare_heartbeat: BareHeartbeat) -> Option<ServerProcess> {
+        let entry =
+            self.named(bare_heartbeat.alias).find(|entry| bare_heartbeat.is_of(entry.asker.server))?;
+        (entry.sent, entry.heard) = (bare_heartbeat.sent().max(entry.sent), now);
         Some(entry.asker)
     }
 
     /// Takes a process's newest ask, which is full but does not say who it is.
-    pub fn hear(&mut self, now: Time, asker: EdgeProcess, sent: Time) -> Option<&mut AliasEntry> {
+    pub fn hear(&mut self, now: Time, asker: ServerProcess, sent: Time) -> Option<&mut AliasEntry> {
         let entry = self.named(Alias::of(asker.incarnation)).find(|entry| entry.asker == asker)?;
         (entry.sent, entry.heard) = (sent, now);
         Some(entry)
@@ -116,26 +117,32 @@ impl Aliases {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_credentials::{EdgeId, MacKey};
+    use larkspur_credentials::{MacKey, ServerId};
 
     use super::*;
 
     #[test]
     fn two_processes_with_one_alias_are_told_apart_by_their_keys() {
         let (mut aliases, subject, now) = (Aliases::default(), Subject::new("", &0), Time::ZERO);
-        let key = |edge| ShortKey::of(&MacKey::new(&[edge as u8; 32]));
+        let key = |server| ShortKey::of(&MacKey::new(&[server as u8; 32]));
         let nonce = Nonce { incarnation: 7, sent: Time::from_nanos(5_000_000) };
-        for edge in [1, 2] {
-            aliases.learn(now, EdgeProcess { edge: EdgeId(edge), incarnation: 7 }, Time::ZERO, key(edge));
+        for server in [1, 2] {
+            aliases.learn(
+                now,
+                ServerProcess { server: ServerId(server), incarnation: 7 },
+                Time::ZERO,
+                key(server),
+            );
         }
-        let found = [2, 1, 3].map(|edge| {
-            match aliases.check(now, &subject, &ShortAsk::new(&subject, nonce, 0, &key(edge))) {
-                Recognition::Authentic(entry) => Some(entry.asker.edge.0),
+        let found = [2, 1, 3].map(|server| {
+            match aliases.check(now, &subject, &ShortAsk::new(&subject, nonce, 0, &key(server))) {
+                Recognition::Authentic(entry) => Some(entry.asker.server.0),
                 _ => None,
             }
         });
         assert_eq!(found, [Some(2), Some(1), None]);
-        let glimpsed = [2, 3].map(|edge| aliases.identify(now, Glimpse::new(EdgeId(edge), nonce)));
-        assert_eq!(glimpsed.map(|it| it.map(|asker| asker.edge)), [Some(EdgeId(2)), None]);
+        let glimpsed =
+            [2, 3].map(|server| aliases.identify(now, BareHeartbeat::new(ServerId(server), nonce)));
+        assert_eq!(glimpsed.map(|it| it.map(|asker| asker.server)), [Some(ServerId(2)), None]);
     }
 }

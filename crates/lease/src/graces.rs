@@ -11,7 +11,7 @@ use std::time::Duration;
 use larkspur_base::timing::{LEASE_RENEWAL_INTERVAL, ORIGIN_STEP};
 use larkspur_types::position::{Positions, Progress};
 use larkspur_types::{Time, grace_wait, lease_wait};
-use larkspur_wire::{RUNGS_S, Rungs};
+use larkspur_wire::{BUCKETS_S, Buckets};
 
 use crate::peer_clocks::PeerClocks;
 use crate::receipts::Terms;
@@ -33,10 +33,10 @@ pub struct Graces {
     /// The oldest first.
     samples: VecDeque<AgedProgress>,
     counted: Time,
-    /// For each rung, what a majority of intakes has released.
-    pub released: Rungs,
-    /// For each rung, what other intakes have seen to be done for that long. So a new process need not wait again.
-    pub outwaited: Rungs,
+    /// For each bucket, what a majority of intakes has released.
+    pub released: Buckets,
+    /// For each bucket, what other intakes have seen to be done for that long. So a new process need not wait again.
+    pub outwaited: Buckets,
 }
 
 impl Graces {
@@ -58,7 +58,7 @@ impl Graces {
     }
 
     fn thin_out(&mut self) {
-        let longest = grace_wait(RUNGS_S[RUNGS_S.len() - 1]);
+        let longest = grace_wait(BUCKETS_S[BUCKETS_S.len() - 1]);
         let mut samples = std::mem::take(&mut self.samples).into_iter().peekable();
         while let Some(sample) = samples.next() {
             let older = self.samples.back().map_or(longest, |older| older.age.min(longest));
@@ -75,7 +75,7 @@ impl Graces {
 
     /// What has been done for longer than this grace.
     pub(crate) fn outwaited(&self, now: Time, seconds: u32, clocks: &PeerClocks) -> Progress {
-        let mut outwaited = on_rung(&self.outwaited, seconds);
+        let mut outwaited = on_bucket(&self.outwaited, seconds);
         self.older_than(now, grace_wait(seconds), clocks).inspect(|sample| outwaited.raise_to(&sample.done));
         outwaited
     }
@@ -89,7 +89,7 @@ impl Graces {
         is_soft: bool,
         clocks: &PeerClocks,
     ) -> Progress {
-        let (mut over, released) = (self.outwaited(now, seconds, clocks), on_rung(&self.released, seconds));
+        let (mut over, released) = (self.outwaited(now, seconds, clocks), on_bucket(&self.released, seconds));
         over.table = over.table.max(released.table);
         if !is_soft {
             over.raise_to(&released);
@@ -103,12 +103,16 @@ impl Graces {
 
     /// How far a grace is over that this version of the table has ended. `None` once no cache can go by it.
     pub fn former(&self, now: Time, version: u64, seconds: u32, clocks: &PeerClocks) -> Option<Positions> {
-        // An edge that has a hard purge but not the version may hold the page as its former owner's.
+        // A server that has a hard purge but not the version may hold the page as its former owner's.
         let over = self.over(now, seconds, None, true, clocks);
         (over.table < version).then_some(over.positions)
     }
 }
 
-fn on_rung(rungs: &Rungs, seconds: u32) -> Progress {
-    RUNGS_S.iter().position(|&rung| seconds <= rung).map(|rung| rungs[rung].clone()).unwrap_or_default()
+fn on_bucket(buckets: &Buckets, seconds: u32) -> Progress {
+    BUCKETS_S
+        .iter()
+        .position(|&bucket| seconds <= bucket)
+        .map(|bucket| buckets[bucket].clone())
+        .unwrap_or_default()
 }

@@ -1,12 +1,12 @@
-//! An intake's side of edges' leases.
+//! An intake's side of servers' leases.
 //!
 //! It notes when each ask came. An ask that came before the intake's confirmation began was sent before then too, so
-//! the time in that ask is a safe date for a lease, on the edge's own clock. No clock is compared with another.
+//! the time in that ask is a safe date for a lease, on the server's own clock. No clock is compared with another.
 
 use std::collections::VecDeque;
 
 use larkspur_base::timing::SERVER_SILENT_AFTER;
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_types::position::Progress;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use rustc_hash::FxHashMap;
@@ -15,19 +15,19 @@ use crate::holders::Leaseholders;
 
 /// Enough for a confirmation that takes most of a second. Beyond that every other one is dropped.
 const MAX_ARRIVALS: usize = 32;
-/// Of one edge, within the staleness bound. So a stolen key cannot fill the intake's memory.
+/// Of one server, within the staleness bound. So a stolen key cannot fill the intake's memory.
 const MAX_PROCESSES: usize = 32;
 
-/// One process of one edge. Only that edge's key can speak for it.
+/// One process of one server. Only that server's key can speak for it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct EdgeProcess {
-    pub edge: EdgeId,
+pub struct ServerProcess {
+    pub server: ServerId,
     pub incarnation: u64,
 }
 
 #[derive(Clone, Copy)]
 struct AskTimes {
-    /// On the edge's clock.
+    /// On the server's clock.
     sent: Time,
     /// On the intake's.
     came: Time,
@@ -58,8 +58,8 @@ impl AskHistory {
 
 /// Invariant: a process is entered among the holders before its grant is returned, so receipts wait for it.
 pub struct Granter {
-    processes: FxHashMap<EdgeId, Vec<AskHistory>>,
-    holders: Leaseholders<EdgeProcess>,
+    processes: FxHashMap<ServerId, Vec<AskHistory>>,
+    holders: Leaseholders<ServerProcess>,
 }
 
 impl Granter {
@@ -68,13 +68,13 @@ impl Granter {
     }
 
     /// Whether this was the last ask to come. Couriers repeat most of them.
-    pub fn has_heard(&self, asker: EdgeProcess, sent: Time) -> bool {
-        let mut processes = self.processes.get(&asker.edge).into_iter().flatten();
+    pub fn has_heard(&self, asker: ServerProcess, sent: Time) -> bool {
+        let mut processes = self.processes.get(&asker.server).into_iter().flatten();
         processes.any(|process| process.incarnation == asker.incarnation && process.newest().sent == sent)
     }
 
-    pub fn has_left(&self, asker: EdgeProcess) -> bool {
-        let mut processes = self.processes.get(&asker.edge).into_iter().flatten();
+    pub fn has_left(&self, asker: ServerProcess) -> bool {
+        let mut processes = self.processes.get(&asker.server).into_iter().flatten();
         processes.any(|process| process.incarnation == asker.incarnation && process.dated == Time::NEVER)
     }
 
@@ -83,13 +83,13 @@ impl Granter {
     pub fn hear(
         &mut self,
         now: Time,
-        asker: EdgeProcess,
+        asker: ServerProcess,
         sent: Time,
         progress: &Progress,
         dated: Time,
     ) -> bool {
         let (arrival, mut is_in_touch, mut is_newest) = (AskTimes { sent, came: now }, true, false);
-        let processes = self.processes.entry(asker.edge).or_default();
+        let processes = self.processes.entry(asker.server).or_default();
         if let Some(process) = processes.iter_mut().find(|it| it.incarnation == asker.incarnation) {
             process.dated = process.dated.max(dated);
             // A short ask gives no date.
@@ -100,7 +100,7 @@ impl Granter {
             is_in_touch = process.lapsed_until <= now;
             is_newest = sent >= process.newest().sent;
             if sent > process.newest().sent {
-                // An intake that only hears of the edge uses none up, and needs a recent one when the edge turns to it.
+                // An intake that only hears of the server uses none up, and needs a recent one when the server turns to it.
                 if process.arrivals.len() == MAX_ARRIVALS {
                     process.arrivals = process.arrivals.iter().copied().step_by(2).collect();
                 }
@@ -119,13 +119,13 @@ impl Granter {
         is_newest
     }
 
-    /// Takes the word of a later process of the same edge that this one serves no more. It counts as a goodbye.
-    pub fn end(&mut self, now: Time, asker: EdgeProcess) {
+    /// Takes the word of a later process of the same server that this one serves no more. It counts as a goodbye.
+    pub fn end(&mut self, now: Time, asker: ServerProcess) {
         self.hear(now, asker, Time::NEVER, &Progress::default(), Time::NEVER);
     }
 
     /// The asker has applied this much, by an ask that has been heard.
-    pub fn record(&mut self, asker: EdgeProcess, progress: &Progress) {
+    pub fn record(&mut self, asker: ServerProcess, progress: &Progress) {
         self.holders.record(&asker, progress);
     }
 
@@ -138,12 +138,12 @@ impl Granter {
     }
 
     /// Grants a lease on the confirmation that began at `as_of`, if that would renew the asker's. Returns its date.
-    pub fn grant(&mut self, asker: EdgeProcess, progress: &Progress, as_of: Time) -> Option<Time> {
-        let processes = self.processes.get_mut(&asker.edge)?;
+    pub fn grant(&mut self, asker: ServerProcess, progress: &Progress, as_of: Time) -> Option<Time> {
+        let processes = self.processes.get_mut(&asker.server)?;
         let process = processes.iter_mut().find(|process| process.incarnation == asker.incarnation)?;
         let arrival = process.last_before(as_of).filter(|arrival| arrival.sent > process.dated)?;
         self.holders.enrol(asker, arrival.came, arrival.sent);
-        // An edge that asks two intakes is dropped and enrolled here again and again, and must not lag for that.
+        // A server that asks two intakes is dropped and enrolled here again and again, and must not lag for that.
         let heard = Some(process.newest().came).filter(|&came| process.lapsed_until <= came);
         self.holders.hear(&asker, heard.unwrap_or(Time::ZERO), progress, Time::ZERO);
         assert!(arrival.came < as_of, "a lease is dated after its confirmation began");
@@ -182,7 +182,7 @@ mod tests {
     use super::*;
     use larkspur_types::position::Position;
 
-    const ASKER: EdgeProcess = EdgeProcess { edge: EdgeId(1), incarnation: 7 };
+    const ASKER: ServerProcess = ServerProcess { server: ServerId(1), incarnation: 7 };
 
     fn at(seconds: u64) -> Time {
         Time::ZERO + Duration::from_secs(seconds)
@@ -230,9 +230,15 @@ mod tests {
     }
 
     #[test]
-    fn one_edge_cannot_speak_for_another() {
+    fn one_server_cannot_speak_for_another() {
         let mut granter = with_holder();
-        granter.hear(at(102), EdgeProcess { edge: EdgeId(2), ..ASKER }, at(502), &through(9), Time::NEVER);
+        granter.hear(
+            at(102),
+            ServerProcess { server: ServerId(2), ..ASKER },
+            at(502),
+            &through(9),
+            Time::NEVER,
+        );
         assert_eq!(granter.progress(through(9), Time::ZERO).0, through(3));
     }
 
@@ -244,15 +250,15 @@ mod tests {
     }
 
     #[test]
-    fn an_edge_with_too_many_processes_takes_no_room_from_another() {
+    fn a_server_with_too_many_processes_takes_no_room_from_another() {
         let mut granter = Granter::new(1);
         let is_granted = |granter: &mut Granter, asker| {
             granter.hear(at(100), asker, at(500), &through(0), Time::ZERO);
             granter.grant(asker, &through(0), at(101)).is_some()
         };
         let granted =
-            (0..1000).filter(|&incarnation| is_granted(&mut granter, EdgeProcess { incarnation, ..ASKER }));
+            (0..1000).filter(|&incarnation| is_granted(&mut granter, ServerProcess { incarnation, ..ASKER }));
         assert_eq!(granted.count(), MAX_PROCESSES);
-        assert!(is_granted(&mut granter, EdgeProcess { edge: EdgeId(2), ..ASKER }));
+        assert!(is_granted(&mut granter, ServerProcess { server: ServerId(2), ..ASKER }));
     }
 }

@@ -1,6 +1,6 @@
-//! Leases: why no edge serves a copy that is too stale, and how an intake knows that a purge is done.
+//! Leases: why no server serves a copy that is too stale, and how an intake knows that a purge is done.
 //!
-//! An edge cannot tell a quiet network from one that it is cut off from. So it serves from cache only while it holds a
+//! A server cannot tell a quiet network from one that it is cut off from. So it serves from cache only while it holds a
 //! [`Lease`], and is then said to be *confirmed*. A lease has a *date* and a *demand*, and says: whoever holds these
 //! positions has every purge that was acknowledged before this date.
 //!
@@ -11,7 +11,7 @@
 //! | [`Receipts`] | Intakes | Works out which purges are *done*, so that no server can serve the old copy |
 //! | [`PeerClocks`] | Every node | Lets an intake time each wait on a second node's clock too |
 //! | [`TokenLease`] | Intakes | Says how long publishers' tokens may be taken without news of a revocation |
-//! | [`OriginLeases`], [`OwnOriginLease`] | Intakes, edges | The long lease on which a cut-off edge may still ask origins |
+//! | [`OriginLeases`], [`OwnOriginLease`] | Intakes, servers | The long lease on which a cut-off server may still ask origins |
 //! | [`Steward`] | Intakes | Changes the voters only once no lease rests on earlier ones |
 //!
 //! Invariants:
@@ -42,7 +42,7 @@ use larkspur_replication::Quorum;
 
 pub use aliases::{Aliases, Recognition};
 pub use early_claims::EarlyClaims;
-pub use granter::{EdgeProcess, Granter};
+pub use granter::{Granter, ServerProcess};
 pub use origins::{OriginAsk, OriginLeases, OwnOriginLease, QuorumView, StoredOriginLeases};
 pub use own::Lease;
 pub use peer_clocks::{ClockDisagreement, PeerClocks};
@@ -50,4 +50,4 @@ pub use receipts::{Receipts, Terms};
 pub use steward::Steward;
 pub use succession::Succession;
 pub use tokens::TokenLease;
-pub use unguarded::{StoredHolds, Unguarded};
+pub use unguarded::{StoredReceiptBlocks, Unguarded};

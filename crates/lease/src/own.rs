@@ -1,4 +1,4 @@
-//! The lease that a node holds. An edge's comes from an intake's grant, and an intake's from the quorum.
+//! The lease that a node holds. A server's comes from an intake's grant, and an intake's from the quorum.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ pub struct Lease {
     adopted: Option<LeaseOffer>,
     /// Those that wait for frames or for the table.
     pending: Vec<LeaseOffer>,
-    /// Only a later offer is ever adopted. Intakes count on that when they stop waiting for an edge.
+    /// Only a later offer is ever adopted. Intakes count on that when they stop waiting for a server.
     dated: Time,
 }
 

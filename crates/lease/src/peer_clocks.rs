@@ -125,8 +125,8 @@ impl PeerClock {
     }
 }
 
-/// An intake checks its waits against the other intakes' clocks, or against edges' if it is the network's only one.
-/// An edge only tells when intakes' clocks disagree with its own.
+/// An intake checks its waits against the other intakes' clocks, or against servers' if it is the network's only one.
+/// A server only tells when intakes' clocks disagree with its own.
 #[derive(Default)]
 pub struct PeerClocks {
     peers: Vec<PeerClock>,
@@ -140,7 +140,7 @@ impl PeerClocks {
             peer.remember(exchange);
             return peer.compare(exchange);
         }
-        // More edges may ask than there is room for, and each change of peer loses a little of a wait.
+        // More servers may ask than there is room for, and each change of peer loses a little of a wait.
         let is_live = |peer: &PeerClock| now - peer.newest().heard <= PEER_CLOCK_REPLACED_AFTER;
         if self.peers.len() < MAX_PEERS || !self.peers.iter().all(is_live) {
             let newcomer = PeerClock::new(clock.incarnation, address, exchange, self.samples_before(asked));

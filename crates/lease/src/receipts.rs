@@ -1,6 +1,6 @@
 //! Decides when a purge is done: no server, present or future, can serve the old copy.
 //!
-//! Every lease rests on answers from a majority of intakes. An intake calls a purge *settled* when every edge
+//! Every lease rests on answers from a majority of intakes. An intake calls a purge *settled* when every server
 //! whose lease rests on that intake's answers has applied it. Any two majorities meet, so a purge that a majority
 //! calls settled is done. Failing that, it is done when all leases from before it was saved have run out.
 //! The same goes for a version of the table.
@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_replication::PurgeId;
 use larkspur_table::saved_version;
 use larkspur_types::position::{MAX_INTAKES, Position, Positions, Progress};
@@ -64,7 +64,7 @@ pub struct Receipts {
     /// How long those leases may last from then on.
     first_wait: Duration,
     knows_all_leases: bool,
-    /// A new network's only intake may have no edge yet, and so no second clock by which to time its first wait.
+    /// A new network's only intake may have no server yet, and so no second clock by which to time its first wait.
     pub starts_alone: bool,
     /// The version that the host has in force. The host qualifies each receipt by its table, so a purge is not done
     /// here while that may lack a change from before the purge.
@@ -74,8 +74,8 @@ pub struct Receipts {
     settled: Progress,
     /// What was saved when, as far back as a lease could reach.
     timeline: VecDeque<SavedProgress>,
-    /// The highest version that any edge has held for a whole lease, and the highest that a second one has.
-    aged_at_one: Option<(u64, EdgeId)>,
+    /// The highest version that any server has held for a whole lease, and the highest that a second one has.
+    aged_at_one: Option<(u64, ServerId)>,
     aged_at_two: u64,
     done: Progress,
     ticked: Time,
@@ -109,16 +109,16 @@ impl Receipts {
         self.done.table = version;
     }
 
-    /// Notes that an edge has had this version of the table for longer than any lease. An edge is shown a version only
-    /// once that is saved, so two edges' clocks can time the leases from before it, even while intakes restart.
-    pub fn hear_aged(&mut self, from: EdgeId, version: u64) {
+    /// Notes that a server has had this version of the table for longer than any lease. A server is shown a version only
+    /// once that is saved, so two servers' clocks can time the leases from before it, even while intakes restart.
+    pub fn hear_aged(&mut self, from: ServerId, version: u64) {
         if let Some((highest, _)) = self.aged_at_one.filter(|&(_, node)| node != from) {
             self.aged_at_two = self.aged_at_two.max(version.min(highest));
         }
         self.aged_at_one = self.aged_at_one.max(Some((version, from)));
     }
 
-    /// Begins the wait for the leases that an earlier process may have granted. Even in a network's first epoch, edges
+    /// Begins the wait for the leases that an earlier process may have granted. Even in a network's first epoch, servers
     /// may hold leases from the network before. Only the lab can rule that out, by `is_first_ever`.
     pub fn recovered(&mut self, now: Time, is_first_ever: bool) {
         self.took_over = (!is_first_ever).then_some(now);
@@ -139,7 +139,7 @@ impl Receipts {
     }
 
     /// The processes whose leases may rest on answers from this index, and for how long others' still may.
-    pub fn bequest(&self, now: Time, clocks: &PeerClocks) -> (Vec<u64>, Duration) {
+    pub fn handoff(&self, now: Time, clocks: &PeerClocks) -> (Vec<u64>, Duration) {
         let staying = self.reported.iter().filter(|(_, reported)| reported.table != u64::MAX);
         let askers = staying.map(|(&incarnation, _)| incarnation).collect();
         let Some(since) = self.took_over.filter(|_| !self.knows_all_leases) else {
@@ -236,7 +236,7 @@ impl Receipts {
         let (circle, mut by_all) = (self.known_circle(), progress.clone());
         self.reported.values().for_each(|reported| by_all.lower_to(reported));
         // A new lease that rests on this intake's answer requires only what the intake has synced. So a
-        // frame that is not synced here cannot be called settled, however many edges have applied it.
+        // frame that is not synced here cannot be called settled, however many servers have applied it.
         progress.lower_to(&Progress { positions: quorum.synced().clone(), table: quorum.synced_version() });
         if self.knows_all_leases {
             self.settled = self.askers.progress(progress, Time::NEVER).0;
@@ -250,7 +250,7 @@ impl Receipts {
                 false => report.applied.settled.table,
             });
         self.done.table = self.done.table.max(settled_version);
-        // An edge that has a purge but not its version may still serve the host under its former owner.
+        // A server that has a purge but not its version may still serve the host under its former owner.
         let version = self.done.table.min(self.installed);
         if let Some(moment) = self.timeline.iter().rfind(|moment| moment.newest_version <= version) {
             let mut settled = quorum.agreed(&self.settled.positions, |report, stream| {
@@ -267,7 +267,7 @@ impl Receipts {
 
     /// What is done for one publisher. Its `terms` must come from a table with all that was saved before `known_to`.
     ///
-    /// Every edge that can still serve has had these terms. One that has since learned of a longer bound did
+    /// Every server that can still serve has had these terms. One that has since learned of a longer bound did
     /// so after `known_to`, and applies it only to confirmations that are later still.
     pub fn done_under(&self, terms: Terms, known_to: Time, clocks: &PeerClocks) -> Positions {
         let mut done = self.done.positions.clone();

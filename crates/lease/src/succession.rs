@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct Succession {
     index: u8,
     epoch: u32,
-    /// The intakes' processes whose leases may rest on its answers. No edge's rested on its own grants.
+    /// The intakes' processes whose leases may rest on its answers. No server's rested on its own grants.
     pub askers: Vec<u64>,
     /// What remains of its own wait for the leases that it does not know of.
     #[serde(default)]

@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let purge = |_| Purge::new(Fingerprint::from_hash(fastrand::u64(..)), false).to_bytes();
         payload.clear();
         payload.extend((0..1 + u8::from(number.is_multiple_of(3))).flat_map(purge));
-        // Edges go by the links, and intakes by a chunk's MAC, so any tag will do.
+        // Servers go by the links, and intakes by a chunk's MAC, so any tag will do.
         payload.extend([0; FRAME_TAG_BYTES]);
         payload.extend(tip.link.0);
         let frame: Frame = Frame {

@@ -76,7 +76,7 @@ fn read_slot(offset: usize, file: &[u8]) -> Option<CheckpointSlot> {
         match record {
             LogRecord::Network(network) => checkpoint.network = network,
             LogRecord::Voted(ms) => checkpoint.voted_at = Some(Duration::from_millis(ms)),
-            LogRecord::Mileages(mileages) => checkpoint.mileages = Some(*mileages),
+            LogRecord::WriteCounts(write_counts) => checkpoint.write_counts = Some(*write_counts),
             LogRecord::Roster(roster) => checkpoint.roster = Some(roster.into()),
             LogRecord::Branches(branches) => checkpoint.branches = Some(branches),
             _ => break,
@@ -94,10 +94,10 @@ pub struct CheckpointFile {
 impl CheckpointFile {
     pub fn save(&mut self, checkpoint: Checkpoint) -> Result<(), Error> {
         let mut encoder = RecordEncoder::new(SALT, (self.next_block * BLOCK_BYTES) as u64);
-        let Checkpoint { network, mileages, voted_at, roster, branches, .. } = checkpoint.clone();
+        let Checkpoint { network, write_counts, voted_at, roster, branches, .. } = checkpoint.clone();
         encoder.push(&LogRecord::Checkpoint(self.next_serial, Box::new(checkpoint)));
         encoder.push(&LogRecord::Network(network));
-        encoder.push(&LogRecord::Mileages(Box::new(mileages.unwrap_or_default())));
+        encoder.push(&LogRecord::WriteCounts(Box::new(write_counts.unwrap_or_default())));
         encoder.push_roster(roster.as_deref());
         if let Some(at) = voted_at {
             encoder.push(&LogRecord::Voted(at.as_millis() as u64));

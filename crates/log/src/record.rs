@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::{
-    Fence, Frame, FrameRef, Marks, Mileages, NetworkMarks, Position, Positions, Roster, Span,
+    Fence, Frame, FrameRef, Marks, NetworkMarks, Position, Positions, Roster, Span, WriteCounts,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -42,7 +42,7 @@ pub enum LogRecord<'a> {
     /// Precedes each state, and says when its clocks were read, in milliseconds since 1970.
     MarksWritten(u64),
     /// Only in the checkpoint file, after the network.
-    Mileages(Box<Mileages>),
+    WriteCounts(Box<WriteCounts>),
     /// Precedes each state and follows each checkpoint, once the intake has one that is more than its config.
     Roster(Box<Roster>),
     /// Only in the checkpoint file: when the disk last voted, in milliseconds since 1970.
@@ -100,7 +100,7 @@ pub struct Checkpoint {
     #[serde(skip)]
     pub branches: Option<Box<Branches>>,
     #[serde(skip)]
-    pub mileages: Option<Mileages>,
+    pub write_counts: Option<WriteCounts>,
     #[serde(skip)]
     pub roster: Option<Arc<Roster>>,
 }

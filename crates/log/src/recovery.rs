@@ -10,7 +10,7 @@ use crate::record::{self, Checkpoint, LogRecord, RecordEncoder};
 use crate::segment::{MAX_FILE_BYTES, Segment, SegmentName};
 use crate::{Damage, Error, LogOptions, Storage, checkpoint, retention, summary};
 
-/// With the checkpoint lost, so may be the segments that named the latest epochs. Edges would drop the
+/// With the checkpoint lost, so may be the segments that named the latest epochs. Servers would drop the
 /// frames of a reused epoch as duplicates, so this many are passed over.
 const FORGOTTEN_EPOCHS: u32 = 1000;
 
@@ -114,9 +114,9 @@ pub fn recover(
         recovered.damage.incomplete_streams += u64::from(held.prefix() < *once_held);
     }
     // Releases before 0.3.0 counted no writes. An intake's own frames show that it has recovered on this disk.
-    if checkpoint.map_or(!recovered.expects_checkpoint, |checkpoint| checkpoint.mileages.is_none()) {
+    if checkpoint.map_or(!recovered.expects_checkpoint, |checkpoint| checkpoint.write_counts.is_none()) {
         let own = usize::from(options.index);
-        marks.mileages.counts[own] = Position::new(held[own].highest().epoch(), 0);
+        marks.write_counts.counts[own] = Position::new(held[own].highest().epoch(), 0);
     }
     once_held.raise_to(&held.iter().map(SpanSet::prefix).collect());
     Ok(recovered)
@@ -167,7 +167,7 @@ impl Recovered {
         }
         self.stored.once_held = checkpoint.once_held.clone();
         self.stored.marks.discarded.raise_to(&checkpoint.discarded);
-        self.stored.marks.mileages = checkpoint.mileages.unwrap_or_default();
+        self.stored.marks.write_counts = checkpoint.write_counts.unwrap_or_default();
         checkpoint.branches.iter().for_each(|it| it.restore(&mut self.stored.marks));
         self.raise_own_epoch(checkpoint.epoch, options);
         self.stored.marks.voted_at = checkpoint.voted_at;
@@ -234,7 +234,7 @@ impl Recovered {
                 LogRecord::Torn => tail.holes.clear(),
                 LogRecord::HasCheckpoint => self.expects_checkpoint = true,
                 LogRecord::MarksWritten(written_ms) => self.next_marks_written_ms = Some(written_ms),
-                LogRecord::Checkpoint(..) | LogRecord::Mileages(_) | LogRecord::Voted(_) => {}
+                LogRecord::Checkpoint(..) | LogRecord::WriteCounts(_) | LogRecord::Voted(_) => {}
                 LogRecord::Frame(frame) => {
                     if let Some(held) = self.stored.held.get_mut(usize::from(frame.stream)) {
                         held.insert(frame.span());

@@ -87,8 +87,8 @@ pub fn explains_start(segments: &VecDeque<Segment>, uptime: Duration, options: &
 /// Raises `discarded` over the expiring segments, and returns the frames that must be written again.
 ///
 /// Those are frames above a gap, such as a dead intake leaves. Discarding them would claim the gap as held, and send
-/// every edge after frames that never existed. So they are discarded only if there are too many to copy. A quiet
-/// stream's last frame is written again too, since its link tells a new edge where to start. So are [early frames](early_frames).
+/// every server after frames that never existed. So they are discarded only if there are too many to copy. A quiet
+/// stream's last frame is written again too, since its link tells a new server where to start. So are [early frames](early_frames).
 pub fn discard(
     shared: &LogShared,
     expiry: &Expiry,

@@ -136,9 +136,9 @@ mod tests {
         VoteOwner { keys: xxh3_64(folder.as_os_str().as_bytes()), network: NetworkId::default(), index: 0 }
     }
 
-    fn record_with(mileage: u8) -> VoteRecord {
+    fn record_with(write_count: u8) -> VoteRecord {
         let mut bytes = [0; 64];
-        bytes[8] = mileage;
+        bytes[8] = write_count;
         postcard::from_bytes(&bytes).unwrap()
     }
 

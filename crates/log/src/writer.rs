@@ -484,7 +484,7 @@ impl Log {
             branches: Branches::of(&self.state.marks),
             network: self.state.marks.network,
             voted_at: self.state.marks.voted_at,
-            mileages: Some(self.state.marks.mileages),
+            write_counts: Some(self.state.marks.write_counts),
             roster: self.state.marks.roster.clone(),
         })
     }

@@ -181,21 +181,24 @@ fn a_log_from_before_writes_were_counted_is_not_taken_for_an_empty_disk() {
     let folder = copy_of("format-1-recovered");
     for _ in 0..2 {
         let (log, stored) = open_folder(&folder, LogOptions { index: 0, ..options() }).unwrap();
-        assert_eq!((log.damage(), stored.marks.mileages.counts[0]), (Damage::default(), Position::new(1, 0)));
+        assert_eq!(
+            (log.damage(), stored.marks.write_counts.counts[0]),
+            (Damage::default(), Position::new(1, 0))
+        );
     }
 }
 
 /// Release 0.4.0 wrote `format-1-era`, as the first of three intakes, of which two had founded an era.
 #[test]
-fn a_log_with_an_era_opens_whole_and_its_versions_keep_their_leap() {
+fn a_log_with_an_era_opens_whole_and_its_versions_keep_their_jump() {
     let folder = copy_of("format-1-era");
     for _ in 0..2 {
         let (log, stored) = open_folder(&folder, LogOptions { index: 0, ..options() }).unwrap();
         let Stored { marks, held, .. } = stored;
-        assert_eq!((log.damage(), marks.network.leaps), (Damage::default(), 1));
+        assert_eq!((log.damage(), marks.network.jumps), (Damage::default(), 1));
         assert!(marks.network.id.is_named());
         assert_eq!(
-            [marks.fences[0].epoch, held[0].prefix().epoch(), marks.mileages.counts[0].epoch()],
+            [marks.fences[0].epoch, held[0].prefix().epoch(), marks.write_counts.counts[0].epoch()],
             [22657; 3]
         );
     }

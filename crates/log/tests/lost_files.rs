@@ -5,7 +5,8 @@ mod common;
 use common::*;
 use larkspur_log::{Damage, LogOptions, MemoryDisk, Storage};
 use larkspur_protocol::{
-    Batch, Home, MAX_INTAKES, Marks, Member, NetworkId, NetworkMarks, Position, Roster, Standing, Stored,
+    Batch, LastAddress, MAX_INTAKES, Marks, Member, NetworkId, NetworkMarks, Position, Roster, Standing,
+    Stored,
 };
 
 const CHECKPOINT: &str = "checkpoint";
@@ -233,17 +234,17 @@ fn a_log_with_no_roster_opens_for_a_config_that_gives_only_its_index() {
 }
 
 #[test]
-fn the_mileages_last_as_long_as_the_checkpoint() {
+fn the_write_counts_last_as_long_as_the_checkpoint() {
     let mut written = marks(1);
-    written.mileages.counts = [Position(u64::MAX); _];
+    written.write_counts.counts = [Position(u64::MAX); _];
     let disk = MemoryDisk::default();
     open(&disk, small())
         .0
         .commit(at(0), &Batch { frames: Vec::new(), marks: Some(written.clone()) })
         .unwrap();
-    assert_eq!(open(&disk, small()).1.marks.mileages, written.mileages);
+    assert_eq!(open(&disk, small()).1.marks.write_counts, written.write_counts);
     disk.remove(CHECKPOINT).unwrap();
-    assert_eq!(open(&disk, small()).1.marks.mileages, Default::default());
+    assert_eq!(open(&disk, small()).1.marks.write_counts, Default::default());
 }
 
 #[test]
@@ -261,7 +262,7 @@ fn the_marks_of_repeats_are_read_back_at_their_largest() {
 
 #[test]
 fn the_network_outlives_either_the_checkpoint_or_every_segment() {
-    let network = NetworkMarks { id: NetworkId(77), leaps: 3, homes: [Home::IN_DOUBT; _] };
+    let network = NetworkMarks { id: NetworkId(77), jumps: 3, last_addresses: [LastAddress::IN_DOUBT; _] };
     for loses_checkpoint in [true, false] {
         let disk = MemoryDisk::default();
         let (mut log, _) = open(&disk, small());

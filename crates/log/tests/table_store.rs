@@ -9,7 +9,7 @@ use larkspur_protocol::{
     Batch, City, Config, Intake, IntakeConfig, IntakeHost, Network, Positions, PurgeId, Read, Refusal,
     Stored, StoredTable, TableBatch, TableContent, TableHost, TableRefusal, TableUpdate, Tuning,
 };
-use larkspur_types::{Time, VERSIONS_IN_A_LEAP};
+use larkspur_types::{Time, VERSIONS_IN_A_JUMP};
 
 #[derive(Default)]
 struct Host {
@@ -110,7 +110,7 @@ impl Driver {
                 self.table.truncate(if entry.is_snapshot() { 0 } else { usize::MAX });
                 self.table.extend_from_slice(&entry.content.public);
                 self.version = entry.version();
-                if self.version < VERSIONS_IN_A_LEAP {
+                if self.version < VERSIONS_IN_A_JUMP {
                     self.version_before_skip = self.version;
                 }
             }

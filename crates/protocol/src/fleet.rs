@@ -17,12 +17,14 @@ use std::time::Duration;
 use larkspur_base::timing::{
     ABOUT_INTERVAL, CITY_FORGOTTEN_AFTER, SERVER_FORGOTTEN_AFTER, SERVER_SILENT_AFTER,
 };
-use larkspur_credentials::{EdgeId, KeyTag};
+use larkspur_credentials::{KeyTag, ServerId};
 use larkspur_lease::Receipts;
 use larkspur_replication::PurgeId;
 use larkspur_types::position::{Position, Positions, Progress};
 use larkspur_types::{Drains, STALENESS_BOUND, Time, autoscaler_of, lease_wait};
-use larkspur_wire::{ANY_TABLE, About, HolderId, Nonce, OriginHolder, PURGES_LATE, Sighting, Symptom};
+use larkspur_wire::{
+    ANY_TABLE, About, Heartbeat, LeaseholderId, Nonce, OriginLeaseholder, PURGES_LATE, Symptom,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +55,7 @@ struct KnownServer {
 }
 
 impl KnownServer {
-    fn recalled(now: Time, SilentServer { edge, nonce, silence, progress, about }: SilentServer) -> Self {
+    fn recalled(now: Time, SilentServer { server, nonce, silence, progress, about }: SilentServer) -> Self {
         Self {
             nonce,
             described: nonce.sent,
@@ -62,16 +64,16 @@ impl KnownServer {
             is_dated: false,
             lag: None,
             progress,
-            name: about.true_name(edge).map(String::from),
+            name: about.true_name(server).map(String::from),
             about,
             claims_unguarded: false,
             holds_receipts: false,
         }
     }
 
-    fn last_word(&self, now: Time, edge: EdgeId) -> SilentServer {
+    fn last_word(&self, now: Time, server: ServerId) -> SilentServer {
         let (progress, about) = (self.progress.clone(), self.about.clone());
-        SilentServer { edge, nonce: self.nonce, silence: self.silence(now), progress, about }
+        SilentServer { server, nonce: self.nonce, silence: self.silence(now), progress, about }
     }
 
     fn silence(&self, now: Time) -> Duration {
@@ -143,7 +145,8 @@ pub struct SilentServers {
 
 #[derive(Serialize, Deserialize)]
 struct SilentServer {
-    edge: EdgeId,
+    #[serde(rename = "edge")]
+    server: ServerId,
     nonce: Nonce,
     silence: Duration,
     progress: Progress,
@@ -195,7 +198,7 @@ impl PeerCount {
 /// Never empty.
 #[derive(Default)]
 struct KnownCity {
-    servers: FxHashMap<EdgeId, KnownServer>,
+    servers: FxHashMap<ServerId, KnownServer>,
     /// When any of them was last heard.
     heard: Time,
     /// Until then all are live and obey purges, so a receipt that is done need not look at each.
@@ -205,9 +208,9 @@ struct KnownCity {
 #[derive(Default)]
 pub(crate) struct Fleet {
     cities: BTreeMap<String, KnownCity>,
-    homes: FxHashMap<EdgeId, String>,
+    homes: FxHashMap<ServerId, String>,
     /// None of them has a home.
-    absent: FxHashMap<EdgeId, (Absence, KnownServer)>,
+    absent: FxHashMap<ServerId, (Absence, KnownServer)>,
     /// How many of those were observing, at the last count.
     absent_observers: u32,
     /// The same, with those on the list.
@@ -223,7 +226,7 @@ pub(crate) struct Fleet {
     /// At the last count.
     live_servers: usize,
     /// Each server's last process that said goodbye, and when. Other intakes may have missed that.
-    stopped: FxHashMap<EdgeId, (u64, Time)>,
+    stopped: FxHashMap<ServerId, (u64, Time)>,
     hearing: Hearing,
     /// When this process first had a majority, through which it hears of every server.
     in_touch_since: Option<Time>,
@@ -242,30 +245,34 @@ impl Fleet {
         Self { newest_key, ..Self::default() }
     }
 
-    pub fn hear(&mut self, now: Time, Sighting { edge, nonce, dated, mut progress, about, .. }: Sighting) {
-        let same = self.server(edge).filter(|server| server.nonce.incarnation == nonce.incarnation);
+    pub fn hear(
+        &mut self,
+        now: Time,
+        Heartbeat { server, nonce, dated, mut progress, about, .. }: Heartbeat,
+    ) {
+        let same = self.server(server).filter(|known| known.nonce.incarnation == nonce.incarnation);
         if dated == Time::NEVER {
             // Its next process may have been heard already.
-            if self.last_process(edge).is_some_and(|it| it.nonce.incarnation == nonce.incarnation) {
-                self.see_off(edge);
+            if self.last_process(server).is_some_and(|it| it.nonce.incarnation == nonce.incarnation) {
+                self.see_off(server);
             }
-            self.stopped.insert(edge, (nonce.incarnation, now));
+            self.stopped.insert(server, (nonce.incarnation, now));
             return;
         }
         // Asks come by several ways, and overtake each other.
-        if same.is_some_and(|server| nonce.sent <= server.described) {
+        if same.is_some_and(|known| nonce.sent <= known.described) {
             return;
         }
-        same.inspect(|server| progress.raise_to(&server.progress));
+        same.inspect(|known| progress.raise_to(&known.progress));
         let by_own_clock = same.map(|last| (last.heard + (nonce.sent - last.nonce.sent), last.lag));
         self.changes += u64::from(same.is_none_or(|last| last.about.intake_keys != about.intake_keys));
         let came = self.hearing.date(now);
         let (heard, lag) = by_own_clock.map_or((came, None), |(sent, last)| lag::date(came, sent, last));
-        let name = about.true_name(edge).map(String::from);
-        let claims_unguarded = about.is_unguarded(edge);
+        let name = about.true_name(server).map(String::from);
+        let claims_unguarded = about.is_unguarded(server);
         self.insert(
             now,
-            edge,
+            server,
             KnownServer {
                 nonce,
                 described: nonce.sent,
@@ -283,36 +290,42 @@ impl Fleet {
     }
 
     /// Takes an ask without an `About`. Returns the last one, unless that process must first say who it is.
-    pub fn glimpse(&mut self, now: Time, edge: EdgeId, nonce: Nonce, progress: &Progress) -> Option<&About> {
-        let city = self.cities.get_mut(self.homes.get(&edge)?)?;
-        let server = city.servers.get_mut(&edge).filter(|it| it.nonce.incarnation == nonce.incarnation)?;
+    pub fn bare_heartbeat(
+        &mut self,
+        now: Time,
+        server: ServerId,
+        nonce: Nonce,
+        progress: &Progress,
+    ) -> Option<&About> {
+        let city = self.cities.get_mut(self.homes.get(&server)?)?;
+        let known = city.servers.get_mut(&server).filter(|it| it.nonce.incarnation == nonce.incarnation)?;
         // An agent that goes back to observing says so in every ask for this long, so a shorter gap cannot hide that.
-        if !server.about.asks_origins && nonce.sent - server.nonce.sent >= SERVER_SILENT_AFTER {
+        if !known.about.asks_origins && nonce.sent - known.nonce.sent >= SERVER_SILENT_AFTER {
             return None;
         }
-        if nonce.sent > server.nonce.sent {
-            let by_own_clock = server.heard + (nonce.sent - server.nonce.sent);
-            (server.heard, server.lag) = lag::date(self.hearing.date(now), by_own_clock, server.lag);
-            (server.nonce, server.heard_earlier, server.is_dated) = (nonce, Duration::ZERO, true);
-            server.progress.raise_to(progress);
-            city.heard = city.heard.max(server.heard);
+        if nonce.sent > known.nonce.sent {
+            let by_own_clock = known.heard + (nonce.sent - known.nonce.sent);
+            (known.heard, known.lag) = lag::date(self.hearing.date(now), by_own_clock, known.lag);
+            (known.nonce, known.heard_earlier, known.is_dated) = (nonce, Duration::ZERO, true);
+            known.progress.raise_to(progress);
+            city.heard = city.heard.max(known.heard);
         }
-        Some(&server.about)
+        Some(&known.about)
     }
 
-    fn listed(&self) -> impl Iterator<Item = (&EdgeId, &KnownServer)> {
+    fn listed(&self) -> impl Iterator<Item = (&ServerId, &KnownServer)> {
         self.cities.values().flat_map(|city| &city.servers)
     }
 
     /// Those that have been silent for so long and have said no goodbye, on the list or off it.
-    fn unexplained(&self, now: Time, least: Duration) -> impl Iterator<Item = (&EdgeId, &KnownServer)> {
+    fn unexplained(&self, now: Time, least: Duration) -> impl Iterator<Item = (&ServerId, &KnownServer)> {
         let silent = self.listed().filter(move |(_, it)| it.silence(now) >= least);
         silent.chain(self.absent_for(|why| why != Absence::AgentStopped))
     }
 
     /// It includes those that still count as live, since one may have died before it could describe itself to the asker.
     pub fn silent(&self, now: Time) -> SilentServers {
-        let last_word = |(&edge, server): (&EdgeId, &KnownServer)| server.last_word(now, edge);
+        let last_word = |(&server, known): (&ServerId, &KnownServer)| known.last_word(now, server);
         let quiet = self.unexplained(now, 2 * ABOUT_INTERVAL);
         SilentServers {
             servers: quiet.map(|it| (last_word(it), it.1.is_dated)).collect(),
@@ -321,37 +334,39 @@ impl Fleet {
         }
     }
 
-    pub fn hears(&self, now: Time, (edge, incarnation): HolderId) -> bool {
-        self.server(edge).is_some_and(|it| it.nonce.incarnation == incarnation && it.is_live(now))
+    pub fn hears(&self, now: Time, (server, incarnation): LeaseholderId) -> bool {
+        self.server(server).is_some_and(|it| it.nonce.incarnation == incarnation && it.is_live(now))
     }
 
     /// How long ago that process was last heard, if that is known.
-    pub fn silence_of(&self, now: Time, (edge, incarnation): HolderId) -> Option<Duration> {
-        let process = self.last_process(edge).filter(|it| it.nonce.incarnation == incarnation);
+    pub fn silence_of(&self, now: Time, (server, incarnation): LeaseholderId) -> Option<Duration> {
+        let process = self.last_process(server).filter(|it| it.nonce.incarnation == incarnation);
         process.filter(|it| it.is_dated || it.is_live(now)).map(|it| it.silence(now))
     }
 
-    pub fn silent_processes(&self, now: Time) -> impl Iterator<Item = HolderId> {
-        self.unexplained(now, SERVER_SILENT_AFTER).map(|(&edge, it)| (edge, it.nonce.incarnation))
+    pub fn silent_processes(&self, now: Time) -> impl Iterator<Item = LeaseholderId> {
+        self.unexplained(now, SERVER_SILENT_AFTER).map(|(&server, it)| (server, it.nonce.incarnation))
     }
 
     /// The last of its processes that has lately said goodbye.
-    pub fn last_stopped(&self, edge: EdgeId) -> Option<u64> {
-        self.stopped.get(&edge).map(|it| it.0)
+    pub fn last_stopped(&self, server: ServerId) -> Option<u64> {
+        self.stopped.get(&server).map(|it| it.0)
     }
 
     /// That process has said goodbye. A cache that skips the gate does not go with it.
-    pub fn forget(&mut self, (edge, incarnation): HolderId) {
-        if self.last_process(edge).is_some_and(|it| it.nonce.incarnation == incarnation && !it.holds_receipts)
+    pub fn forget(&mut self, (server, incarnation): LeaseholderId) {
+        if self
+            .last_process(server)
+            .is_some_and(|it| it.nonce.incarnation == incarnation && !it.holds_receipts)
         {
-            self.see_off(edge);
+            self.see_off(server);
         }
     }
 
     /// Every server, as if it had an origin lease with no steps left.
-    pub fn as_holders(&self) -> impl Iterator<Item = OriginHolder> {
-        self.listed().map(|(&edge, it)| OriginHolder {
-            id: (edge, it.nonce.incarnation),
+    pub fn as_holders(&self) -> impl Iterator<Item = OriginLeaseholder> {
+        self.listed().map(|(&server, it)| OriginLeaseholder {
+            id: (server, it.nonce.incarnation),
             address: it.about.address,
             table: if it.about.asks_origins { it.progress.table } else { ANY_TABLE },
             steps: 0,
@@ -359,74 +374,78 @@ impl Fleet {
     }
 
     /// The silence keeps its length, so that every intake forgets the server at the same time.
-    pub fn recall(&mut self, now: Time, silent: SilentServers, is_revoked: impl Fn(&EdgeId) -> bool) {
+    pub fn recall(&mut self, now: Time, silent: SilentServers, is_revoked: impl Fn(&ServerId) -> bool) {
         self.others_known = silent.known;
-        for (word, is_dated) in silent.servers.into_iter().filter(|it| !is_revoked(&it.0.edge)) {
+        for (word, is_dated) in silent.servers.into_iter().filter(|it| !is_revoked(&it.0.server)) {
             // This intake may have missed the return of a retired server.
-            if self.retirements.age(now, word.edge).is_none_or(|ago| is_dated && word.silence < ago) {
+            if self.retirements.age(now, word.server).is_none_or(|ago| is_dated && word.silence < ago) {
                 self.recall_one(now, word, is_dated);
             }
         }
         for agent in silent.stopped_agents {
-            if !is_revoked(&agent.edge) && !self.retirements.contains(agent.edge) {
+            if !is_revoked(&agent.server) && !self.retirements.contains(agent.server) {
                 self.recall_stopped_agent(now, agent);
             }
         }
     }
 
     fn recall_one(&mut self, now: Time, word: SilentServer, is_dated: bool) {
-        if !self.homes.contains_key(&word.edge) {
-            self.retirements.undo(word.edge);
-            self.insert_silent(now, word.edge, KnownServer { is_dated, ..KnownServer::recalled(now, word) });
+        if !self.homes.contains_key(&word.server) {
+            self.retirements.undo(word.server);
+            self.insert_silent(
+                now,
+                word.server,
+                KnownServer { is_dated, ..KnownServer::recalled(now, word) },
+            );
         }
     }
 
     /// Has receipts and the status name a server whose last word holds them, even if this process never heard it.
-    pub fn show_hold(&mut self, now: Time, word: &Sighting) {
-        let &Sighting { edge, nonce, .. } = word;
+    pub fn show_hold(&mut self, now: Time, word: &Heartbeat) {
+        let &Heartbeat { server, nonce, .. } = word;
         let is_other =
             |known: &KnownServer| known.nonce.incarnation != nonce.incarnation && !known.is_live(now);
-        if self.server(edge).is_none_or(is_other) {
-            self.remove(edge);
+        if self.server(server).is_none_or(is_other) {
+            self.remove(server);
             let (progress, about) = (word.progress.clone(), word.about.clone());
-            let word = SilentServer { edge, nonce, silence: SERVER_SILENT_AFTER, progress, about };
+            let word = SilentServer { server, nonce, silence: SERVER_SILENT_AFTER, progress, about };
             self.recall_one(now, word, false);
         }
-        if let Some(server) = self.process_mut(edge, nonce.incarnation) {
-            server.holds_receipts = true;
+        if let Some(known) = self.process_mut(server, nonce.incarnation) {
+            known.holds_receipts = true;
         }
     }
 
-    fn process_mut(&mut self, edge: EdgeId, incarnation: u64) -> Option<&mut KnownServer> {
-        let server = self.cities.get_mut(self.homes.get(&edge)?)?.servers.get_mut(&edge);
-        server.filter(|server| server.nonce.incarnation == incarnation)
+    fn process_mut(&mut self, server: ServerId, incarnation: u64) -> Option<&mut KnownServer> {
+        let known = self.cities.get_mut(self.homes.get(&server)?)?.servers.get_mut(&server);
+        known.filter(|known| known.nonce.incarnation == incarnation)
     }
 
-    fn insert(&mut self, now: Time, edge: EdgeId, server: KnownServer) {
-        let home = &server.about.city.name;
-        if self.homes.get(&edge) != Some(home) {
-            self.remove(edge);
-            self.retirements.undo(edge);
+    fn insert(&mut self, now: Time, server: ServerId, known: KnownServer) {
+        let home = &known.about.city.name;
+        if self.homes.get(&server) != Some(home) {
+            self.remove(server);
+            self.retirements.undo(server);
             self.changes += 1;
-            self.homes.insert(edge, home.clone());
+            self.homes.insert(server, home.clone());
             self.cities.entry(home.clone()).or_default();
         }
         let city = self.cities.get_mut(home).expect("a server's home has a row");
-        city.heard = city.heard.max(server.heard);
-        city.sound_until = city.sound_until.min(server.sound_until(now));
-        city.servers.insert(edge, server);
+        city.heard = city.heard.max(known.heard);
+        city.sound_until = city.sound_until.min(known.sound_until(now));
+        city.servers.insert(server, known);
     }
 
     /// Any ask can end an unguarded cache's hold, and the next with an `About` may be some way off.
-    pub fn end_hold(&mut self, edge: EdgeId, incarnation: u64) {
-        if let Some(server) = self.process_mut(edge, incarnation) {
-            (server.claims_unguarded, server.holds_receipts) = (false, false);
+    pub fn end_hold(&mut self, server: ServerId, incarnation: u64) {
+        if let Some(known) = self.process_mut(server, incarnation) {
+            (known.claims_unguarded, known.holds_receipts) = (false, false);
         }
     }
 
     pub fn forget_positions(&mut self) {
         let servers = self.cities.values_mut().flat_map(|city| city.servers.values_mut());
-        servers.for_each(|server| server.progress.positions.fill(Position(0)));
+        servers.for_each(|known| known.progress.positions.fill(Position(0)));
     }
 
     /// How many sound servers a new process has yet to hear of, by the other intakes' counts.
@@ -464,51 +483,54 @@ impl Fleet {
         self.homes.len()
     }
 
-    fn server(&self, edge: EdgeId) -> Option<&KnownServer> {
-        self.cities.get(self.homes.get(&edge)?)?.servers.get(&edge)
+    fn server(&self, server: ServerId) -> Option<&KnownServer> {
+        self.cities.get(self.homes.get(&server)?)?.servers.get(&server)
     }
 
     /// On the list or off it.
-    fn last_process(&self, edge: EdgeId) -> Option<&KnownServer> {
-        self.server(edge).or(self.absent.get(&edge).map(|it| &it.1))
+    fn last_process(&self, server: ServerId) -> Option<&KnownServer> {
+        self.server(server).or(self.absent.get(&server).map(|it| &it.1))
     }
 
-    pub fn city_of(&self, edge: EdgeId) -> Option<&str> {
-        self.homes.get(&edge).map(String::as_str)
+    pub fn city_of(&self, server: ServerId) -> Option<&str> {
+        self.homes.get(&server).map(String::as_str)
     }
 
     /// On the list or off it.
-    pub fn last_city_of(&self, edge: EdgeId) -> Option<&str> {
-        self.last_process(edge).map(|server| server.about.city.name.as_str())
+    pub fn last_city_of(&self, server: ServerId) -> Option<&str> {
+        self.last_process(server).map(|known| known.about.city.name.as_str())
     }
 
     /// Whether an open [receipt](Self::receipt) counts that server.
-    pub fn is_counted(&self, edge: EdgeId) -> bool {
-        self.homes.contains_key(&edge) || self.absent.get(&edge).is_some_and(|it| it.0 == Absence::Remembered)
+    pub fn is_counted(&self, server: ServerId) -> bool {
+        self.homes.contains_key(&server)
+            || self.absent.get(&server).is_some_and(|it| it.0 == Absence::Remembered)
     }
 
-    pub fn address_of(&self, edge: EdgeId) -> Option<SocketAddr> {
-        self.server(edge).map(|server| server.about.address)
+    pub fn address_of(&self, server: ServerId) -> Option<SocketAddr> {
+        self.server(server).map(|known| known.about.address)
     }
 
     pub fn live_in(&self, now: Time, city: &str) -> impl Iterator<Item = SocketAddr> {
         let servers = self.cities.get(city).into_iter().flat_map(|city| city.servers.values());
-        servers.filter(move |server| server.is_live(now)).map(|server| server.about.address)
+        servers.filter(move |known| known.is_live(now)).map(|known| known.about.address)
     }
 
-    pub fn remove(&mut self, edge: EdgeId) {
-        self.take(edge);
+    pub fn remove(&mut self, server: ServerId) {
+        self.take(server);
     }
 
-    fn take(&mut self, edge: EdgeId) -> Option<KnownServer> {
-        self.changes += u64::from(self.last_process(edge).is_some());
-        let Some(name) = self.homes.remove(&edge) else { return self.absent.remove(&edge).map(|it| it.1) };
+    fn take(&mut self, server: ServerId) -> Option<KnownServer> {
+        self.changes += u64::from(self.last_process(server).is_some());
+        let Some(name) = self.homes.remove(&server) else {
+            return self.absent.remove(&server).map(|it| it.1);
+        };
         let city = self.cities.get_mut(&name)?;
-        let server = city.servers.remove(&edge);
+        let known = city.servers.remove(&server);
         if city.servers.is_empty() {
             self.cities.remove(&name);
         }
-        server
+        known
     }
 
     /// A city that is cut off is listed for longer than a server that is missing from its city.
@@ -517,25 +539,25 @@ impl Fleet {
         self.stopped.retain(|_, (_, at)| now - *at <= CITY_FORGOTTEN_AFTER);
         self.sound_servers = 0;
         for city in self.cities.values_mut() {
-            let sound = city.servers.values().filter(|server| server.is_live(now) && server.obeys()).count();
-            live += city.servers.values().filter(|server| server.is_live(now)).count();
+            let sound = city.servers.values().filter(|known| known.is_live(now) && known.obeys()).count();
+            live += city.servers.values().filter(|known| known.is_live(now)).count();
             city.sound_until = city.servers.values().map(|it| it.sound_until(now)).min().unwrap_or_default();
             self.sound_servers += sound as u32;
-            let is_gone = |server: &KnownServer| {
-                (city.heard - server.heard > SERVER_FORGOTTEN_AFTER
-                    || server.silence(now) > CITY_FORGOTTEN_AFTER)
-                    && !server.is_autoscaled()
+            let is_gone = |known: &KnownServer| {
+                (city.heard - known.heard > SERVER_FORGOTTEN_AFTER
+                    || known.silence(now) > CITY_FORGOTTEN_AFTER)
+                    && !known.is_autoscaled()
             };
             forgotten.extend(
                 city.servers
                     .iter()
-                    .filter(|(_, server)| is_gone(server) && !server.holds_receipts)
-                    .map(|(&edge, _)| edge),
+                    .filter(|(_, known)| is_gone(known) && !known.holds_receipts)
+                    .map(|(&server, _)| server),
             );
         }
-        for edge in forgotten {
-            if let Some(server) = self.take(edge) {
-                self.absent.insert(edge, (Absence::LongSilent, server));
+        for server in forgotten {
+            if let Some(known) = self.take(server) {
+                self.absent.insert(server, (Absence::LongSilent, known));
             }
         }
         self.changes += u64::from(std::mem::replace(&mut self.live_servers, live) != live);
@@ -552,13 +574,13 @@ impl Fleet {
     pub fn receipt(&self, now: Time, id: PurgeId, done: bool, is_open: bool, receipts: &Receipts) -> Receipt {
         let (is_done_for_all, version) = (id.is_within(&receipts.done().positions), receipts.version_for(id));
         // Servers' words travel more slowly than `done`, which proves that every confirmed one has applied it.
-        let has_applied = |server: &&KnownServer| {
-            let has_said_so = id.is_within(&server.progress.positions) && server.progress.table >= version;
-            let did_obey = server.obeys() || !is_open && server.is_unguarded(now) && !server.observes();
-            did_obey && (has_said_so || is_done_for_all && server.is_live(now))
+        let has_applied = |known: &&KnownServer| {
+            let has_said_so = id.is_within(&known.progress.positions) && known.progress.table >= version;
+            let did_obey = known.obeys() || !is_open && known.is_unguarded(now) && !known.observes();
+            did_obey && (has_said_so || is_done_for_all && known.is_live(now))
         };
-        let holds = |server: &&KnownServer| is_open && server.is_unguarded(now);
-        let observes = |server: &&KnownServer| server.observes() && !holds(server);
+        let holds = |known: &&KnownServer| is_open && known.is_unguarded(now);
+        let observes = |known: &&KnownServer| known.observes() && !holds(known);
         let mut receipt = Receipt { done, observing: self.absent_observers, ..Receipt::default() };
         for (name, city) in &self.cities {
             let count = |is_counted: &dyn Fn(&&KnownServer) -> bool| {
@@ -621,24 +643,24 @@ impl Fleet {
     pub fn servers_after(&self, now: Time, city: Option<&str>, receipts: &Receipts) -> Vec<ServerStatus> {
         let next = self.cities.iter().find(|(name, _)| Some(name.as_str()) > city);
         let servers = next.into_iter().flat_map(|(_, city)| city.servers.values());
-        servers.map(|server| self.status_of(now, server, receipts)).collect()
+        servers.map(|known| self.status_of(now, known, receipts)).collect()
     }
 
-    fn status_of(&self, now: Time, server: &KnownServer, receipts: &Receipts) -> ServerStatus {
+    fn status_of(&self, now: Time, known: &KnownServer, receipts: &Receipts) -> ServerStatus {
         ServerStatus {
-            name: server.name(),
-            city: server.about.city.name.clone(),
-            address: server.about.address,
-            state: server.state(now),
-            may_be_well: server.state(now) == ServerState::Down && !self.hears_all(now),
-            version: server.about.release.map(|number| number.to_string()).join("."),
-            draining: server.is_draining(&self.drains),
-            drained_as: server.about.former_name.clone().filter(|name| self.drains.servers.contains(name)),
-            key_behind: !server.about.intake_keys.has(self.newest_key),
-            lag_ms: server
+            name: known.name(),
+            city: known.about.city.name.clone(),
+            address: known.about.address,
+            state: known.state(now),
+            may_be_well: known.state(now) == ServerState::Down && !self.hears_all(now),
+            version: known.about.release.map(|number| number.to_string()).join("."),
+            draining: known.is_draining(&self.drains),
+            drained_as: known.about.former_name.clone().filter(|name| self.drains.servers.contains(name)),
+            key_behind: !known.about.intake_keys.has(self.newest_key),
+            lag_ms: known
                 .is_live(now)
-                .then(|| receipts.lag(server.heard, &server.progress.positions).as_millis() as u64),
-            silent_ms: server.silence(now).as_millis() as u64,
+                .then(|| receipts.lag(known.heard, &known.progress.positions).as_millis() as u64),
+            silent_ms: known.silence(now).as_millis() as u64,
         }
     }
 }
@@ -657,24 +679,24 @@ impl KnownCity {
         let (autoscaled_down, mut in_service): (Vec<_>, Vec<_>) = (self.servers.values())
             .partition(|it| !it.is_live(self.heard) && it.is_autoscaled() && !it.is_unguarded(now));
         in_service.retain(|it| !it.is_draining(drains) || it.is_unguarded(now));
-        let live = || in_service.iter().copied().filter(|server| server.is_live(self.heard));
-        let may_serve = in_service.iter().filter(|server| {
-            now - server.heard <= lease_wait(STALENESS_BOUND)
-                && (server.about.is_confirmed || !server.is_live(self.heard))
+        let live = || in_service.iter().copied().filter(|known| known.is_live(self.heard));
+        let may_serve = in_service.iter().filter(|known| {
+            now - known.heard <= lease_wait(STALENESS_BOUND)
+                && (known.about.is_confirmed || !known.is_live(self.heard))
         });
-        let confirmed = || live().filter(|server| server.about.is_confirmed);
-        let lag = |server: &KnownServer| {
-            receipts.lag(if server.is_live(now) { server.heard } else { now }, &server.progress.positions)
+        let confirmed = || live().filter(|known| known.about.is_confirmed);
+        let lag = |known: &KnownServer| {
+            receipts.lag(if known.is_live(now) { known.heard } else { now }, &known.progress.positions)
         };
         // A version that is done is in force on every confirmed server, though its word may be on the way.
-        let version = |server: &KnownServer| match server.about.is_confirmed && server.is_live(now) {
-            true => server.progress.table.max(receipts.done().table),
-            false => server.progress.table,
+        let version = |known: &KnownServer| match known.about.is_confirmed && known.is_live(now) {
+            true => known.progress.table.max(receipts.done().table),
+            false => known.progress.table,
         };
         let mut symptoms = BTreeMap::<_, Vec<_>>::new();
-        for server in in_service.iter().filter(|it| it.is_live(self.heard) || it.holds_receipts) {
-            for symptom in Symptom::all_in(server.about.health) {
-                symptoms.entry(symptom).or_default().push(server.about.address);
+        for known in in_service.iter().filter(|it| it.is_live(self.heard) || it.holds_receipts) {
+            for symptom in Symptom::all_in(known.about.health) {
+                symptoms.entry(symptom).or_default().push(known.about.address);
             }
         }
         CityStatus {
@@ -693,12 +715,12 @@ impl KnownCity {
             has_heavy_loss: false,
             late: live().filter(|it| it.about.health & PURGES_LATE != 0).count() as u32,
             name: name.into(),
-            location: self.servers.values().find_map(|server| server.about.city.location),
+            location: self.servers.values().find_map(|known| known.about.city.location),
             servers: in_service.len() as u32,
             draining: (self.servers.len() - autoscaled_down.len() - in_service.len()) as u32,
             autoscaled_down: autoscaled_down.len() as u32,
             live: live().count() as u32,
-            confirmed: confirmed().filter(|server| server.is_live(now)).count() as u32,
+            confirmed: confirmed().filter(|known| known.is_live(now)).count() as u32,
             barred: (in_service.len() - may_serve.count()) as u32,
             table_version: live().map(version).min().unwrap_or(0),
             lag_ms: live().map(lag).max().unwrap_or_default().as_millis() as u64,

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use larkspur_base::{Network, NetworkId, Skip};
 use larkspur_frame::FrameRef;
 use larkspur_replication::{Batch, PurgeId, Read, Refusal, VoteRecord};
-use larkspur_streams::{Dates, Holding};
+use larkspur_streams::{AppliedRuns, Dates};
 use larkspur_table::{TableBatch, TableContent, TableRefusal, TableUpdate};
 use larkspur_types::Time;
 
@@ -15,10 +15,10 @@ pub trait TableHost: Network {
     fn install_table(&mut self, update: TableUpdate);
 }
 
-pub trait EdgeHost: TableHost {
+pub trait ServerHost: TableHost {
     /// Frames of this stream are about to be applied, and are in the `holding` already. There is none while
-    /// [`crate::Edge::held`] has none. Only a cache that has shields need know.
-    fn expect(&mut self, _stream: u8, _holding: Option<Holding<'_>>) {}
+    /// [`crate::Server::held`] has none. Only a cache that has shields need know.
+    fn expect(&mut self, _stream: u8, _holding: Option<AppliedRuns<'_>>) {}
 
     /// Kills each matching copy whose fetch began at or before `drop_by`, and has the origin check each that it last
     /// vouched for at or before `heard_by`. It must have taken effect when it returns.
@@ -29,11 +29,11 @@ pub trait EdgeHost: TableHost {
         frames.iter().for_each(|&frame| self.apply(frame, dates));
     }
 
-    /// The edge is now in this network. If it `has_left` another, the next table replaces the one in force, whatever
+    /// The server is now in this network. If it `has_left` another, the next table replaces the one in force, whatever
     /// their versions, and no position that it has named counts any longer. No table is being installed.
     fn enter_network(&mut self, _: NetworkId, _has_left: bool) {}
 
-    /// The edge goes on under this incarnation, whose end a later process must [tell of](crate::Edge::outlive) too. No
+    /// The server goes on under this incarnation, whose end a later process must [tell of](crate::Server::outlive) too. No
     /// position that it has named counts any longer. That version of the table stays in force.
     fn change_incarnation(&mut self, _incarnation: u64, _table: u64) {}
 
@@ -48,7 +48,7 @@ pub trait EdgeHost: TableHost {
     /// The clock has lost time, so no copy may be served unchecked until the next confirmation.
     fn withdraw_confirmation(&mut self);
 
-    /// While it is not confirmed, an edge that [uses origins](crate::Edge::use_origins) may ask them until this time, and
+    /// While it is not confirmed, a server that [uses origins](crate::Server::use_origins) may ask them until this time, and
     /// not a moment longer: changes of origin count on it. It replaces the last, and may be earlier.
     fn lease_origins(&mut self, _until: Time) {}
 

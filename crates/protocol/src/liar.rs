@@ -1,4 +1,4 @@
-//! Test equipment: a thief who has an edge's keys, and sits between that edge and the network.
+//! Test equipment: a thief who has a server's keys, and sits between that server and the network.
 //!
 //! It is here because it needs the wire's types. Only the simulator turns on the feature that builds it.
 
@@ -40,7 +40,7 @@ impl Liar {
         }
     }
 
-    /// Sends what it likes in place of the edge's message.
+    /// Sends what it likes in place of the server's message.
     pub fn send(&mut self, to: &[SocketAddr], message: &[u8], network: &mut impl Network) {
         self.victims.extend(to);
         let Ok((Message { from, mut body, tail }, id)) = Message::decode(message, self.intakes) else {
@@ -126,7 +126,7 @@ impl Liar {
         packer.finish();
     }
 
-    /// Claims frames that do not exist, and tells a new edge to start beyond them.
+    /// Claims frames that do not exist, and tells a new server to start beyond them.
     fn inflate(&mut self, digest: &mut Digest) {
         for stream in digest {
             let ahead = 1 << self.rng.u32(..44);
@@ -138,7 +138,7 @@ impl Liar {
     }
 }
 
-/// The frames that the edge has pushed lately, and those of its last packet.
+/// The frames that the server has pushed lately, and those of its last packet.
 #[derive(Default)]
 struct Pushed {
     recent: [BTreeMap<Position, (u64, Link)>; MAX_INTAKES],

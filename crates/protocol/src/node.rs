@@ -1,6 +1,6 @@
-//! The parts that edges and intakes share, and the gossip exchange that carries a little of each.
+//! The parts that servers and intakes share, and the gossip exchange that carries a little of each.
 //!
-//! Only [`Edge`](crate::Edge) and [`Intake`](crate::Intake) see a node. No part does, so none can change another.
+//! Only [`Server`](crate::Server) and [`Intake`](crate::Intake) see a node. No part does, so none can change another.
 
 mod frames;
 mod network;
@@ -23,8 +23,8 @@ use larkspur_types::position::Progress;
 use larkspur_types::work::Work;
 use larkspur_types::{STALENESS_BOUND, Time};
 use larkspur_wire::{
-    Body, Context, Digest, GossipAnswer, GossipAsk, Message, Nonce, OverlayRole, Placement, Profile, Pulse,
-    Seats, Undecodable, proven_tail,
+    Body, Context, Digest, GossipAnswer, GossipAsk, IntakeAddresses, Message, Nonce, OverlayRole, Placement,
+    Profile, Pulse, Undecodable, proven_tail,
 };
 
 use crate::catch_up::{ArrivedChunk, CatchUp, CheckedChunk, Evidence, Note};
@@ -43,16 +43,16 @@ pub(crate) struct Node {
     pub meter: Option<Meter>,
     /// An intake that has yet to join a network takes every message as foreign.
     pub is_outside: bool,
-    seats: Seats,
+    addresses: IntakeAddresses,
     roster_proof: RosterProof,
     rival: Option<RivalRoster>,
-    /// What an earlier process of this edge could show, until this one is in a network.
+    /// What an earlier process of this server could show, until this one is in a network.
     pub remembered: Option<(NetworkId, RosterProof)>,
-    /// Present from when it has taken a roster until the edge or intake has followed: the indexes with new addresses.
+    /// Present from when it has taken a roster until the server or intake has followed: the indexes with new addresses.
     moved_intakes: Option<Vec<u8>>,
     /// True frames on their way out of quarantine, newest first. It is empty between calls, and kept for its memory.
     released: Vec<(Suspect, Option<Signature>)>,
-    /// New frames, which the edge applies or the intake saves.
+    /// New frames, which the server applies or the intake saves.
     arrivals: Vec<Arrival>,
     largest_digest_bytes: usize,
     was_confirmed: bool,
@@ -85,7 +85,7 @@ impl Node {
             table: Replica::new(&config),
             meter: is_intake.then(|| Meter::new(now, intakes)),
             is_outside: false,
-            seats: Seats::new(&config.intakes),
+            addresses: IntakeAddresses::new(&config.intakes),
             roster_proof: RosterProof::default(),
             rival: None,
             remembered: None,
@@ -126,29 +126,29 @@ impl Node {
             self.introduce(now, message.from, &message.body, network);
         }
         self.compare_rosters(now, &message, network);
-        self.check_seat(&mut message, network);
+        self.check_address(&mut message, network);
         if let Body::Answer(answer) = &mut message.body {
             answer.waited_us = answer.waited_us.saturating_add(self.cx.input.waited_us(now));
         }
         Some(Decoded::Own(message))
     }
 
-    fn check_seat(&mut self, Message { from, body, .. }: &mut Message, network: &mut impl Network) {
+    fn check_address(&mut self, Message { from, body, .. }: &mut Message, network: &mut impl Network) {
         let profile = match body {
             Body::Ask(ask) => ask.profile.as_mut(),
             Body::Answer(answer) => answer.profile.as_mut(),
-            Body::Seat(seat) => {
+            Body::AddressProof(proof) => {
                 let is_true =
-                    self.seats.learn(*from, seat, self.cx.config().credentials.intakes_public_key());
+                    self.addresses.learn(*from, proof, self.cx.config().credentials.intakes_public_key());
                 self.cx.counters.forged_messages += u64::from(!is_true);
                 None
             }
             _ => None,
         };
         if let Some(Profile { role: OverlayRole::Intake { index, epoch }, .. }) = profile
-            && self.seats.check(*from, *index, epoch)
+            && self.addresses.check(*from, *index, epoch)
         {
-            self.cx.outbox.send(*from, &Body::SeatWanted, network);
+            self.cx.outbox.send(*from, &Body::AddressProofWanted, network);
         }
     }
 
@@ -200,7 +200,7 @@ impl Node {
         }
     }
 
-    /// Handles the messages that move frames or serve the table to edges, and ignores the rest.
+    /// Handles the messages that move frames or serve the table to servers, and ignores the rest.
     pub fn handle_transfer(&mut self, now: Time, message: Message, network: &mut impl Network) {
         let from = message.from;
         match message.body {
@@ -316,8 +316,8 @@ impl Node {
         }
     }
 
-    /// Ends each tick. Frames are kept for as long as `history`. Returns whether it was time to drop expired state.
-    pub fn keep_house(&mut self, now: Time, history: Duration) -> bool {
+    /// Ends each tick. Frames are kept for as long as `kept_for`. Returns whether it was time to drop expired state.
+    pub fn keep_house(&mut self, now: Time, kept_for: Duration) -> bool {
         let is_confirmed = self.lease.is_valid(now);
         if std::mem::replace(&mut self.was_confirmed, is_confirmed) != is_confirmed {
             self.cx.events.emit(now, if is_confirmed { Event::LeaseGained } else { Event::LeaseLost });
@@ -328,7 +328,7 @@ impl Node {
         }
         if elapsed >= HOUSEKEEPING_INTERVAL {
             self.last_housekeeping = now;
-            self.streams.trim_history(now, history);
+            self.streams.trim_buffer(now, kept_for);
             self.multicast.keep_house(now);
         }
         elapsed >= HOUSEKEEPING_INTERVAL

@@ -8,7 +8,7 @@ use larkspur_base::{Counters, IntakeState, NetworkId, Roster, SignedRoster, Stan
 use larkspur_delivery::Role;
 use larkspur_lease::ClockDisagreement;
 use larkspur_replication::PeerStatus;
-use larkspur_wire::{FormerTable, HolderId, Symptom};
+use larkspur_wire::{FormerTable, LeaseholderId, Symptom};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,14 +25,14 @@ pub struct NodeStatus {
     /// The version of the table of publishers that is in force here.
     #[serde(default)]
     pub table_version: u64,
-    /// The feeder that places the edges of this one's city.
+    /// The feeder that places the servers of this one's city.
     pub head: Option<SocketAddr>,
     /// Who pushes frames to this node.
     pub parents: Vec<SocketAddr>,
     /// Its next hops towards the intakes, the best first.
     #[serde(skip)]
     pub upstreams: Vec<SocketAddr>,
-    /// The nodes that an edge knows, and could turn to for a way back. The nearest are first.
+    /// The nodes that a server knows, and could turn to for a way back. The nearest are first.
     #[serde(skip)]
     pub acquaintances: Vec<SocketAddr>,
     /// Those that have stopped answering a feeder.
@@ -43,11 +43,11 @@ pub struct NodeStatus {
     /// The same, for the node's next start. It has none while it goes by its config.
     #[serde(skip)]
     pub signed_roster: Option<SignedRoster>,
-    /// The newest version of the table that an edge can prove, for its next start.
+    /// The newest version of the table that a server can prove, for its next start.
     #[serde(skip)]
     pub table_claim: Option<FormerTable>,
     pub subscribers: usize,
-    /// Memory held for history, catch-up and the encoded table.
+    /// Memory held for the frame buffer, catch-up and the encoded table.
     pub state_bytes: usize,
     /// The largest whole datagram that has carried one of this node's digests.
     pub largest_digest_bytes: usize,
@@ -92,10 +92,10 @@ pub struct IntakeStatus {
     /// The daemon sets it: its table may lack a revocation, so it takes no purge until an operator has approved that.
     #[serde(default)]
     pub awaits_approval: bool,
-    /// No edge asks an origin that this version of the table, or an earlier one, has replaced.
+    /// No server asks an origin that this version of the table, or an earlier one, has replaced.
     #[serde(default)]
     pub routes_done: u64,
-    /// The daemon sets it: where edges may lack the latest change of origin.
+    /// The daemon sets it: where servers may lack the latest change of origin.
     #[serde(default)]
     pub misrouting: Vec<String>,
     /// The daemon sets it, while that change is not done: about how long it can still take.
@@ -213,7 +213,7 @@ pub struct ServerStatus {
 #[derive(Debug, Default, PartialEq)]
 pub struct ServerTraces {
     /// Those that it lists, or whose origin leases or holds have not run out.
-    pub processes: Vec<HolderId>,
+    pub processes: Vec<LeaseholderId>,
     /// Since it last heard one of them itself.
     pub silence: Option<Duration>,
     /// It has been retired or has stopped cleanly, and is neither listed nor waited for.

@@ -28,7 +28,7 @@ pub async fn admit(
     }
     loop {
         let now = proxy.clock.now();
-        match demand.progress(&proxy.holdings, proxy.gate.is_confirmed(now), now) {
+        match demand.progress(&proxy.applied_set, proxy.gate.is_confirmed(now), now) {
             DemandStatus::Met => break,
             DemandStatus::Waiting => sleep(POLL_INTERVAL).await,
             DemandStatus::Behind => {
@@ -40,5 +40,5 @@ pub async fn admit(
     // The demand is met, so the table has every revocation that the child's has.
     let trusted = proxy.forwarders.trusted(proxy.publishers.current().revoked_edges());
     let called_at = own_addresses.map(Into::into).chain(trusted.iter().copied()).collect();
-    AdmittedChild::new(demand, called_at, proxy.holdings.written_off(), request, &proxy.fingerprinter)
+    AdmittedChild::new(demand, called_at, proxy.applied_set.written_off(), request, &proxy.fingerprinter)
 }

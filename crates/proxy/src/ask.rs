@@ -193,7 +193,7 @@ impl OriginRequester<'_> {
         let mut insists = false;
         loop {
             let (began, terms) = (flight.fetch().began(), || self.terms(insists));
-            let demand = proxy.keys.read().tier.demand(&proxy.holdings, began, terms);
+            let demand = proxy.keys.read().tier.demand(&proxy.applied_set, began, terms);
             if !demand.can_be_met() {
                 return Err(PassedOver::Refused);
             }

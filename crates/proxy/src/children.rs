@@ -34,7 +34,7 @@ pub struct AdmittedChild {
     pub partition: Partition,
     /// The HTTP version in which the child would ask the origin.
     pub version: Version,
-    /// See [`larkspur_tier::Holdings::written_off`].
+    /// See [`larkspur_tier::AppliedSet::written_off`].
     written_off: Time,
     reads_trailers: bool,
 }

@@ -12,7 +12,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use larkspur_gate::validators::Trust;
 use larkspur_gate::{Doubt, Verdict};
 use larkspur_policy::CopyStanding;
-use larkspur_tier::{Holdings, marks};
+use larkspur_tier::{AppliedSet, marks};
 use larkspur_types::{Fingerprint, Time};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -179,7 +179,7 @@ impl FetchJob {
             None => keys.extend(self.read.child.iter().flat_map(|child| &child.demand.terms().keys)),
         }
         keys.extend(
-            (self.read.child.is_some() && self.proxy.store.disk.is_some()).then_some(Holdings::WRITTEN_OFF),
+            (self.read.child.is_some() && self.proxy.store.disk.is_some()).then_some(AppliedSet::WRITTEN_OFF),
         );
         keys.sort_unstable();
         keys.dedup();

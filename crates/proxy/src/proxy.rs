@@ -138,7 +138,7 @@ impl Proxy {
 
     /// Whether the request may still go to the origin that it was routed to.
     pub(crate) fn is_current(&self, read: &ReaderRequest) -> bool {
-        let is_same = |site: HostRoute| (site.lineage, site.generation) == read.routed_in;
+        let is_same = |site: HostRoute| (site.generation_epoch, site.generation) == read.routed_in;
         self.may_ask_origins(self.clock.now())
             && self.publishers.current().route(read.url.host().as_str()).is_some_and(is_same)
     }

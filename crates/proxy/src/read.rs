@@ -68,7 +68,7 @@ pub fn store_key(
     target: &str,
 ) -> SmallVec<[u8; 256]> {
     // A read that came under a former table may fetch again after the cache has been emptied.
-    let mut key = SmallVec::from_slice(&site.lineage.to_le_bytes());
+    let mut key = SmallVec::from_slice(&site.generation_epoch.to_le_bytes());
     key.extend_from_slice(authority);
     key[size_of::<u64>()..].make_ascii_lowercase();
     key.extend_from_slice(&[b'\n', u8::from(is_https), u8::from(is_authorised)]);
@@ -83,7 +83,7 @@ pub struct ReaderRequest {
     pub key: CacheKey,
     pub url: Url,
     pub origin_uri: Uri,
-    /// The host's lineage and generation when the request was routed.
+    /// The host's generation epoch and generation when the request was routed.
     pub routed_in: (u64, u64),
     /// The headers that the origin is to get.
     pub headers: HeaderMap,
@@ -109,7 +109,7 @@ impl ReaderRequest {
             method: request.method.clone(),
             key: CacheKey::from(&aim.key(site, peer, child.map(Arc::as_ref))[..]),
             origin_uri: routed_uri(site, aim.target).ok_or(invalid)?,
-            routed_in: (site.lineage, site.generation),
+            routed_in: (site.generation_epoch, site.generation),
             headers: match child {
                 None => forwarding::headers(request, authority, peer),
                 Some(_) => forwarding::childs_headers(request, authority),

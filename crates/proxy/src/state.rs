@@ -10,7 +10,7 @@ use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, FreezeWatch};
 use larkspur_service::http::ConnectionBudget;
 use larkspur_service::{LivePublishers, PerPublisher};
-use larkspur_tier::Holdings;
+use larkspur_tier::AppliedSet;
 use larkspur_types::Time;
 
 use crate::EdgeSettings;
@@ -44,7 +44,7 @@ pub struct Proxy {
     pub(crate) shields: Shields,
     pub(crate) forwarders: Forwarders,
     pub(crate) keys: Arc<parking_lot::RwLock<larkspur_service::CacheKeys>>,
-    pub(crate) holdings: Arc<Holdings>,
+    pub(crate) applied_set: Arc<AppliedSet>,
     pub(crate) metrics: ProxyMetrics,
     /// Requests and hits.
     pub(crate) per_publisher: PerPublisher<2>,
@@ -61,7 +61,7 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn new(settings: &EdgeSettings, guard: Guard) -> Result<Arc<Self>> {
-        let Guard { gate, clock, publishers, origin_lease, fingerprinter, holdings, keys, name, draining } =
+        let Guard { gate, clock, publishers, origin_lease, fingerprinter, applied_set, keys, name, draining } =
             guard;
         let shares = Shares::of(settings.memory_mib);
         if settings.disk_mib == 0 {
@@ -85,7 +85,7 @@ impl Proxy {
             throttles: Throttles::new(settings, shares.throttles, clock.clone()),
             keys,
             origins,
-            holdings,
+            applied_set,
             metrics,
             per_publisher: PerPublisher::new([
                 ("publisher_requests", "Requests, for the busiest publishers"),

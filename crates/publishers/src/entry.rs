@@ -27,7 +27,7 @@ pub struct Site<'a> {
     /// generation must not be served: the purges that were meant for it may not have matched it.
     pub generation: u64,
     /// How often generations have begun again in this process. They compare only while this is the same.
-    pub lineage: u64,
+    pub generation_epoch: u64,
 }
 
 impl Keyed for PublisherEntry {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use larkspur_types::last_before_leap;
+use larkspur_types::last_before_jump;
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,7 @@ pub struct PublishersFile {
     pub last_edit: Option<u64>,
 }
 
-/// See [`Publishers::tenure_began_ms`].
+/// See [`Publishers::ownership_began_ms`].
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RemovedLine {
@@ -123,12 +123,12 @@ impl PublishersFile {
     }
 
     /// Whether it is a backup that may have changes which the table has lost. Revocations are for good, and versions
-    /// leap only past those that may be lost.
+    /// jump only past those that may be lost.
     pub fn may_outdo(&self, table: &Self) -> bool {
         let (Some(own), Some(theirs)) = (self.revision, table.revision) else { return false };
-        let [own_leaps, their_leaps] = [own, theirs].map(|it| last_before_leap(it.version));
+        let [own_jumps, their_jumps] = [own, theirs].map(|it| last_before_jump(it.version));
         let is_passed_over = match own.table == theirs.table {
-            true => own.version > theirs.version || own_leaps < their_leaps,
+            true => own.version > theirs.version || own_jumps < their_jumps,
             // A restore begins another table, whose versions say nothing of the lost one's.
             false => own.version > 0 && self.publishers.checksum() != table.publishers.checksum(),
         };

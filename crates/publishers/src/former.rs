@@ -12,7 +12,7 @@ use crate::shards::Keyed;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FormerPublisher {
     pub id: String,
-    /// See [`crate::Publishers::tenure_began_ms`].
+    /// See [`crate::Publishers::ownership_began_ms`].
     pub reused_at_ms: u64,
     /// Those that it had when a file left it out. They work again if it comes back with them. Their order and
     /// repeats tell [who made each](crate::families).

@@ -42,6 +42,7 @@ mod legacy;
 mod limits;
 mod offer;
 mod operators;
+mod ownerships;
 mod packed;
 mod packing;
 mod parts;
@@ -62,7 +63,6 @@ mod snapshot;
 mod sources;
 mod step;
 mod table;
-mod tenures;
 mod token;
 
 pub use audit::{AuditAction, AuditEntry, AuthorKind, MAX_AUDIT_BYTES};

@@ -181,9 +181,9 @@ impl<'a> PackedRecord<'a> {
     }
 
     #[inline(always)]
-    pub fn route(&self, generation: u64, lineage: u64) -> HostRoute<'a> {
+    pub fn route(&self, generation: u64, generation_epoch: u64) -> HostRoute<'a> {
         let scheme = if self.flags & IS_HTTPS == 0 { "http" } else { "https" };
-        HostRoute { id: self.id, generation, lineage, scheme, authority: self.authority }
+        HostRoute { id: self.id, generation, generation_epoch, scheme, authority: self.authority }
     }
 
     pub fn origin(&self) -> String {

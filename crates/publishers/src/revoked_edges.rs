@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 
 pub(crate) const MAX_NAME_BYTES: usize = 160;
 
 /// Their names, in lower case. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct RevokedEdges(Arc<BTreeMap<EdgeId, String>>);
+pub struct RevokedEdges(Arc<BTreeMap<ServerId, String>>);
 
 impl RevokedEdges {
-    pub fn contains(&self, edge: EdgeId) -> bool {
+    pub fn contains(&self, edge: ServerId) -> bool {
         self.0.contains_key(&edge)
     }
 
@@ -21,7 +21,7 @@ impl RevokedEdges {
         self.0.is_empty()
     }
 
-    pub fn ids(&self) -> BTreeSet<EdgeId> {
+    pub fn ids(&self) -> BTreeSet<ServerId> {
         self.0.keys().copied().collect()
     }
 
@@ -31,7 +31,7 @@ impl RevokedEdges {
 
     pub fn extend(&mut self, names: impl IntoIterator<Item = impl AsRef<str>>) {
         for name in names {
-            Arc::make_mut(&mut self.0).insert(EdgeId::named(name.as_ref()), name.as_ref().to_lowercase());
+            Arc::make_mut(&mut self.0).insert(ServerId::named(name.as_ref()), name.as_ref().to_lowercase());
         }
     }
 

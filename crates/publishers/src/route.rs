@@ -25,7 +25,7 @@ impl<'a> SplicedName<'a> {
 pub struct HostRoute<'a> {
     pub id: &'a str,
     pub generation: u64,
-    pub lineage: u64,
+    pub generation_epoch: u64,
     /// The origin's.
     pub scheme: &'a str,
     pub(crate) authority: SplicedName<'a>,
@@ -45,8 +45,8 @@ impl<'a> HostRoute<'a> {
 
 impl<'a> From<Site<'a>> for HostRoute<'a> {
     #[inline]
-    fn from(Site { publisher, generation, lineage }: Site<'a>) -> Self {
+    fn from(Site { publisher, generation, generation_epoch }: Site<'a>) -> Self {
         let (scheme, authority) = (publisher.origin.scheme(), SplicedName("", publisher.origin.authority()));
-        Self { id: &publisher.id, generation, lineage, scheme, authority }
+        Self { id: &publisher.id, generation, generation_epoch, scheme, authority }
     }
 }

@@ -17,7 +17,7 @@ impl Publishers {
     /// As [`Self::listed`].
     pub fn listed_route(&self, host: &str) -> Option<HostRoute<'_>> {
         match self.packed.lister(host) {
-            Some((_, record, generation)) => Some(record.route(generation, self.lineage)),
+            Some((_, record, generation)) => Some(record.route(generation, self.generation_epoch)),
             None => self.listed_unpacked(host).map(HostRoute::from),
         }
     }
@@ -43,9 +43,9 @@ impl Publishers {
         let names = self.hosts.unshared(&other.hosts).map(Keyed::key).chain(moved.map(String::as_str));
         let packed = self.packed.unshared(&other.packed).flat_map(move |packed| {
             let record = packed.record();
-            record
-                .hosts()
-                .map(move |(name, generation)| (name.joined(), record.route(generation, self.lineage)))
+            record.hosts().map(move |(name, generation)| {
+                (name.joined(), record.route(generation, self.generation_epoch))
+            })
         });
         names.filter_map(|name| Some((name.into(), self.listed_unpacked(name)?.into()))).chain(packed)
     }
@@ -73,6 +73,7 @@ impl Publishers {
 
     /// Call it as this table takes the place of `old`.
     pub fn succeed(&mut self, old: &Self) {
-        self.lineage = old.lineage + u64::from(self.version < old.version || self.rewinds(old));
+        self.generation_epoch =
+            old.generation_epoch + u64::from(self.version < old.version || self.rewinds(old));
     }
 }

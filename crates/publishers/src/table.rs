@@ -54,8 +54,8 @@ pub struct Publishers {
     /// The `origin_lease_s` of the network that it was backed up from, if that was above the default.
     pub former_origin_lease_s: Option<u32>,
     pub(crate) serving_stale: Shards<PublisherEntry>,
-    /// See [`Site::lineage`]. It is not stored.
-    pub(crate) lineage: u64,
+    /// See [`Site::generation_epoch`]. It is not stored.
+    pub(crate) generation_epoch: u64,
     pub(crate) provenance: TableProvenance,
     /// Built when first needed.
     pub(crate) sources: Arc<OnceLock<Sources>>,
@@ -153,14 +153,18 @@ impl Publishers {
     pub fn listed(&self, host: &str) -> Option<Site<'_>> {
         self.listed_unpacked(host).or_else(|| {
             let (entry, _, generation) = self.packed.lister(host)?;
-            Some(Site { publisher: &entry.unpacked().publisher, generation, lineage: self.lineage })
+            Some(Site {
+                publisher: &entry.unpacked().publisher,
+                generation,
+                generation_epoch: self.generation_epoch,
+            })
         })
     }
 
     #[inline]
     pub(crate) fn listed_unpacked(&self, host: &str) -> Option<Site<'_>> {
         let HostOwner { publisher, generation, is_current, .. } = self.hosts.get(host)?;
-        let site = Site { publisher, generation: *generation, lineage: self.lineage };
+        let site = Site { publisher, generation: *generation, generation_epoch: self.generation_epoch };
         if *is_current {
             return Some(site);
         }

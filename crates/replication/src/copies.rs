@@ -1,6 +1,6 @@
 //! Which frames a full disk may delete before their time.
 //!
-//! A frame that no log has costs every edge that lacks it its cache. So one is spare only once a majority has synced it
+//! A frame that no log has costs every server that lacks it its cache. So one is spare only once a majority has synced it
 //! without this disk, and until then the intake had better refuse purges. Nothing stale follows from a wrong answer.
 
 use larkspur_base::Voters;

@@ -8,35 +8,35 @@ use larkspur_frame::Frame;
 use larkspur_streams::StoredStream;
 use larkspur_types::position::{PerIntake, Position, Positions, widen};
 use larkspur_types::span::{Span, SpanSet};
-use larkspur_wire::{ClockReading, Fence, Homes};
+use larkspur_wire::{ClockReading, Fence, LastAddresses};
 use serde::{Deserialize, Serialize};
 
-use crate::mileage::Mileages;
+use crate::write_count::WriteCounts;
 
 /// What an intake must remember of its network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredNetworkMarks", into = "StoredNetworkMarks")]
 pub struct NetworkMarks {
     pub id: NetworkId,
-    /// The table's next version lies above so many leaps, since operators have given up missing intakes.
-    pub leaps: u32,
-    pub homes: Homes,
+    /// The table's next version lies above so many jumps, since operators have given up missing intakes.
+    pub jumps: u32,
+    pub last_addresses: LastAddresses,
 }
 
-/// Releases up to 0.4.0 kept an era's number in the place of the leaps, and their versions leapt with it. Below that
+/// Releases up to 0.4.0 kept an era's number in the place of the jumps, and their versions jumped with it. Below that
 /// they kept its name, and then a flag. Neither is read.
 #[derive(Serialize, Deserialize)]
-struct StoredNetworkMarks(InNetwork, bool, Homes);
+struct StoredNetworkMarks(InNetwork, bool, LastAddresses);
 
 impl From<StoredNetworkMarks> for NetworkMarks {
-    fn from(StoredNetworkMarks(InNetwork(id, word), _, homes): StoredNetworkMarks) -> Self {
-        Self { id, leaps: (word >> 32) as u32, homes }
+    fn from(StoredNetworkMarks(InNetwork(id, word), _, last_addresses): StoredNetworkMarks) -> Self {
+        Self { id, jumps: (word >> 32) as u32, last_addresses }
     }
 }
 
 impl From<NetworkMarks> for StoredNetworkMarks {
-    fn from(NetworkMarks { id, leaps, homes }: NetworkMarks) -> Self {
-        Self(InNetwork(id, u64::from(leaps) << 32), false, homes)
+    fn from(NetworkMarks { id, jumps, last_addresses }: NetworkMarks) -> Self {
+        Self(InNetwork(id, u64::from(jumps) << 32), false, last_addresses)
     }
 }
 
@@ -59,7 +59,7 @@ pub struct Marks {
     #[serde(skip)]
     pub owes_sweep: bool,
     #[serde(skip)]
-    pub mileages: Mileages,
+    pub write_counts: WriteCounts,
     /// Absent until the intake has recovered under its config's, or has been shown another.
     #[serde(skip)]
     pub roster: Option<Arc<Roster>>,
@@ -82,7 +82,7 @@ pub struct Marks {
     #[serde(skip)]
     pub unneeded: Option<Positions>,
     /// The intake is in no working majority, so its log must not age: a frame that expired before a majority had it
-    /// would cost every edge its cache. It is not stored.
+    /// would cost every server its cache. It is not stored.
     #[serde(skip)]
     pub is_cut_off: bool,
 }
@@ -96,7 +96,7 @@ impl Marks {
             network: NetworkMarks::default(),
             voted_at: None,
             owes_sweep: false,
-            mileages: Mileages::default(),
+            write_counts: WriteCounts::default(),
             roster: None,
             repeated: Positions::default(),
             unread: Vec::new(),
@@ -182,7 +182,8 @@ impl Stored {
     /// a log that was damaged before it joined one would be taken for a log of the network that has no identity.
     pub fn is_blank(&self) -> bool {
         let lost = self.once_held.iter().copied().filter(|_| self.marks.network.id.is_named());
-        let mut ends = self.held.iter().map(SpanSet::highest).chain(lost).chain(self.marks.mileages.counts);
+        let mut ends =
+            self.held.iter().map(SpanSet::highest).chain(lost).chain(self.marks.write_counts.counts);
         ends.all(|end| end == Position(0))
     }
 }

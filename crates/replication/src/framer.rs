@@ -63,7 +63,7 @@ pub(super) struct Framer {
 
 impl Framer {
     /// Opens the epoch with a frame that covers everything above what recovery has copied. If that may pass over
-    /// acknowledged purges, the same frame `sweeps`, so that no edge takes the one without the other.
+    /// acknowledged purges, the same frame `sweeps`, so that no server takes the one without the other.
     pub fn open(now: Time, stream: u8, own: &Stream, epoch: u32, sweeps: bool, cx: &Context) -> Self {
         let opening = Position::new(epoch, 0);
         let skipped = opening.0.saturating_sub(own.held.prefix().next().0);
@@ -207,9 +207,9 @@ impl Framer {
             self.seal_open(now);
             self.open.extend(later.unwrap_or_default());
         }
-        // Some edges have applied the frames of refused requests, so the rest must get them too, or a child could refill
+        // Some servers have applied the frames of refused requests, so the rest must get them too, or a child could refill
         // from a shield that lacks one. Only if the log has dropped any does an empty frame cover their positions from
-        // time to time, since every edge would be left with a gap for good.
+        // time to time, since every server would be left with a gap for good.
         if self.unsaved.is_empty()
             && self.saved < discarded
             && self.saved.next() < self.next
@@ -246,7 +246,7 @@ impl Framer {
         }
     }
 
-    /// Drops any frame that a bequest has just sealed. Its sender offers it again, since it was never called saved.
+    /// Drops any frame that a handoff has just sealed. Its sender offers it again, since it was never called saved.
     pub fn close(self, refusal: Refusal, settle: &mut impl FnMut(u64, SaveResult)) {
         self.unsaved.into_iter().for_each(|request| settle(request.ticket, Err(refusal)));
     }

@@ -5,7 +5,7 @@
 //! reports in which intakes tell each other what they have synced.
 //!
 //! Each process claims a new *epoch*, and *recovers* by copying what its peers hold before it votes. If it must go on
-//! while others are missing, it opens its epoch with a *sweep*: a purge that has every edge drop every copy,
+//! while others are missing, it opens its epoch with a *sweep*: a purge that has every server drop every copy,
 //! and so stands in for any purges that only the missing intakes hold.
 //!
 //! Invariants:
@@ -16,19 +16,18 @@
 //! 4. Every request is settled exactly once, with an ID or a [`Refusal`].
 
 mod backfill;
-mod bequest;
-mod birth;
+mod bootstrap;
 mod claimer;
 mod copies;
 mod countdown;
 mod coverage;
 mod disk;
 mod framer;
+mod handoff;
 mod inquiry;
 mod listing;
 mod lost_changes;
 mod memo;
-mod mileage;
 mod networks;
 mod owed;
 mod patience;
@@ -48,6 +47,7 @@ mod turns;
 mod vote_record;
 mod waiting;
 mod walk;
+mod write_count;
 mod writer;
 
 use std::sync::Arc;
@@ -61,20 +61,19 @@ use larkspur_streams::Streams;
 use larkspur_table::Registers;
 use larkspur_types::position::{MAX_INTAKES, Position, Positions};
 use larkspur_types::span::SpanSet;
-use larkspur_types::{Purge, Time, VERSIONS_IN_A_LEAP};
+use larkspur_types::{Purge, Time, VERSIONS_IN_A_JUMP};
 use larkspur_wire::{ChunkName, Context};
 
 use backfill::Backfill;
-use bequest::Bequests;
-use birth::Birth;
+use bootstrap::Bootstrap;
 use claimer::Claimer;
 use copies::Copies;
 pub use disk::{Batch, Marks, NetworkMarks, Read, Stored};
 use framer::Framer;
+use handoff::Handoffs;
 use listing::Listing;
 use lost_changes::OutdatedDisks;
 pub use memo::RepeatMemo;
-pub use mileage::Mileages;
 use patience::{Patience, epochs_to_skip};
 pub use peer_status::PeerStatus;
 use pending::PendingQueue;
@@ -88,6 +87,7 @@ pub use request::{MAX_REQUEST_PURGES, PurgeId, Refusal};
 pub use routes::IntakeRoutes;
 use vote_record::DiskVerdict;
 pub use vote_record::VoteRecord;
+pub use write_count::WriteCounts;
 use writer::GroupCommit;
 
 pub struct Replication {
@@ -95,17 +95,17 @@ pub struct Replication {
     /// The newest, unless that is only its config's so far. It counts in the quorum once it is synced.
     roster: Option<Arc<Roster>>,
     listing: Listing,
-    /// Whether its disk had voted before this process. A successor's higher mileage does not undo that.
+    /// Whether its disk had voted before this process. A successor's higher write count does not undo that.
     had_served: bool,
     network: NetworkId,
-    /// See [`NetworkMarks::leaps`].
-    leaps: u32,
-    birth: Birth,
+    /// See [`NetworkMarks::jumps`].
+    jumps: u32,
+    bootstrap: Bootstrap,
     /// Whether a later network has taken the place of its own.
     is_outlived: bool,
     quorum: Quorum,
     claimer: Claimer,
-    mileages: Mileages,
+    write_counts: WriteCounts,
     writer: GroupCommit,
     reporter: Reporter,
     /// Present while this process holds a recovered epoch.
@@ -124,7 +124,7 @@ pub struct Replication {
     skip: (u32, u32),
     /// As [`Stored::chunks`], with all that has been saved since.
     chunks: [SpanSet; MAX_INTAKES],
-    pub bequests: Bequests,
+    pub handoffs: Handoffs,
     pub repeats: Repeats,
     backfill: Backfill,
     copies: Copies,
@@ -155,16 +155,16 @@ impl Replication {
         stored: Stored,
         (table, tables_network): (Registers, Option<NetworkId>),
     ) -> Self {
-        let NetworkMarks { id, leaps, homes } = stored.marks.network;
+        let NetworkMarks { id, jumps, last_addresses } = stored.marks.network;
         // Damage can cost the log its record of the network.
         let logs_network = Some(id).filter(|it| it.is_named() && !stored.is_blank());
-        let (marks, intakes) = ((stored.marks.fences.clone(), homes), stored.held.len());
+        let (marks, intakes) = ((stored.marks.fences.clone(), last_addresses), stored.held.len());
         let synced = stored.held.iter().map(SpanSet::prefix).collect();
-        let mut mileages = stored.marks.mileages;
-        mileages.check_table(own.index, table.committed.version);
+        let mut write_counts = stored.marks.write_counts;
+        write_counts.check_table(own.index, table.committed.version);
         let mut quorum =
             Quorum::new(own.index, config.roster.voters(), config.incarnation, marks, (synced, table));
-        quorum.set_outdated(mileages.is_outdated(own.index));
+        quorum.set_outdated(write_counts.is_outdated(own.index));
         quorum.owes_sweep = stored.marks.owes_sweep;
         if own.trust_disks {
             quorum.trust_disks();
@@ -172,14 +172,14 @@ impl Replication {
         Self {
             index: own.index,
             network: logs_network.or(tables_network).unwrap_or_default(),
-            leaps,
+            jumps,
             roster: stored.marks.roster.clone().filter(|roster| roster.voters() == config.roster.voters()),
             listing: if stored.marks.has_successor { Listing::HadSuccessor } else { Listing::Listed },
-            had_served: !stored.marks.mileages.is_outdated(own.index),
-            birth: Birth::new(now, own, stored.is_blank(), tables_network),
+            had_served: !stored.marks.write_counts.is_outdated(own.index),
+            bootstrap: Bootstrap::new(now, own, stored.is_blank(), tables_network),
             is_outlived: false,
             quorum,
-            mileages,
+            write_counts,
             claimer: Claimer::default(),
             guard: RecoveryGuard::new(now, own.index, &stored),
             outdated: OutdatedDisks::default(),
@@ -190,7 +190,7 @@ impl Replication {
             has_heard_servers: false,
             skip: (0, 0),
             chunks: std::array::from_fn(|stream| stored.chunks.get(stream).cloned().unwrap_or_default()),
-            bequests: Bequests::new(&stored),
+            handoffs: Handoffs::new(&stored),
             repeats: Repeats::new(&stored),
             writer: GroupCommit::new(stored, now),
             reporter: Reporter::new(own.index, intakes),
@@ -240,8 +240,8 @@ impl Replication {
         self.network
     }
 
-    pub fn leaps(&self) -> u32 {
-        self.leaps
+    pub fn jumps(&self) -> u32 {
+        self.jumps
     }
 
     /// How many epochs it passed over to claim the present one.
@@ -252,12 +252,12 @@ impl Replication {
 
     /// Takes the last process's record, before any input.
     pub fn recall_votes(&mut self, record: VoteRecord) {
-        match record.judge(&self.quorum, self.network, self.mileages.of(self.index)) {
+        match record.judge(&self.quorum, self.network, self.write_counts.of(self.index)) {
             DiskVerdict::Unbroken => self.quorum.prove(record.is_verified),
             DiskVerdict::Unproven => {}
             DiskVerdict::Outdated => {
-                self.mileages.outdate(self.index);
-                self.mileages.note_table(record.version_in(self.network));
+                self.write_counts.outdate(self.index);
+                self.write_counts.note_table(record.version_in(self.network));
                 self.quorum.set_outdated(true);
             }
         }
@@ -271,10 +271,14 @@ impl Replication {
         may_prove: bool,
         store: impl FnOnce(Option<&VoteRecord>),
     ) {
-        let record =
-            VoteRecord::of(&self.quorum, self.network, self.writer.mileages().of(self.index), origin_writes)
-                .map(|record| if may_prove { record } else { record.without_proof() })
-                .or_else(|| self.vote_record.clone().map(VoteRecord::without_proof));
+        let record = VoteRecord::of(
+            &self.quorum,
+            self.network,
+            self.writer.write_counts().of(self.index),
+            origin_writes,
+        )
+        .map(|record| if may_prove { record } else { record.without_proof() })
+        .or_else(|| self.vote_record.clone().map(VoteRecord::without_proof));
         // A failed disk casts no more votes, so its record still holds.
         if record != self.vote_record && !self.has_failed() {
             store(record.as_ref());
@@ -297,7 +301,7 @@ impl Replication {
 
     /// On this disk, as far as anyone knows.
     pub fn has_ever_recovered(&self) -> bool {
-        !self.mileages.is_outdated(self.index)
+        !self.write_counts.is_outdated(self.index)
     }
 
     /// Whether it may have lost a change to the table that some node has had. Its own could then take a revoked token.
@@ -436,13 +440,13 @@ impl Replication {
         let recovery = may_open.then(|| self.quorum.try_recover()).flatten();
         if let Some(recovery) = recovery {
             let (own, epoch) = (streams.get(self.index), self.quorum.epoch());
-            self.mileages.count_write(self.index, epoch);
+            self.write_counts.count_write(self.index, epoch);
             self.framer = Some(Framer::open(now, self.index, own, epoch, recovery == Recovery::Sweeping, cx));
         }
         self.note_given_up();
         if self.quorum.review_standing() {
-            let passed = self.quorum.synced_version() / VERSIONS_IN_A_LEAP;
-            self.leaps = self.leaps.max(passed as u32).saturating_add(1);
+            let passed = self.quorum.synced_version() / VERSIONS_IN_A_JUMP;
+            self.jumps = self.jumps.max(passed as u32).saturating_add(1);
         }
         self.review_disks(was_outdated);
         assert!(self.framer.is_some() || !self.is_recovered(), "a recovered intake has no open epoch");
@@ -476,7 +480,7 @@ impl Replication {
     pub fn take_batch(&mut self, now: Time, streams: &Streams, events: &mut Events) -> Option<Batch> {
         let given_up = self.backfill.given_up();
         if self.quorum.is_voting() {
-            self.voted_at = Some(self.birth.wall_time(now));
+            self.voted_at = Some(self.bootstrap.wall_time(now));
         }
         self.repeats.follow_branches(&self.quorum);
         self.repeats.notice_given_up(self.quorum.synced(), given_up);
@@ -488,10 +492,14 @@ impl Replication {
             fences: self.quorum.fences().clone(),
             clocks: streams.iter().map(|(_, stream)| stream.clock.estimate(now)).collect(),
             discarded: given_up.clone(),
-            network: NetworkMarks { id: self.network, leaps: self.leaps, homes: self.quorum.homes() },
+            network: NetworkMarks {
+                id: self.network,
+                jumps: self.jumps,
+                last_addresses: self.quorum.last_addresses(),
+            },
             voted_at: self.voted_at,
             owes_sweep: self.quorum.owes_sweep,
-            mileages: self.mileages,
+            write_counts: self.write_counts,
             roster: self.roster.clone(),
             repeated: self.repeats.finished().clone(),
             unread: self.repeats.coverage.unread.clone(),
@@ -501,10 +509,10 @@ impl Replication {
             unneeded: Some(self.repeats.unneeded()),
             is_cut_off: !(self.has_majority && self.is_recovered()),
         };
-        let is_urgent = self.mileages.is_urgent(self.writer.mileages(), self.index);
+        let is_urgent = self.write_counts.is_urgent(self.writer.write_counts(), self.index);
         let batch = self.writer.next_batch(now, marks, is_urgent)?;
         if batch.marks.is_some() && self.is_recovered() {
-            self.mileages.count_write(self.index, self.quorum.epoch());
+            self.write_counts.count_write(self.index, self.quorum.epoch());
         }
         for ((stream, &through), _) in
             (0..).zip(given_up.iter()).zip(discarded.iter()).filter(|((_, new), old)| new > old)
@@ -534,7 +542,7 @@ impl Replication {
     }
 
     pub fn handle_table_synced(&mut self, registers: Registers) {
-        self.mileages.note_table(registers.committed.version);
+        self.write_counts.note_table(registers.committed.version);
         self.quorum.handle_table_synced(registers);
         self.reporter.hurry();
     }
@@ -563,13 +571,13 @@ impl Replication {
     }
 
     /// Gives up or claims an epoch if there is cause, and advances the own stream's clock.
-    /// `shown_version` is the highest version of the table that an edge or its own log has shown it.
+    /// `shown_version` is the highest version of the table that a server or its own log has shown it.
     pub fn tick(&mut self, now: Time, streams: &mut Streams, shown_version: u64, rng: &mut fastrand::Rng) {
         self.shown_version = self.shown_version.max(shown_version);
         avoid_forgotten_epoch(streams.get(self.index), self.framer.as_ref(), &mut self.quorum);
         self.is_held_back = self.lacks_table() && self.quorum.basis_after_skip(|_| true).is_some();
         if self.patience.has_run_out(now, &self.quorum, self.lacks_table()) {
-            let (from, wall_time) = (self.quorum.epoch(), self.birth.wall_time(now));
+            let (from, wall_time) = (self.quorum.epoch(), self.bootstrap.wall_time(now));
             // The skip is saved with its time, so the next one covers only what follows.
             let age = self.voted_at.replace(wall_time).and_then(|at| wall_time.checked_sub(at));
             self.quorum.skip_epochs(epochs_to_skip(age));

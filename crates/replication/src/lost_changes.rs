@@ -2,7 +2,7 @@
 //!
 //! A change was on a majority of disks, so it can be gone only if a majority is empty, old or given up. Answers from
 //! the rest do not bring it back. The `RecoveryGuard` then takes such a log to have held every frame that it could have, and
-//! the same is done here for the table: it *once held* every version up to the next leap.
+//! the same is done here for the table: it *once held* every version up to the next jump.
 //!
 //! That number is stored with the marks, and shown to peers. No intake takes a token until its table has passed it,
 //! and the only way past is a skip, which reports the loss to the operator.

@@ -10,12 +10,12 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::{Blank, Body, Context, MAX_TRANSIT_CITIES, Nonce, Outbox, Report};
 
 use crate::Replication;
-use crate::birth::BirthStage;
+use crate::bootstrap::BootstrapStage;
 use crate::quorum::Phase;
 
 impl Replication {
     pub fn is_outside(&self) -> bool {
-        self.birth.stage == BirthStage::Outside
+        self.bootstrap.stage == BootstrapStage::Outside
     }
 
     /// Whether it has nothing that could be mistaken for a part of another network.
@@ -23,7 +23,7 @@ impl Replication {
         self.is_outside()
             || self.quorum.phase() != Phase::Recovered
                 && self.guard.held_nothing()
-                && (self.birth.has_table() || !has_table)
+                && (self.bootstrap.has_table() || !has_table)
                 && streams.iter().all(|(_, stream)| stream.held.highest() == Position(0))
     }
 
@@ -34,14 +34,14 @@ impl Replication {
         let is_recent = |nonce: Nonce| cx.has_sent(now, nonce) && now - nonce.sent < INTAKE_DOWN_AFTER;
         report.greeting.is_some_and(is_recent)
             && self.is_meant_for_it(report, cx.config())
-            && self.birth.suits_table(network)
+            && self.bootstrap.suits_table(network)
             && (self.is_outside() || is_in_use || network > self.network)
     }
 
     /// Takes a report from another network, whose sender may want to join this one or be wanted in that.
     pub fn hear_outsider(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) {
         if self.is_meant_for_it(report, config) && report.index != self.index {
-            self.birth.note_outsider(now, report.index, report.nonce);
+            self.bootstrap.note_outsider(now, report.index, report.nonce);
             // Its config may have another address for the sender, which must hear its nonce.
             if self.is_outside() {
                 self.reporter.notice_stranger(report.index, from);
@@ -57,10 +57,10 @@ impl Replication {
                 && report.fences.get(usize::from(self.index)).is_some_and(|fence| fence.epoch == 0)
                 && report.synced.iter().all(|&position| position == Position(0))
         });
-        if is_founder && self.birth.knows_earlier(network) {
+        if is_founder && self.bootstrap.knows_earlier(network) {
             self.presume_loss();
         }
-        self.birth.stage = BirthStage::Joining;
+        self.bootstrap.stage = BootstrapStage::Joining;
         self.network = network;
         self.quorum.enter_network();
         self.claimer = Default::default();
@@ -68,26 +68,26 @@ impl Replication {
 
     /// The identity of a new network, if this intake should begin one now.
     pub fn draw_network(&self, now: Time, rng: &mut fastrand::Rng) -> Option<NetworkId> {
-        self.birth.draw(now, self.quorum.voters(), rng).filter(|_| !self.listing.is_unlisted())
+        self.bootstrap.draw(now, self.quorum.voters(), rng).filter(|_| !self.listing.is_unlisted())
     }
 
     /// Whether every lease from before this process has run out.
     pub fn has_outwaited_leases(&self, now: Time) -> bool {
-        now - self.birth.started > lease_wait(STALENESS_BOUND)
+        now - self.bootstrap.started > lease_wait(STALENESS_BOUND)
     }
 
     /// Whether another intake waits to begin a network with these voters.
     pub fn has_blank_peer(&self, voters: Voters) -> bool {
-        (0..MAX_INTAKES as u8).any(|index| self.birth.heard(index, voters).is_some())
+        (0..MAX_INTAKES as u8).any(|index| self.bootstrap.heard(index, voters).is_some())
     }
 
-    pub fn put_off_birth(&mut self, now: Time) {
-        self.birth.not_before = now + INTAKE_DOWN_AFTER;
+    pub fn put_off_bootstrap(&mut self, now: Time) {
+        self.bootstrap.not_before = now + INTAKE_DOWN_AFTER;
     }
 
     pub fn hear_blank(&mut self, now: Time, from: SocketAddr, blank: Blank) {
         if blank.receiver == self.index && blank.index != self.index {
-            let waited = self.birth.hear(now, blank);
+            let waited = self.bootstrap.hear(now, blank);
             if usize::from(blank.index) < self.quorum.fences().len() {
                 self.reporter.notice_stranger(blank.index, from);
                 // One report would have let it in. No route leads to it, since it answers no ask.
@@ -99,15 +99,15 @@ impl Replication {
     }
 
     pub fn note_go_between(&mut self, address: SocketAddr, theirs: NetworkId) {
-        self.birth.go_between = Some((address, theirs));
+        self.bootstrap.go_between = Some((address, theirs));
     }
 
     pub fn note_shown_index(&mut self, index: u8) {
-        self.birth.shown_index = Some(index);
+        self.bootstrap.shown_index = Some(index);
     }
 
     pub fn shown_index(&self) -> Option<u8> {
-        self.birth.shown_index.filter(|_| self.is_outside() && !self.birth.has_table())
+        self.bootstrap.shown_index.filter(|_| self.is_outside() && !self.bootstrap.has_table())
     }
 
     /// An intake that is outside knows no routes. If it is left waiting, it has a node that does pass its word on.
@@ -119,7 +119,7 @@ impl Replication {
         network: &mut impl Network,
     ) {
         let Some((relay, theirs)) =
-            self.birth.go_between.filter(|_| now - self.birth.started > INTAKE_UNHEARD_AFTER)
+            self.bootstrap.go_between.filter(|_| now - self.bootstrap.started > INTAKE_UNHEARD_AFTER)
         else {
             return;
         };
@@ -146,15 +146,15 @@ impl Replication {
 
     /// Whether a proof of this network would tell it anything.
     pub fn is_later(&self, network: NetworkId) -> bool {
-        let is_free = self.is_outside() && self.birth.suits_table(network);
-        if is_free { self.birth.is_news(network) } else { network > self.network }
+        let is_free = self.is_outside() && self.bootstrap.suits_table(network);
+        if is_free { self.bootstrap.is_news(network) } else { network > self.network }
     }
 
-    /// Takes the proof of a later network. If that is at work, edges have gone or will go to it, so whatever this one
+    /// Takes the proof of a later network. If that is at work, servers have gone or will go to it, so whatever this one
     /// acknowledged would not reach them.
     pub fn hear_of_later(&mut self, network: NetworkId, is_at_work: bool, is_blank: bool) {
-        self.birth.hear_of(network);
-        if is_at_work && !(is_blank && self.birth.suits_table(network)) {
+        self.bootstrap.hear_of(network);
+        if is_at_work && !(is_blank && self.bootstrap.suits_table(network)) {
             self.is_outlived = true;
             self.quorum.fail();
         }

@@ -57,27 +57,27 @@ impl Replication {
     }
 
     /// Whether this intake has been removed, and may hold a purge that the present intakes lack.
-    pub fn owes_bequest(&self) -> bool {
-        self.listing.is_unlisted() && !self.has_failed() && !self.bequests.is_over()
+    pub fn owes_handoff(&self) -> bool {
+        self.listing.is_unlisted() && !self.has_failed() && !self.handoffs.is_over()
     }
 
     /// Returns what to read from the log.
-    pub fn tick_bequests(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) -> Vec<Read> {
+    pub fn tick_handoffs(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) -> Vec<Read> {
         let framer = self.check_open().ok().and(self.framer.as_mut());
-        let mut reads = self.bequests.inherit(now, framer, cx, network);
+        let mut reads = self.handoffs.inherit(now, framer, cx, network);
         match self.listing.is_unlisted() {
             true => {
-                reads.extend(self.bequests.bequeath(now, &self.chunks, self.quorum.synced(), cx, network))
+                reads.extend(self.handoffs.bequeath(now, &self.chunks, self.quorum.synced(), cx, network))
             }
-            false => self.bequests.withdraw(),
+            false => self.handoffs.withdraw(),
         }
         reads
     }
 
-    /// Returns whether the read was for repeats or a bequest.
+    /// Returns whether the read was for repeats or a handoff.
     pub fn handle_read(&mut self, read: Read, frames: &[Frame]) -> bool {
         self.repeats.handle_read(read, frames)
-            || self.bequests.handle_read(read, frames, [self.quorum.synced(), self.writer.discarded()])
+            || self.handoffs.handle_read(read, frames, [self.quorum.synced(), self.writer.discarded()])
     }
 
     /// The chunks that may hold a request and could not be read, when it is time to ask peers for them.

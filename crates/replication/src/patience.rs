@@ -9,10 +9,10 @@ use crate::quorum::{Basis, Quorum};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
-/// A wall clock that has leapt ahead must not use up the epochs.
+/// A wall clock that has jumped ahead must not use up the epochs.
 const GREATEST_AGE: Duration = Duration::from_secs(90 * 24 * 3600);
 
-/// The wait is not for safety. It gives the missing intakes a moment in which to spare every edge a sweep.
+/// The wait is not for safety. It gives the missing intakes a moment in which to spare every server a sweep.
 #[derive(Default)]
 pub(super) struct Patience {
     waits_since: Option<Time>,

@@ -12,7 +12,7 @@ use crate::quorum::{Phase, Quorum};
 /// An acknowledged frame was on a majority of disks. If it is on none now, every log in that majority lacks frames
 /// that it once held. No intake recovers while a majority says so, because a new epoch or a confirmation would
 /// pass over the frame. If the logs cannot mend each other, they give up. A damaged log marks what it held as
-/// discarded, so that an edge without it empties its cache. An empty or old disk cannot know what it held, so it sweeps.
+/// discarded, so that a server without it empties its cache. An empty or old disk cannot know what it held, so it sweeps.
 pub(super) struct RecoveryGuard {
     own: usize,
     once_held: Positions,
@@ -65,7 +65,7 @@ impl RecoveryGuard {
             && (is_damaged || !quorum.owes_sweep)
     }
 
-    /// Each log gives up what it once held, and some held more. An edge that started from the lesser loss would
+    /// Each log gives up what it once held, and some held more. A server that started from the lesser loss would
     /// have to empty its cache for the greater.
     fn agrees_on_loss(&self, now: Time, quorum: &Quorum) -> bool {
         self.gave_up.is_none_or(|at| {
@@ -95,13 +95,13 @@ impl RecoveryGuard {
     }
 }
 
-/// Gives up an epoch of which only edges still had a frame, as when every disk is an old copy.
-/// Edges would drop its frames as duplicates.
+/// Gives up an epoch of which only servers still had a frame, as when every disk is an old copy.
+/// Servers would drop its frames as duplicates.
 pub(super) fn avoid_forgotten_epoch(own: &Stream, framer: Option<&Framer>, quorum: &mut Quorum) {
     let unused = framer.map_or(Position::new(quorum.epoch(), 0), Framer::next_position);
     let heard = own.held.highest();
     if heard >= unused {
-        // Those edges may also take its own frames for duplicates, and no link shows that once it has copied theirs.
+        // Those servers may also take its own frames for duplicates, and no link shows that once it has copied theirs.
         quorum.owes_sweep |= framer.is_some() && quorum.phase() == Phase::Recovered;
         quorum.give_way(heard.epoch());
     }

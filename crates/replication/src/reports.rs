@@ -11,17 +11,17 @@ use larkspur_types::position::Progress;
 use larkspur_wire::{AppliedReport, Body, Context, RecoveryReport, Report, ReportSource};
 
 use crate::Replication;
-use crate::birth::BirthStage;
+use crate::bootstrap::BootstrapStage;
 use crate::peer_status::PeerStatus;
 use crate::routes::IntakeRoutes;
 
 impl Replication {
     /// Returns whether the report is the newest word of the process that holds its index.
     pub fn hear(&mut self, now: Time, from: SocketAddr, report: &Report, config: &Config) -> bool {
-        // A later roster may give the sender's index the very address that would put its home in doubt.
+        // A later roster may give the sender's index the very address that would put its last address in doubt.
         let awaits_roster = !report.recovered && report.roster > config.roster.version;
         let has_gone_back =
-            report.recovered && self.mileages.has_gone_back(report.index, report.recovery.mileage);
+            report.recovered && self.write_counts.has_gone_back(report.index, report.recovery.write_count);
         if awaits_roster || has_gone_back || !self.is_meant_for_it(report, config) {
             return false;
         }
@@ -30,21 +30,21 @@ impl Replication {
         let is_newest = self.quorum.hear(now, report, sender);
         self.copies.hear(now, report.index, &report.synced);
         if is_newest && report.recovered {
-            self.mileages.note(report.index, report.recovery.mileage);
+            self.write_counts.note(report.index, report.recovery.write_count);
         }
         if is_newest {
-            self.leaps = self.leaps.max(report.recovery.leaps);
-            self.mileages.check(self.index, report.recovery.receivers_mileage);
+            self.jumps = self.jumps.max(report.recovery.jumps);
+            self.write_counts.check(self.index, report.recovery.receivers_write_count);
             self.shown_version =
                 self.shown_version.max(report.recovery.shown_version).max(report.table.committed.version);
             self.hear_of_disk(report);
         }
-        if self.is_recovered() && self.mileages.is_outdated(self.index) {
+        if self.is_recovered() && self.write_counts.is_outdated(self.index) {
             // Its own machine has been put back to a snapshot, and may have used positions again since.
             self.quorum.give_way(self.quorum.epoch());
             self.quorum.owes_sweep = true;
         }
-        self.quorum.set_outdated(self.mileages.is_outdated(self.index));
+        self.quorum.set_outdated(self.write_counts.is_outdated(self.index));
         if !is_newest && !self.quorum.holds_index(report) {
             self.reporter.notice_stranger(report.index, from);
         }
@@ -102,15 +102,17 @@ impl Replication {
         cx: &mut Context,
         network: &mut impl Network,
     ) {
-        if self.birth.stage == BirthStage::Joining && self.quorum.synced_fences() == self.quorum.fences() {
-            self.birth.stage = BirthStage::Inside;
+        if self.bootstrap.stage == BootstrapStage::Joining
+            && self.quorum.synced_fences() == self.quorum.fences()
+        {
+            self.bootstrap.stage = BootstrapStage::Inside;
         }
         while let Some((index, stranger)) = self.reporter.take_turn(now) {
-            if !cx.roster().has(index) || self.birth.stage == BirthStage::Joining {
+            if !cx.roster().has(index) || self.bootstrap.stage == BootstrapStage::Joining {
                 continue;
             }
             if self.is_outside() {
-                let blank = self.birth.blank_for(index, self.quorum.voters(), cx.nonce(now));
+                let blank = self.bootstrap.blank_for(index, self.quorum.voters(), cx.nonce(now));
                 self.send_blank_round(now, blank, &mut cx.outbox, network);
                 let blank = Body::Blank(blank);
                 self.send(now, routes, index, &blank, cx, network);
@@ -133,11 +135,11 @@ impl Replication {
                 has_majority: self.quorum.can_recover(now, index),
                 recovery: RecoveryReport {
                     disk,
-                    leaps: self.leaps,
+                    jumps: self.jumps,
                     shown_version: self.version_to_show(),
-                    mileage: self.writer.mileages().of(self.index),
-                    receivers_mileage: self.mileages.of(index),
-                    homes: self.quorum.homes().into_iter().take(streams.count()).collect(),
+                    write_count: self.writer.write_counts().of(self.index),
+                    receivers_write_count: self.write_counts.of(index),
+                    last_addresses: self.quorum.last_addresses().into_iter().take(streams.count()).collect(),
                     holder: theirs
                         .filter(|report| self.quorum.answers_within(now, report, INTAKE_UNHEARD_AFTER))
                         .map(|_| routes.address(index)),
@@ -157,7 +159,7 @@ impl Replication {
                 has_heard_servers: self.has_heard_servers,
                 roster: cx.roster().version,
                 is_stuck: self.quorum.is_stuck,
-                greeting: self.birth.greeting(now, index),
+                greeting: self.bootstrap.greeting(now, index),
                 wall_ms: self.reporter.wall_ms,
             }));
             if self.is_overdue(now, index, routes) {
@@ -209,7 +211,7 @@ impl Replication {
             let latest = self.quorum.latest(index).filter(|_| config.roster.has(index));
             let heard = latest
                 .map(|&(_, heard)| heard)
-                .or(self.birth.heard(index, self.quorum.voters()).filter(|_| self.is_outside()));
+                .or(self.bootstrap.heard(index, self.quorum.voters()).filter(|_| self.is_outside()));
             let peer = PeerStatus {
                 city: member.city.clone(),
                 standing: member.standing,

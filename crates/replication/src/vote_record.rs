@@ -16,8 +16,8 @@ use crate::quorum::Quorum;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VoteRecord {
     network: NetworkId,
-    /// It counts the writes of the marks, and so stands for the roster and the homes.
-    mileage: Position,
+    /// It counts the writes of the marks, and so stands for the roster and the last addresses.
+    write_count: Position,
     fences: PerIntake<Fence>,
     synced: Positions,
     table: Registers,
@@ -43,13 +43,13 @@ impl VoteRecord {
     pub(super) fn of(
         quorum: &Quorum,
         network: NetworkId,
-        mileage: Position,
+        write_count: Position,
         origin_writes: u64,
     ) -> Option<Self> {
         let (fences, synced) = (quorum.synced_fences().clone(), quorum.synced().clone());
         Some(Self {
             network,
-            mileage,
+            write_count,
             fences,
             synced,
             table: quorum.synced_table(),
@@ -69,7 +69,7 @@ impl VoteRecord {
 
     /// Orders the records of one index by their age.
     pub fn rank(&self, index: u8) -> impl Ord + use<> {
-        (self.network, self.fences.get(usize::from(index)).map(|fence| fence.epoch), self.mileage)
+        (self.network, self.fences.get(usize::from(index)).map(|fence| fence.epoch), self.write_count)
     }
 
     /// The version of that network's table that the disk is known to have had.
@@ -78,14 +78,14 @@ impl VoteRecord {
     }
 
     /// Takes a starting intake's state. The disk may be ahead, if the last process died just after a sync.
-    pub(super) fn judge(&self, quorum: &Quorum, network: NetworkId, mileage: Position) -> DiskVerdict {
+    pub(super) fn judge(&self, quorum: &Quorum, network: NetworkId, write_count: Position) -> DiskVerdict {
         let fences = quorum.synced_fences();
         let has_fences = fences.len() >= self.fences.len()
             && fences.iter().zip(&self.fences).all(|(held, told)| held.epoch >= told.epoch);
         if network > self.network {
             DiskVerdict::Unproven
         } else if network < self.network
-            || mileage < self.mileage
+            || write_count < self.write_count
             || !quorum.synced_table().covers(&self.table)
         {
             DiskVerdict::Outdated

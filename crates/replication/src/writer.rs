@@ -8,10 +8,10 @@ use larkspur_frame::Frame;
 use larkspur_types::Time;
 use larkspur_types::position::{PerIntake, Position, Positions};
 use larkspur_types::span::{Span, SpanSet};
-use larkspur_wire::{Fence, Homes};
+use larkspur_wire::{Fence, LastAddresses};
 
 use crate::disk::{Batch, Marks, Stored};
-use crate::mileage::Mileages;
+use crate::write_count::WriteCounts;
 
 /// Past this the intake takes no frames, from publishers or peers, until its disk has caught up.
 const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
@@ -35,7 +35,7 @@ pub(super) struct GroupCommit {
     marks: Marks,
     marks_written: Time,
     synced: Vec<SpanSet>,
-    synced_mileages: Mileages,
+    synced_write_counts: WriteCounts,
 }
 
 impl GroupCommit {
@@ -46,7 +46,7 @@ impl GroupCommit {
             writing: None,
             is_spaced: false,
             next_commit: now,
-            synced_mileages: stored.marks.mileages,
+            synced_write_counts: stored.marks.write_counts,
             marks: stored.marks,
             marks_written: now,
             synced: stored.held,
@@ -126,24 +126,24 @@ impl GroupCommit {
     }
 
     /// Returns the marks and prefixes that are now on disk.
-    pub fn handle_synced(&mut self, discarded: &Positions) -> ((PerIntake<Fence>, Homes), Positions) {
+    pub fn handle_synced(&mut self, discarded: &Positions) -> ((PerIntake<Fence>, LastAddresses), Positions) {
         for (stream, span) in self.writing.take().unwrap_or_default() {
             self.synced[usize::from(stream)].insert(span);
         }
-        self.synced_mileages = self.marks.mileages;
+        self.synced_write_counts = self.marks.write_counts;
         self.marks.discarded.raise_to(discarded);
         for (synced, &through) in self.synced.iter_mut().zip(self.marks.discarded.iter()) {
             synced.insert(Span { after: Position(0), through });
         }
         (
-            (self.marks.fences.clone(), self.marks.network.homes),
+            (self.marks.fences.clone(), self.marks.network.last_addresses),
             self.synced.iter().map(SpanSet::prefix).collect(),
         )
     }
 
     /// The counts of writes as of the last sync.
-    pub fn mileages(&self) -> &Mileages {
-        &self.synced_mileages
+    pub fn write_counts(&self) -> &WriteCounts {
+        &self.synced_write_counts
     }
 
     pub fn discarded(&self) -> &Positions {

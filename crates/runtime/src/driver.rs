@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_protocol::{
-    EdgeId, EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, ServerStatus, SignedRoster, is_patient,
+    EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, ServerId, ServerStatus, SignedRoster, is_patient,
 };
 use larkspur_types::Time;
 use larkspur_types::work::Totals;
@@ -74,12 +74,12 @@ pub trait Machine: Send + Sized + 'static {
     fn set_edge_keys(&mut self, _keys: EdgeKeys) {}
 
     /// As [`larkspur_protocol::Edge::give_up_leases`].
-    fn give_up_leases(&mut self, _now: Time, _revoked: EdgeId, _outbox: &mut SocketOutbox) -> Option<u64> {
+    fn give_up_leases(&mut self, _now: Time, _revoked: ServerId, _outbox: &mut SocketOutbox) -> Option<u64> {
         None
     }
 
     /// As [`larkspur_protocol::Intake::hear_revoked_goodbye`].
-    fn hear_revoked_goodbye(&mut self, _edge: EdgeId, _incarnation: u64) {}
+    fn hear_revoked_goodbye(&mut self, _edge: ServerId, _incarnation: u64) {}
 
     /// An edge whose packet key this node may lack has shown a roster. Anyone can have sent it.
     fn hear_of_roster(
@@ -106,7 +106,7 @@ pub struct Driver<M> {
 }
 
 impl<M: Machine> Driver<M> {
-    pub fn give_up_leases(&mut self, revoked: EdgeId) -> Option<u64> {
+    pub fn give_up_leases(&mut self, revoked: ServerId) -> Option<u64> {
         self.machine.give_up_leases(self.clock.now(), revoked, &mut self.outbox)
     }
 

@@ -100,7 +100,9 @@ fn write((event, skipped): (Event, u64)) {
         Event::FeederChanged { is_feeder } => {
             info!(topic, is_feeder, skipped, "the city's feeders have changed")
         }
-        Event::EdgeJoined { edge } => info!(topic, %edge, skipped, "an edge has joined through this node"),
+        Event::EdgeJoined { server } => {
+            info!(topic, edge = %server, skipped, "an edge has joined through this node")
+        }
         Event::LinkChanged { kbit_s } => {
             info!(topic, skipped, kbit_s, "the link to other cities has changed")
         }

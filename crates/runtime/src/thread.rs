@@ -156,8 +156,8 @@ fn wait<M: Machine>(driver: &Driver<M>, protocol: &Protocol<M>, deadline: Time) 
     let watched = &mut sources[..if is_resting { 2 } else { 3 }];
     // An interruption is one more early wake-up.
     let _ = poll(watched, Some(&Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() }));
-    let [rung, prompt, patient] = sources.map(|source| !source.revents().is_empty());
-    if rung {
+    let [bucket, prompt, patient] = sources.map(|source| !source.revents().is_empty());
+    if bucket {
         protocol.bell().silence();
     }
     Ready { prompt, patient: patient || is_resting }

@@ -14,7 +14,7 @@ use crate::stopwatch::ClockReader;
 
 /// An edge's part in the chunk worker's work. An intake has none.
 pub trait ChunkHost: Send {
-    /// As [`larkspur_protocol::EdgeHost::apply_all`].
+    /// As [`larkspur_protocol::ServerHost::apply_all`].
     fn apply(&mut self, frames: &[FrameRef<'_>], dates: Dates);
 
     fn use_spool(&mut self, job: SpoolJob);

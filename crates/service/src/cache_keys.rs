@@ -16,7 +16,7 @@ impl CacheKeys {
     /// An intake has none.
     pub fn of(keys: &KeysInForce) -> Option<Self> {
         let tier = keys.packet_keys.iter().map(|key| shorten(MacKey::new(key).derive("tier key", &())));
-        Some(Self { tier: TierKeys::new(tier), sender: sender_key(keys.node.credentials.edge()?) })
+        Some(Self { tier: TierKeys::new(tier), sender: sender_key(keys.node.credentials.server()?) })
     }
 }
 

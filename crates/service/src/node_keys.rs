@@ -42,19 +42,19 @@ impl NodeKeys {
 
     /// The name whose drain must outlast any new keys.
     pub(crate) fn lasting_name(&self) -> Option<&str> {
-        self.credentials.edge()?.names().last()
+        self.credentials.server()?.names().last()
     }
 
     /// Takes over from keys with that lasting name.
     pub(crate) fn succeed(&mut self, name: Option<&str>) {
-        if let Credentials::Edge(keys) = &mut self.credentials {
+        if let Credentials::Server(keys) = &mut self.credentials {
             keys.former_name = name.filter(|&name| name != keys.name).map(String::from);
         }
     }
 
     /// An edge's name.
     pub fn enrolled_as(&self) -> Option<&str> {
-        self.credentials.edge().map(|keys| keys.name.as_str())
+        self.credentials.server().map(|keys| keys.name.as_str())
     }
 }
 
@@ -77,7 +77,7 @@ impl KeyFiles {
         };
         let edge = TradedKeys::since(EdgeSecrets::load(&self.secrets)?, folder)?;
         Ok(NodeKeys {
-            credentials: Credentials::Edge(edge.secrets.keys()),
+            credentials: Credentials::Server(edge.secrets.keys()),
             fingerprint_key: edge.secrets.fingerprint_key,
             first_packet_key: edge.secrets.packet_key,
             edge: Some(edge),

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_credentials::{Cipher, Credentials, EdgeId, MacKey};
+use larkspur_credentials::{Cipher, Credentials, MacKey, ServerId};
 use tokio::sync::watch;
 
 use crate::secrets::random_bytes;
@@ -51,8 +51,8 @@ impl Questions {
             async move {
                 let cipher = match &credentials {
                     // An intake knows an edge by its address, and so first asks with no words who it is.
-                    Credentials::Edge(keys) if sealed.is_empty() => return keys.id.0.to_le_bytes().into(),
-                    Credentials::Edge(keys) => Cipher::new(&keys.key),
+                    Credentials::Server(keys) if sealed.is_empty() => return keys.id.0.to_le_bytes().into(),
+                    Credentials::Server(keys) => Cipher::new(&keys.key),
                     Credentials::Intake(keys) => Cipher::new(keys.shared()),
                 };
                 let opened = cipher.open(QUESTION, &sealed).unwrap_or_default();
@@ -72,7 +72,7 @@ impl Questions {
     /// As [`Self::ask_intake`]. An edge that is revoked is asked nothing.
     pub async fn ask_edge(&self, to: SocketAddr, question: &[u8], patience: Duration) -> Option<Vec<u8>> {
         let id =
-            EdgeId(u64::from_le_bytes(self.calls.call(to, Vec::new(), patience).await?.try_into().ok()?));
+            ServerId(u64::from_le_bytes(self.calls.call(to, Vec::new(), patience).await?.try_into().ok()?));
         if self.publishers.current().revoked_edges().contains(id) {
             return None;
         }
@@ -180,7 +180,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn no_datagram_of_a_question_to_an_edge_or_of_its_answer_holds_the_url() {
         let secrets = Secrets::generate();
-        assert_hidden(&secrets, Credentials::Edge(secrets.enrol("lima-1").unwrap().keys())).await;
+        assert_hidden(&secrets, Credentials::Server(secrets.enrol("lima-1").unwrap().keys())).await;
     }
 
     #[tokio::test(start_paused = true)]

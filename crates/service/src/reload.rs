@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_credentials::{Credentials, EdgeId};
+use larkspur_credentials::{Credentials, ServerId};
 use larkspur_runtime::{Machine, Protocol};
 use larkspur_types::STALENESS_BOUND;
 use tokio::sync::{mpsc, watch};
@@ -80,7 +80,7 @@ impl Reloader {
         );
         let [before, after] = [&old, &new].map(|keys| keys.credentials.intakes_public_key());
         ensure!(
-            before == after || new.credentials.edge().is_some(),
+            before == after || new.credentials.server().is_some(),
             "{} follows from another intake key than this node started with, which takes a restart",
             path.display()
         );
@@ -101,8 +101,8 @@ impl Reloader {
     /// An edge drops a former intake key once the table has revoked it, and a former name that is not drained.
     async fn drop_former<M: Machine>(&self, protocol: &Protocol<M>) -> Result<()> {
         let (mut node, table) = (self.keys.borrow().node.clone(), self.publishers.current().clone());
-        let Credentials::Edge(keys) = &mut node.credentials else { return Ok(()) };
-        if keys.former_key_name().is_some_and(|name| table.revoked_edges().contains(EdgeId::named(&name))) {
+        let Credentials::Server(keys) = &mut node.credentials else { return Ok(()) };
+        if keys.former_key_name().is_some_and(|name| table.revoked_edges().contains(ServerId::named(&name))) {
             (keys.key, keys.intakes.1) = (keys.key.clone().also_accepting(None), None);
             tracing::info!("the former intake key is no longer accepted");
         } else if keys.former_name.is_none()
@@ -118,7 +118,7 @@ impl Reloader {
     }
 
     async fn put_in_force<M: Machine>(&self, new: NodeKeys, protocol: &Protocol<M>) -> Result<()> {
-        if let Some(keys) = new.credentials.edge().cloned() {
+        if let Some(keys) = new.credentials.server().cloned() {
             protocol.call(move |machine, _| machine.set_edge_keys(keys)).await.context(BUSY)?;
         }
         new.enrolled_as().inspect(|name| self.name.set(name));

@@ -5,7 +5,7 @@ use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use larkspur_credentials::{EdgeId, EdgeKeys, IntakeKeys, KeyGeneration, MacKey, PublicKey};
+use larkspur_credentials::{EdgeKeys, IntakeKeys, KeyGeneration, MacKey, PublicKey, ServerId};
 use larkspur_publishers::{TokenHash, check_edge_name};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -99,9 +99,9 @@ pub(crate) struct EdgeRing {
 }
 
 impl EdgeRing {
-    pub fn new(keys: &IntakeKeys, edge: EdgeId, is_revoked: impl Fn(EdgeId) -> bool) -> Self {
+    pub fn new(keys: &IntakeKeys, edge: ServerId, is_revoked: impl Fn(ServerId) -> bool) -> Self {
         let share = |key: &KeyGeneration| EdgeShare {
-            edge_key: SecretKey(key.edge_secret(edge)),
+            edge_key: SecretKey(key.server_secret(edge)),
             intakes_public_key: SecretKey(key.public_key),
         };
         let [former, present, next] = keys.generations();
@@ -173,7 +173,7 @@ impl Secrets {
     }
 
     /// The file uses the newest key at once, so it lasts through a change even where the edge can keep no other.
-    pub fn enrol_after(&self, name: &str, revoked: &BTreeSet<EdgeId>) -> Result<EdgeSecrets> {
+    pub fn enrol_after(&self, name: &str, revoked: &BTreeSet<ServerId>) -> Result<EdgeSecrets> {
         let ahead = if self.next_intake_key.is_some() { self.next_step() } else { self.clone() };
         EdgeSecrets::new(name, &ahead.keys(), self.fingerprint_key, revoked)
     }
@@ -185,11 +185,11 @@ impl EdgeSecrets {
         name: &str,
         keys: &IntakeKeys,
         fingerprint_key: SecretKey,
-        revoked: &BTreeSet<EdgeId>,
+        revoked: &BTreeSet<ServerId>,
     ) -> Result<Self> {
         check_edge_name(name)?;
         let EdgeRing { former, present: EdgeShare { edge_key, intakes_public_key }, next } =
-            EdgeRing::new(keys, EdgeId::named(name), |id| revoked.contains(&id));
+            EdgeRing::new(keys, ServerId::named(name), |id| revoked.contains(&id));
         let packet_key = SecretKey(keys.packet_key(revoked));
         Ok(Self {
             name: name.into(),
@@ -239,7 +239,7 @@ impl EdgeSecrets {
     pub fn keys(&self) -> EdgeKeys {
         let other = self.former.as_ref().or(self.next.as_ref());
         EdgeKeys {
-            id: EdgeId::named(&self.name),
+            id: ServerId::named(&self.name),
             name: self.name.clone(),
             former_name: None,
             key: MacKey::new(&self.edge_key.0).also_accepting(other.map(|it| &it.edge_key.0)),

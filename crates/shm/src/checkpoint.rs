@@ -122,7 +122,7 @@ impl CheckpointJournal {
             floor: tables.ledger().floor(),
             swept_before: tables.swept_before(),
             skipped_until: region.map(Region::skipped_until).unwrap_or_default(),
-            ended: tables.lineage().time(boot_time()),
+            ended: tables.epochs().time(boot_time()),
         };
         self.file.append(&CheckpointRecord::Commit(commit, closing))?;
         self.file.sync()?;

@@ -3,7 +3,7 @@
 use larkspur_tier::{CopyProvenance, Demand};
 use larkspur_types::{Fingerprint, Purge, Time};
 
-use crate::inbox::Errand;
+use crate::inbox::InboxRequest;
 use crate::region::Region;
 
 /// What a child wants of its shield, beyond the purges.
@@ -46,7 +46,7 @@ impl ChildRequest {
     /// Call it when a copy is stamped. The shield may hold an earlier version than one that came from the origin.
     pub fn note_detour(&self, region: &Region) {
         let Some(page) = self.page.filter(|_| self.has_passed_shield) else { return };
-        region.inbox().post(Errand::Purge(Purge::new(page, true), region.now()));
+        region.inbox().post(InboxRequest::Purge(Purge::new(page, true), region.now()));
     }
 
     pub fn last_detour(&self, region: &Region) -> Option<Time> {

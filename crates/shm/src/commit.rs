@@ -63,7 +63,7 @@ pub struct CheckpointCommit {
 impl CheckpointCommit {
     /// Begins a checkpoint of tables that have every purge up to these positions.
     pub fn new(tables: &Tables, network: u64, positions: Vec<u64>) -> Self {
-        let ancestors = tables.lineage().bequest(boot_time());
+        let ancestors = tables.epochs().to_inherit(boot_time());
         Self { format: FORMAT, former_slots: 0, network, nobody: [0; 2], positions, table: 0, ancestors }
     }
 }

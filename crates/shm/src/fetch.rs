@@ -6,18 +6,18 @@ use std::time::SystemTime;
 
 use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
-use larkspur_gate::raw::Tenancy;
+use larkspur_gate::raw::PinReason;
 use larkspur_gate::validators::{Trust, Validators};
 use larkspur_keys::{MAX_TAGS, Tag};
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::SmallVec;
 
 use crate::child::ChildRequest;
-use crate::inbox::Errand;
+use crate::inbox::InboxRequest;
 use crate::inherited::shortened;
 use crate::region::Region;
 use crate::request::{CacheRequest, HeaderLine, RequestKeys, Spelling};
-use crate::sightings::Lookout;
+use crate::served_copies::Lookout;
 use crate::stamp::{Digests, StoredStamp};
 
 /// Each costs the copy a key for every tag.
@@ -31,7 +31,7 @@ pub struct SharedFetch {
     pub(crate) began: Time,
     digests: Option<Digests>,
     pub(crate) asked: RequestKeys,
-    /// The tenure keys of other publishers' hosts, whose readers shared the copy that this one replaces.
+    /// The ownership keys of other publishers' hosts, whose readers shared the copy that this one replaces.
     inherited: Vec<Fingerprint>,
     /// The stamp of that copy.
     pub(crate) replaced: Option<StoredStamp>,
@@ -109,7 +109,7 @@ pub fn is_late_header(name: &[u8]) -> bool {
 
 impl SharedFetch {
     pub(crate) fn new(region: Option<Arc<Region>>, request: &CacheRequest<'_>) -> Self {
-        let epoch = region.as_ref().map(|region| region.lineage().epoch());
+        let epoch = region.as_ref().map(|region| region.epochs().epoch());
         let began = boot_time();
         // The keys are read after `began`, so that any later change to one of their hosts overtakes the fetch.
         let asked = region.as_ref().map(|region| request.keys(region)).unwrap_or_default();
@@ -178,7 +178,7 @@ impl SharedFetch {
     pub fn drop_variants(&self) {
         let old = self.replaced.as_ref().filter(|old| old.epoch == self.epoch);
         if let (Some(region), Some(key), Some(old)) = (&self.region, self.variant_key, old) {
-            region.inbox().post(Errand::Purge(Purge::new(key, false), old.body_began));
+            region.inbox().post(InboxRequest::Purge(Purge::new(key, false), old.body_began));
         }
     }
 
@@ -232,7 +232,7 @@ impl SharedFetch {
 
     /// The stamp for a reply with a body. It is dead until its epoch and keys are filled in.
     fn first_stamp(&mut self) -> StoredStamp {
-        let began = self.region.as_ref().map_or(Time::ZERO, |region| region.lineage().time(self.began));
+        let began = self.region.as_ref().map_or(Time::ZERO, |region| region.epochs().time(self.began));
         let (trust, shields_copy) =
             (std::mem::take(&mut self.reply.validators).trust(), self.child.shields_copy.as_ref());
         // A shield has asked the origin of this reader's publisher, whose page no other's readers may have.
@@ -253,7 +253,7 @@ impl SharedFetch {
             is_shared: shields_copy.is_some(),
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),
             is_current: true,
-            hosts: self.asked.tenures().chain(inherited.iter().copied()).collect(),
+            hosts: self.asked.ownerships().chain(inherited.iter().copied()).collect(),
             keys: SmallVec::new(),
             has_short_keys: false,
             variant_key: self.variant_key.filter(|_| self.is_variant),
@@ -343,8 +343,8 @@ fn add_keys(region: &Region, stamp: &mut StoredStamp, keys: Vec<Fingerprint>) {
     for &key in &keys {
         // A crowded index waits to see which copies are read, unless only it can tell this one from a purge just before.
         let is_wanted = || !tables.is_crowded() || tables.may_round_past(key, stamp.body_began);
-        if tables.indexed(key, Some(Tenancy::Read(stamp.stamped))).is_none() && is_wanted() {
-            region.inbox().post(Errand::Index(key));
+        if tables.indexed(key, Some(PinReason::Read(stamp.stamped))).is_none() && is_wanted() {
+            region.inbox().post(InboxRequest::Index(key));
         }
     }
     tables.close_runs(&keys);

@@ -15,15 +15,15 @@ use larkspur_gate::{Doubt, Grace, Verdict, rule};
 use larkspur_keys::{Host, PublisherKeys, SenderKey};
 use larkspur_types::{Fingerprint, Purge, Time};
 
+use crate::cache_lock::CacheLock;
 use crate::fetch::SharedFetch;
 use crate::file_id::FileId;
-use crate::inbox::Errand;
+use crate::inbox::InboxRequest;
 use crate::observation::ObservedHit;
 use crate::per_core::PerCore;
 use crate::region::Region;
 use crate::request::{CacheRequest, HeaderLine, RequestKeys, Spelling};
-use crate::seat::CacheSeat;
-use crate::sightings::ServedCopy;
+use crate::served_copies::ServedCopy;
 use crate::stamp::StoredStamp;
 
 /// How often an unconfirmed cache looks for a new agent's file.
@@ -35,7 +35,7 @@ pub struct SharedGate {
     path: PathBuf,
     region: PerCore<Option<Arc<Region>>>,
     next_look: AtomicU64,
-    seat: CacheSeat,
+    cache_lock: CacheLock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,7 +92,12 @@ impl GateFinding {
 
 impl SharedGate {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, region: PerCore::default(), next_look: AtomicU64::new(0), seat: CacheSeat::default() }
+        Self {
+            path,
+            region: PerCore::default(),
+            next_look: AtomicU64::new(0),
+            cache_lock: CacheLock::default(),
+        }
     }
 
     /// Why the file cannot be used, for the cache's log.
@@ -115,14 +120,14 @@ impl SharedGate {
     /// new agent may make a new file. A child of a fork would share the lock, so call it only after any fork.
     pub fn attend(&self, fault: Option<&[u8]>) {
         let Some(region) = self.region(boot_time()).clone() else { return };
-        let Some(text) = fault else { return self.seat.take(&self.path, &region) };
+        let Some(text) = fault else { return self.cache_lock.take(&self.path, &region) };
         region.header().fault.report(text);
         self.leave();
     }
 
     /// Says that this process takes no new readers.
     pub fn leave(&self) {
-        self.seat.leave();
+        self.cache_lock.leave();
     }
 
     fn reopen(&self) -> io::Result<()> {
@@ -155,8 +160,9 @@ impl SharedGate {
         let region = region.as_deref()?;
         let key =
             SenderKey { edge: region.header().edge_id.load(SeqCst), key: region.header().sender_key.get()? };
-        let entry =
-            region.tenure_keys(&Host::parse(host).ok()?).find_map(|tenure| region.hosts().find(tenure))?;
+        let entry = region
+            .ownership_keys(&Host::parse(host).ok()?)
+            .find_map(|ownership| region.hosts().find(ownership))?;
         Some(key.vouch(&entry.owner(), sender))
     }
 
@@ -177,7 +183,7 @@ impl SharedGate {
                 StoredStamp::parse(stamp, Some(region))
         {
             let date = if with_own { body_began + STEP } else { body_began - STEP };
-            region.inbox().post(Errand::Purge(Purge::new(key, false), date));
+            region.inbox().post(InboxRequest::Purge(Purge::new(key, false), date));
         }
     }
 
@@ -196,7 +202,7 @@ impl SharedGate {
             let is_confirmed = region.as_ref().is_some_and(|region| !region.confirmed_for(now).is_zero());
             return GateFinding::unjudged(stamp.as_ref(), is_confirmed, observed_since);
         };
-        let readers_hosts = once_with(|| request.keys(region).hosts).flatten().map(|host| host.tenure);
+        let readers_hosts = once_with(|| request.keys(region).hosts).flatten().map(|host| host.ownership);
         let is_confirmed = region.is_confirmed_for(now, stamp.hosts.iter().copied().chain(readers_hosts));
         let purges = stamp.purges(region, now);
         let fit = fit_for_reader(region, stamp, request, is_confirmed, purges);
@@ -259,18 +265,18 @@ impl SharedGate {
             let now = boot_time();
             let region = self.region(now);
             let (stamp, region) = (StoredStamp::parse(text, region.as_deref())?, region.as_deref()?);
-            let caps = |tenure| region.hosts().find(tenure).map(|host| &host.grace);
+            let caps = |ownership| region.hosts().find(ownership).map(|host| &host.grace);
             serves_stale(region, &stamp).then_some(())?;
             let asked = request.keys(region);
-            let tenures = || stamp.hosts.iter().copied().chain(asked.tenures());
-            let lease = (region.confirmed_until(), region.shortenings(tenures()).max()?);
+            let ownerships = || stamp.hosts.iter().copied().chain(asked.ownerships());
+            let lease = (region.confirmed_until(), region.shortenings(ownerships()).max()?);
             let is_missed =
                 |&key: &Fingerprint| !stamp.carries(key) && !region.is_clean(key, stamp.at_origin);
             let missed = Vec::from_iter(asked.keys.iter().copied().filter(is_missed));
             let validated = if missed.is_empty() { stamp.validated } else { stamp.at_origin };
             let (since, grace) =
                 region.tables.doubt(now, lease, validated, &[&stamp.keys[..], &missed].concat())?;
-            tenures().filter_map(caps).all(|cap| cap.covers(since, now)).then_some(grace)
+            ownerships().filter_map(caps).all(|cap| cap.covers(since, now)).then_some(grace)
         };
         grace.filter(|_| self.check(request, text).verdict != Verdict::Refetch)
     }
@@ -313,7 +319,7 @@ fn serves_stale(region: &Region, stamp: &StoredStamp) -> bool {
     stamp
         .hosts
         .iter()
-        .find_map(|&tenure| region.hosts().find(tenure))
+        .find_map(|&ownership| region.hosts().find(ownership))
         .is_some_and(|host| !host.grace.is_off())
 }
 
@@ -328,11 +334,11 @@ fn began_for_another(region: &Region, stamp: &StoredStamp, request: &CacheReques
     }
     // Whoever vouched for an old body did not know of this reader's keys, so only the body's own age counts. The gate's
     // clock stood still between its epochs, so it cannot date an earlier one's copies.
-    if stamp.at_origin == Time::ZERO || stamp.epoch != Some(region.lineage().epoch()) {
+    if stamp.at_origin == Time::ZERO || stamp.epoch != Some(region.epochs().epoch()) {
         return Time::ZERO;
     }
     let now = boot_time();
-    now - (region.lineage().time(now) - stamp.at_origin)
+    now - (region.epochs().time(now) - stamp.at_origin)
 }
 
 /// How well a copy suits a reader, whose request may have keys that the copy's stamp lacks.
@@ -395,8 +401,8 @@ fn fits(
     asked: &RequestKeys,
     is_clean: impl Fn(Fingerprint) -> bool,
 ) -> bool {
-    let tenures = asked.hosts.iter().filter(|host| host.owner.is_some()).map(|host| host.tenure);
-    let mut others = asked.keys.iter().copied().chain(tenures).filter(|&key| !stamp.carries(key));
+    let ownerships = asked.hosts.iter().filter(|host| host.owner.is_some()).map(|host| host.ownership);
+    let mut others = asked.keys.iter().copied().chain(ownerships).filter(|&key| !stamp.carries(key));
     has_publishers(region, stamp, asked) && others.all(is_clean)
 }
 

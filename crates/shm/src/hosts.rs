@@ -1,6 +1,6 @@
 //! Each host's publisher, as far as a cache needs it. Only the agent writes this table.
 //!
-//! Every copy carries its host's *tenure key*, which the agent purges after each change to the host's entry. So a fetch
+//! Every copy carries its host's *ownership key*, which the agent purges after each change to the host's entry. So a fetch
 //! that read a half-written entry gets a dead stamp. Only after that purge does the agent mark the change as finished,
 //! so that its successor repeats any change that a crash or a checkpoint caught half done.
 //!
@@ -25,7 +25,7 @@ pub const HOST_TABLES: std::ops::Range<usize> = PARTS..PARTS + 9;
 
 #[repr(C)]
 pub struct HostEntry {
-    /// The host's tenure key with the lowest bit set, or without it while the host is leaving. Zero if free.
+    /// The host's ownership key with the lowest bit set, or without it while the host is leaving. Zero if free.
     name: AtomicU64,
     /// Stands for the host's publisher, origin and generation. Zero while they are changing.
     source: AtomicU64,
@@ -41,7 +41,7 @@ impl HostEntry {
         [&self.name, &self.source, &self.owner[0], &self.owner[1]]
     }
 
-    /// The tenure key, and whether the host is leaving.
+    /// The ownership key, and whether the host is leaving.
     pub fn tenant(&self) -> Option<(Fingerprint, bool)> {
         let name = self.name.load(SeqCst);
         (name != 0).then(|| (Fingerprint::from_hash(name), name & 1 == 0))
@@ -52,7 +52,7 @@ impl HostEntry {
         PublisherKeys::from_bits(high << 64 | low)
     }
 
-    /// Returns whether this is a change. Purge the tenure key then, and afterwards call [`Self::finish`].
+    /// Returns whether this is a change. Purge the ownership key then, and afterwards call [`Self::finish`].
     pub fn assign(&self, host: Fingerprint, owner: PublisherKeys, source: u64) -> bool {
         self.grace.set(0, false);
         self.shorten(Duration::ZERO);

@@ -1,6 +1,6 @@
 //! What a cache's workers ask of the agent, which alone writes the tables.
 //!
-//! An errand may be lost, as when the agent is away or a worker is killed. A key that is not indexed is answered by the
+//! A request may be lost, as when the agent is away or a worker is killed. A key that is not indexed is answered by the
 //! ledger. A purge shows among the pending ones from before it is posted until after it is applied.
 
 use std::hash::BuildHasher;
@@ -18,7 +18,7 @@ const CELLS: usize = 1 << 14;
 const IS_PURGE: u64 = 1 << 63;
 
 #[derive(Clone, Copy)]
-pub enum Errand {
+pub enum InboxRequest {
     /// A copy has this key.
     Index(Fingerprint),
     /// One that only this server applies.
@@ -26,7 +26,7 @@ pub enum Errand {
 }
 
 #[repr(C, align(64))]
-pub struct ErrandInbox {
+pub struct RequestInbox {
     /// How many entries have ever been given out, and taken.
     head: AtomicU64,
     tail: AtomicU64,
@@ -45,15 +45,15 @@ fn weight(key: Fingerprint) -> u64 {
     key.to_bits() >> 32 << 32 | 1
 }
 
-impl ErrandInbox {
+impl RequestInbox {
     fn cell(&self, key: Fingerprint) -> &[AtomicU64; 2] {
         &self.pending[(key.to_bits() >> 1) as usize % CELLS]
     }
 
-    pub fn post(&self, errand: Errand) {
-        let (first, second) = match errand {
-            Errand::Index(key) => (key.to_bits(), 0),
-            Errand::Purge(purge, issued_by) => {
+    pub fn post(&self, request: InboxRequest) {
+        let (first, second) = match request {
+            InboxRequest::Index(key) => (key.to_bits(), 0),
+            InboxRequest::Purge(purge, issued_by) => {
                 let [sum, date] = self.cell(purge.fingerprint());
                 date.fetch_max(issued_by.as_nanos(), AcqRel);
                 sum.fetch_add(weight(purge.fingerprint()), AcqRel);
@@ -87,7 +87,7 @@ impl ErrandInbox {
         // Several share the cell, so their entries must tell. Read in this order, the sum has each entry of the range.
         let (head, mut rest, mut own) = (self.head(), sum.load(Acquire), None);
         for number in self.tail.load(Acquire)..head {
-            if let Some(Errand::Purge(purge, issued_by)) = self.read(number)
+            if let Some(InboxRequest::Purge(purge, issued_by)) = self.read(number)
                 && std::ptr::eq(self.cell(purge.fingerprint()), self.cell(key))
             {
                 rest = rest.wrapping_sub(weight(purge.fingerprint()));
@@ -98,13 +98,13 @@ impl ErrandInbox {
     }
 
     /// `None` if the entry is half written, or has been used again.
-    fn read(&self, number: u64) -> Option<Errand> {
+    fn read(&self, number: u64) -> Option<InboxRequest> {
         let [first, second, hash] =
             self.entries[number as usize % ENTRIES].each_ref().map(|it| it.load(Acquire));
         let purge = Purge::from_bytes(first.to_le_bytes());
         (hash == seal(number, first, second)).then(|| match second & IS_PURGE {
-            0 => Errand::Index(purge.fingerprint()),
-            _ => Errand::Purge(purge, Time::from_nanos(second & !IS_PURGE)),
+            0 => InboxRequest::Index(purge.fingerprint()),
+            _ => InboxRequest::Purge(purge, Time::from_nanos(second & !IS_PURGE)),
         })
     }
 
@@ -123,16 +123,16 @@ impl ErrandInbox {
     }
 
     /// For one thread at a time. It stops at an entry that is half written, unless its number is below `overdue`.
-    pub fn take(&self, overdue: u64) -> Option<Errand> {
+    pub fn take(&self, overdue: u64) -> Option<InboxRequest> {
         loop {
             let number = Some(self.tail.load(Relaxed)).filter(|&tail| tail < self.head())?;
-            let errand = self.read(number);
-            if errand.is_none() && number >= overdue {
+            let request = self.read(number);
+            if request.is_none() && number >= overdue {
                 return None;
             }
             self.tail.store(number + 1, Release);
-            if errand.is_some() {
-                return errand;
+            if request.is_some() {
+                return request;
             }
         }
     }

@@ -31,6 +31,7 @@
 //! ```
 
 mod attendance;
+mod cache_lock;
 mod checkpoint;
 mod child;
 mod chunks;
@@ -52,9 +53,8 @@ mod recent;
 mod region;
 mod request;
 mod restore;
-mod seat;
+mod served_copies;
 mod shield;
-mod sightings;
 mod slices;
 mod socket_locks;
 mod stacked;
@@ -74,7 +74,7 @@ pub use readiness::Readiness;
 pub use region::Layout;
 pub use request::{CacheRequest, HeaderLine, Spelling};
 pub use restore::SavedGate;
+pub use served_copies::{JudgedServedCopy, ServedCopy};
 pub use shield::peer_of;
-pub use sightings::{JudgedSighting, ServedCopy};
 pub use slices::{Joint, Likeness};
 pub use writer::{GateWriter, Inheritance, SharedUsage};

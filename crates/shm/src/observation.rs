@@ -52,7 +52,7 @@ pub struct ObservedSpells {
     used: AtomicU64,
 }
 
-/// A host's tenure key, and its spell. No entry moves, so readers need no lock.
+/// A host's ownership key, and its spell. No entry moves, so readers need no lock.
 pub(crate) type SpellEntry = [AtomicU64; 2];
 
 #[derive(Clone, Copy)]

@@ -1,21 +1,21 @@
-//! Applies purges and caches' errands to the shared gate. Any of the agent's threads may use it.
+//! Applies purges and caches' requests to the shared gate. Any of the agent's threads may use it.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use larkspur_gate::Occupancy;
-use larkspur_gate::raw::{KeyEditor, Tenancy, in_batches};
-use larkspur_tier::Holdings;
+use larkspur_gate::raw::{KeyEditor, PinReason, in_batches};
+use larkspur_tier::AppliedSet;
 use larkspur_types::{Purge, Time};
 use parking_lot::Mutex;
 
-use crate::inbox::Errand;
+use crate::inbox::InboxRequest;
 use crate::inherited::shortened;
 use crate::region::Region;
 
-/// Purges wait while so many errands are done.
-const ERRANDS_AT_ONCE: usize = 256;
+/// Purges wait while so many requests are done.
+const REQUESTS_AT_ONCE: usize = 256;
 
 #[derive(Clone)]
 pub struct Purger {
@@ -36,13 +36,13 @@ impl Purger {
     pub fn apply(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
         let lease_end = Time::from_nanos(self.region.header().confirmed_until.load(Relaxed));
         self.region.tables.note_any_lapse(lease_end, drop_by.max(heard_by));
-        let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.region.lineage().purge_time(date));
+        let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.region.epochs().purge_time(date));
         in_batches(purges, |batch| {
             // A flood could otherwise pass through a small ledger before the next upkeep.
             if self.region.inbox().has_any_before(self.region.inbox().head())
                 && let Some(editor) = self.region.tables.try_edit()
             {
-                self.do_errands(editor);
+                self.do_requests(editor);
             }
             self.record(batch, drop_by, heard_by);
         });
@@ -71,28 +71,28 @@ impl Purger {
     pub(crate) fn empty_inbox(&self) {
         let inbox = self.region.inbox();
         let head = inbox.head();
-        while inbox.has_any_before(head) && self.do_errands(self.region.tables.edit()) {}
+        while inbox.has_any_before(head) && self.do_requests(self.region.tables.edit()) {}
     }
 
     /// Returns whether there may be more.
-    fn do_errands(&self, editor: KeyEditor<'_>) -> bool {
+    fn do_requests(&self, editor: KeyEditor<'_>) -> bool {
         let (region, now, mut purges) = (&self.region, self.region.now(), Vec::new());
-        let (reach, mut left) = (region.recent().reach(), ERRANDS_AT_ONCE);
+        let (reach, mut left) = (region.recent().reach(), REQUESTS_AT_ONCE);
         while left > 0
-            && let Some(errand) = region.inbox().take(self.overdue.load(Relaxed))
+            && let Some(request) = region.inbox().take(self.overdue.load(Relaxed))
         {
-            let key = match errand {
-                Errand::Index(key) => key,
-                Errand::Purge(purge, issued_by) => {
+            let key = match request {
+                InboxRequest::Index(key) => key,
+                InboxRequest::Purge(purge, issued_by) => {
                     purges.push((purge, issued_by));
                     purge.fingerprint()
                 }
             };
             left -= 1;
-            editor.admit(key, Tenancy::Read(now), |rounded| {
+            editor.admit(key, PinReason::Read(now), |rounded| {
                 rounded.refined(reach, || {
-                    // A search of the ring can take as long as many errands.
-                    left = left.saturating_sub(ERRANDS_AT_ONCE / 4);
+                    // A search of the ring can take as long as many requests.
+                    left = left.saturating_sub(REQUESTS_AT_ONCE / 4);
                     region.recent().since(key, reach)
                 })
             });
@@ -109,7 +109,7 @@ impl Purger {
         self.region.tables.occupancy()
     }
 
-    pub fn holdings(&self) -> &Holdings {
-        self.region.holdings()
+    pub fn applied_set(&self) -> &AppliedSet {
+        self.region.applied_set()
     }
 }

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use larkspur_clock::{Clock, FreezeWatch, boot_time};
 use larkspur_gate::Quota;
-use larkspur_gate::raw::{Arena, Lineage, Tables, Tenancy, random};
+use larkspur_gate::raw::{Arena, GateEpochs, PinReason, Tables, random};
 use larkspur_gate::rule::{self, Purged};
 use larkspur_keys::{Host, PublisherKeys};
-use larkspur_tier::Holdings;
+use larkspur_tier::AppliedSet;
 use larkspur_types::{Fingerprint, LEASE_BORROWED_WITHIN, Time};
 use rustc_hash::FxBuildHasher;
 
@@ -22,12 +22,12 @@ use crate::attendance::{CacheBeats, Fault, Heartbeat, MAX_SOCKETS, Sockets};
 use crate::file_arena::{CONTENTS_END, FileArena, allocate};
 use crate::file_id::FileId;
 use crate::hosts::{HOST_TABLES, HostEntry, Hosts};
-use crate::inbox::{Errand, ErrandInbox};
+use crate::inbox::{InboxRequest, RequestInbox};
 use crate::inherited::FormerIndex;
 use crate::note::ShortText;
 use crate::observation::{MOST_OBSERVED_HOSTS, ObservedCounters, ObservedSpells, Spells};
 use crate::recent::PurgeRing;
-use crate::sightings::{LOOKOUTS, Lookout};
+use crate::served_copies::{LOOKOUTS, Lookout};
 
 /// Its last byte changes with the layout, or with the meaning of anything in it.
 const MAGIC: u64 = u64::from_le_bytes(*b"larkspr4");
@@ -50,9 +50,9 @@ pub static CLOCK_ID: LazyLock<u64> = LazyLock::new(|| {
 
 #[repr(C)]
 struct Fixtures {
-    holdings: Holdings,
+    applied_set: AppliedSet,
     recent: PurgeRing,
-    inbox: ErrandInbox,
+    inbox: RequestInbox,
 }
 
 #[repr(C)]
@@ -179,7 +179,7 @@ impl Region {
         let region = Self::over(FileArena::of(file, true)?, id).ok_or_else(no_room)?;
         let header = region.header();
         region.tables.set_quota(layout.quota);
-        region.lineage().begin_epoch();
+        region.epochs().begin_epoch();
         header.nobody.iter().for_each(|word| word.store(random(), Relaxed));
         header.network.store(layout.network, Relaxed);
         header.clock_id.store(*CLOCK_ID, Relaxed);
@@ -238,12 +238,12 @@ impl Region {
         &self.fixtures().recent
     }
 
-    pub fn inbox(&self) -> &ErrandInbox {
+    pub fn inbox(&self) -> &RequestInbox {
         &self.fixtures().inbox
     }
 
-    pub fn holdings(&self) -> &Holdings {
-        &self.fixtures().holdings
+    pub fn applied_set(&self) -> &AppliedSet {
+        &self.fixtures().applied_set
     }
 
     pub fn hosts(&self) -> Hosts<'_> {
@@ -251,15 +251,14 @@ impl Region {
     }
 
     /// The host's own, or else a free one.
-    pub fn host_entry(&self, tenure: Fingerprint) -> io::Result<&HostEntry> {
-        self.hosts().find_or_free(tenure).ok_or_else(no_room)
+    pub fn host_entry(&self, ownership: Fingerprint) -> io::Result<&HostEntry> {
+        self.hosts().find_or_free(ownership).ok_or_else(no_room)
     }
 
     /// Those of [`FormerIndex`], if the gate descends from one.
     pub fn former_words(&self) -> &[AtomicU64] {
         let words = self.arena.part(FORMER_INDEX_PART);
-        let is_alive =
-            words.first().is_some_and(|epoch| self.lineage().end_of(epoch.load(Relaxed)).is_some());
+        let is_alive = words.first().is_some_and(|epoch| self.epochs().end_of(epoch.load(Relaxed)).is_some());
         if is_alive { words } else { &[] }
     }
 
@@ -287,7 +286,7 @@ impl Region {
     }
 
     pub fn observed_since(&self, host: &[u8]) -> Option<Time> {
-        self.spells().since(|| Some(self.tenure_key(&Host::parse(host).ok()?).to_bits()))
+        self.spells().since(|| Some(self.ownership_key(&Host::parse(host).ok()?).to_bits()))
     }
 
     /// No host can be listed before this.
@@ -297,7 +296,7 @@ impl Region {
 
     /// The gate's time.
     pub fn now(&self) -> Time {
-        self.lineage().time(boot_time())
+        self.epochs().time(boot_time())
     }
 
     pub fn skipped_until(&self) -> Time {
@@ -320,11 +319,11 @@ impl Region {
     }
 
     fn purged(&self, key: Fingerprint, since: Time) -> Purged {
-        self.tables.indexed(key, Some(Tenancy::Read(since))).unwrap_or_else(|| {
+        self.tables.indexed(key, Some(PinReason::Read(since))).unwrap_or_else(|| {
             let rounded = self.tables.unindexed(key, since);
             // Readers with random queries must not fill the index, so only a key that has been purged enters it.
             if rounded.last() > since.max(self.tables.ledger().floor()) {
-                self.inbox().post(Errand::Index(key));
+                self.inbox().post(InboxRequest::Index(key));
             }
             self.refine(key, rounded, since)
         })
@@ -345,17 +344,19 @@ impl Region {
     }
 
     /// A key that every copy of the host carries, and that the agent purges when the host changes hands.
-    pub fn tenure_key(&self, host: &Host) -> Fingerprint {
+    pub fn ownership_key(&self, host: &Host) -> Fingerprint {
         self.nobody().host(host)
     }
 
-    /// The tenure keys of the names under which a publisher may list this host, the narrowest first.
-    pub fn tenure_keys(&self, host: &Host) -> impl Iterator<Item = Fingerprint> {
-        [self.tenure_key(host)].into_iter().chain(host.wildcards().map(|wildcard| self.tenure_key(&wildcard)))
+    /// The ownership keys of the names under which a publisher may list this host, the narrowest first.
+    pub fn ownership_keys(&self, host: &Host) -> impl Iterator<Item = Fingerprint> {
+        [self.ownership_key(host)]
+            .into_iter()
+            .chain(host.wildcards().map(|wildcard| self.ownership_key(&wildcard)))
     }
 
-    pub fn lineage(&self) -> &Lineage {
-        self.tables.lineage()
+    pub fn epochs(&self) -> &GateEpochs {
+        self.tables.epochs()
     }
 
     pub fn network(&self) -> u64 {
@@ -378,13 +379,16 @@ impl Region {
         Time::from_nanos(self.header().confirmed_until.load(Acquire))
     }
 
-    /// Under the bounds of the hosts with these tenure keys. It seldom needs to read them.
-    pub fn is_confirmed_for(&self, now: Time, tenures: impl Iterator<Item = Fingerprint>) -> bool {
-        rule::covers(self.confirmed_for(now), self.shortenings(tenures))
+    /// Under the bounds of the hosts with these ownership keys. It seldom needs to read them.
+    pub fn is_confirmed_for(&self, now: Time, ownerships: impl Iterator<Item = Fingerprint>) -> bool {
+        rule::covers(self.confirmed_for(now), self.shortenings(ownerships))
     }
 
-    pub fn shortenings(&self, tenures: impl Iterator<Item = Fingerprint>) -> impl Iterator<Item = Duration> {
-        tenures.filter_map(|tenure| self.hosts().find(tenure)).map(HostEntry::shortening)
+    pub fn shortenings(
+        &self,
+        ownerships: impl Iterator<Item = Fingerprint>,
+    ) -> impl Iterator<Item = Duration> {
+        ownerships.filter_map(|ownership| self.hosts().find(ownership)).map(HostEntry::shortening)
     }
 
     /// Unlike a withdrawal, it leaves the time at which the cache was last known to hold every purge.

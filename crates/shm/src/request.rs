@@ -7,7 +7,7 @@ use memchr::memchr;
 use smallvec::SmallVec;
 
 use crate::region::Region;
-use crate::sightings::Lookout;
+use crate::served_copies::Lookout;
 use crate::stamp::Digests;
 
 /// A reader can send any number, and each costs the copy keys. This leaves three beside those of a fragment's page.
@@ -202,7 +202,7 @@ impl CacheRequest<'_> {
                 let Ok(host) = Host::parse(url.host) else { continue };
                 let twin = host.www_twin();
                 if self.urls.iter().flat_map(|other| Host::parse(other.host)).any(|other| other == twin)
-                    && region.tenure_keys(&host).all(|tenure| region.hosts().find(tenure).is_none())
+                    && region.ownership_keys(&host).all(|ownership| region.hosts().find(ownership).is_none())
                 {
                     found.add_page(region, twin, url.target);
                 }
@@ -224,7 +224,7 @@ impl CacheRequest<'_> {
 /// A name under which a publisher might list a host.
 #[derive(Clone, Copy)]
 pub(crate) struct HostListing {
-    pub tenure: Fingerprint,
+    pub ownership: Fingerprint,
     pub owner: Option<PublisherKeys>,
 }
 
@@ -252,10 +252,10 @@ impl RequestKeys {
 
     fn add_page(&mut self, region: &Region, host: Host, target: &[u8]) {
         // A change to any name up to the one that matches would give the host another owner.
-        for tenure in region.tenure_keys(&host) {
-            let owner = region.hosts().find(tenure).map(|entry| entry.owner());
-            if self.hosts.iter().all(|known| known.tenure != tenure) {
-                self.hosts.push(HostListing { tenure, owner });
+        for ownership in region.ownership_keys(&host) {
+            let owner = region.hosts().find(ownership).map(|entry| entry.owner());
+            if self.hosts.iter().all(|known| known.ownership != ownership) {
+                self.hosts.push(HostListing { ownership, owner });
             }
             if let Some(owner) = owner {
                 return owner
@@ -265,8 +265,8 @@ impl RequestKeys {
         }
     }
 
-    pub fn tenures(&self) -> impl Iterator<Item = Fingerprint> {
-        self.hosts.iter().map(|host| host.tenure)
+    pub fn ownerships(&self) -> impl Iterator<Item = Fingerprint> {
+        self.hosts.iter().map(|host| host.ownership)
     }
 
     pub fn owners(&self) -> impl Iterator<Item = PublisherKeys> {

@@ -142,7 +142,7 @@ impl SavedGate {
             scope.spawn(|| self.restore_ledger(tables.ledger(), layout.quota.ledger_bytes));
             tables.restore(sheets.get(Sheet::Slots).as_chunks().0, closing.swept_before, closing.ended);
         });
-        tables.lineage().inherit(&commit.ancestors, closing.ended, boot_time());
+        tables.epochs().inherit(&commit.ancestors, closing.ended, boot_time());
         tables.open_ledger();
         &commit.positions
     }

@@ -73,7 +73,8 @@ impl SharedFetch {
     pub fn demand(&mut self) -> &str {
         if self.child.demand.is_none() {
             let sign = |region: &Region| {
-                let demand = tier_keys(region)?.demand(region.holdings(), self.began, || self.terms(region));
+                let demand =
+                    tier_keys(region)?.demand(region.applied_set(), self.began, || self.terms(region));
                 let text = demand.to_text();
                 Some((demand, text))
             };
@@ -83,11 +84,11 @@ impl SharedFetch {
     }
 
     fn is_confirmed(&self, region: &Region) -> bool {
-        region.is_confirmed_for(boot_time(), self.asked.tenures())
+        region.is_confirmed_for(boot_time(), self.asked.ownerships())
     }
 
     fn terms(&self, region: &Region) -> CopyTerms {
-        let (began, is_confirmed) = (region.lineage().time(self.began), self.is_confirmed(region));
+        let (began, is_confirmed) = (region.epochs().time(self.began), self.is_confirmed(region));
         let keys = distinct(self.asked.keys.iter().copied());
         let clean_from = keys.iter().map(|&key| region.clean_from(key, Time::ZERO)).max().unwrap_or_default();
         // A copy that is in doubt only because this cache is unconfirmed is one that a shield can vouch for.
@@ -151,10 +152,10 @@ impl SharedFetch {
         let carried = distinct(copy.keys.iter().copied());
         let tags =
             self.asked.owners().flat_map(|owner| self.reply.tags.iter().map(move |tag| owner.tag(tag)));
-        let at_origin = copy.at_origin(region.lineage().time(self.began));
+        let at_origin = copy.at_origin(region.epochs().time(self.began));
         // Read first, since they vouch only for what the ledger had by then.
         let has_every_purge = self.is_confirmed(region)
-            && self.child.demand.as_ref().is_some_and(|(demand, _)| demand.is_met_by(region.holdings()));
+            && self.child.demand.as_ref().is_some_and(|(demand, _)| demand.is_met_by(region.applied_set()));
         let mut added = tags.filter(|key| carried.binary_search(key).is_err());
         added.all(|key| has_every_purge && region.is_clean(key, at_origin))
     }

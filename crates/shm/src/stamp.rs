@@ -3,14 +3,14 @@
 use std::fmt::Write;
 
 use larkspur_gate::Verdict;
-use larkspur_gate::raw::Tenancy;
+use larkspur_gate::raw::PinReason;
 use larkspur_gate::rule::{Fetched, Purged};
 use larkspur_gate::validators::Trust;
 use larkspur_keys::PublisherKeys;
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::{SmallVec, smallvec};
 
-use crate::inbox::Errand;
+use crate::inbox::InboxRequest;
 use crate::inherited::shortened;
 use crate::region::{CLOCK_ID, Region};
 
@@ -76,7 +76,7 @@ pub struct StoredStamp {
     pub lacks_publisher: bool,
     /// False if an earlier release fetched the body, and so may have read other keys from its URL and headers.
     pub is_current: bool,
-    /// The tenure key of each host by which the copy can be purged.
+    /// The ownership key of each host by which the copy can be purged.
     pub hosts: SmallVec<[Fingerprint; 2]>,
     /// All the copy's keys, sorted. They include those in `hosts`.
     pub keys: SmallVec<[Fingerprint; 16]>,
@@ -138,7 +138,7 @@ impl StoredStamp {
         // An earlier release's shield could be Varnish or nginx, whose config altered replies.
         let may_be_altered = has_been_at_shield && shape & IS_CURRENT == 0;
         // The gate was rebuilt from a checkpoint, and has missed nothing since that began.
-        let end = region.and_then(|region| region.lineage().end_of(epoch)).unwrap_or(Time::NEVER);
+        let end = region.and_then(|region| region.epochs().end_of(epoch)).unwrap_or(Time::NEVER);
         let mut stamp = (keys.len() as u64 == shape % HAS_SHORT_KEYS).then(|| Self {
             epoch: Some(epoch).filter(|&epoch| epoch != 0 && !may_be_altered),
             began: Time::from_nanos(if clock_id == *CLOCK_ID { began } else { 0 }),
@@ -199,7 +199,7 @@ impl StoredStamp {
 
     /// When the checkpoint began through which the gate descends from the copy's epoch. `None` if it does not.
     pub fn epochs_end(&self, region: &Region) -> Option<Time> {
-        region.lineage().end_of(self.epoch?)
+        region.epochs().end_of(self.epoch?)
     }
 
     /// What the purges say of the copy. It also keeps the copy's keys in the index.
@@ -210,8 +210,8 @@ impl StoredStamp {
         if is_dropped || self.epochs_end(region).is_none() {
             return Verdict::Refetch;
         }
-        let tenancy = Some(Tenancy::Read(region.lineage().time(now)));
-        region.tables.judge(self.fetched(), &self.keys, tenancy, |key, rounded| {
+        let pin_reason = Some(PinReason::Read(region.epochs().time(now)));
+        region.tables.judge(self.fetched(), &self.keys, pin_reason, |key, rounded| {
             let is_wanted = !region.tables.is_crowded() || now.as_nanos().is_multiple_of(READS_PER_ADMISSION);
             self.unindexed(region, key, rounded, is_wanted)
         })
@@ -229,7 +229,7 @@ impl StoredStamp {
             return Purged::by(Purge::new(key, false), Time::NEVER, Time::NEVER);
         }
         if is_wanted {
-            region.inbox().post(Errand::Index(key));
+            region.inbox().post(InboxRequest::Index(key));
         }
         // A late purge is also compared with the time at which a shield got the body.
         let since = || self.at_origin.max(region.recent().reach()).min(self.body_began);

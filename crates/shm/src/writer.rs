@@ -15,7 +15,7 @@ use larkspur_gate::Verdict;
 use larkspur_gate::raw::Lapses;
 use larkspur_gate::{Occupancy, rule};
 use larkspur_keys::{Host, PublisherKeys};
-use larkspur_tier::{HeldStream, Holdings, TierKeys};
+use larkspur_tier::{AppliedSet, HeldStream, TierKeys};
 use larkspur_types::{Fingerprint, LEAST_STALENESS_BOUND, Purge, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -27,7 +27,7 @@ use crate::observation::{HostChoice, ObservedTally};
 use crate::purger::Purger;
 use crate::region::{Layout, Region, no_room};
 use crate::restore::SavedGate;
-use crate::sightings::JudgedSighting;
+use crate::served_copies::JudgedServedCopy;
 use crate::socket_locks;
 use crate::stamp::StoredStamp;
 
@@ -89,7 +89,7 @@ impl GateWriter {
             fs::rename(draft, path)?;
             (region, inheritance)
         };
-        region.holdings().expect_through(HeldStream::Table, region.header().bookmark.table.load(Relaxed));
+        region.applied_set().expect_through(HeldStream::Table, region.header().bookmark.table.load(Relaxed));
         let (region, waiting) = (Arc::new(region), FxHashMap::default());
         let (purger, file) =
             (Purger::new(Arc::clone(&region)), File::options().read(true).write(true).open(path)?);
@@ -109,7 +109,7 @@ impl GateWriter {
     pub fn invalidate_all(&mut self) {
         self.region.header().bookmark.streams.store(0, SeqCst);
         self.region.header().skipped_until.store(self.region.now().as_nanos(), SeqCst);
-        self.region.lineage().begin_epoch();
+        self.region.epochs().begin_epoch();
     }
 
     /// The words by which the protocol says how far every purge has been applied. There is room for 32.
@@ -128,7 +128,7 @@ impl GateWriter {
 
     pub fn set_table_version(&mut self, version: u64) {
         self.region.header().bookmark.table.store(version, Relaxed);
-        self.holdings().hold_through(HeldStream::Table, version);
+        self.applied_set().hold_through(HeldStream::Table, version);
     }
 
     pub fn checkpoints(&self, path: PathBuf) -> Checkpoints {
@@ -187,18 +187,22 @@ impl GateWriter {
     /// As [`Self::set_owner`] for each. Some hundreds at once are several times cheaper.
     #[must_use]
     pub fn set_owners(&mut self, hosts: &[(Host, PublisherKeys, u64)]) -> bool {
-        let tenures = Vec::from_iter(hosts.iter().map(|(host, ..)| self.region.tenure_key(host)));
+        let ownerships = Vec::from_iter(hosts.iter().map(|(host, ..)| self.region.ownership_key(host)));
         let (region, mut changed) = (Arc::clone(&self.region), Vec::with_capacity(hosts.len()));
-        region.hosts().prefetch(&tenures);
-        let fits = hosts.iter().zip(tenures).all(|(&(_, owner, source), tenure)| {
-            let Ok(entry) = region.host_entry(tenure) else { return false };
-            self.waiting.remove(&tenure);
-            changed.extend(entry.assign(tenure, owner, source).then_some((entry, tenure, source)));
+        region.hosts().prefetch(&ownerships);
+        let fits = hosts.iter().zip(ownerships).all(|(&(_, owner, source), ownership)| {
+            let Ok(entry) = region.host_entry(ownership) else { return false };
+            self.waiting.remove(&ownership);
+            changed.extend(entry.assign(ownership, owner, source).then_some((entry, ownership, source)));
             true
         });
         if !changed.is_empty() {
             let now = boot_time();
-            self.purger.apply(changed.iter().map(|&(_, tenure, _)| Purge::new(tenure, false)), now, now);
+            self.purger.apply(
+                changed.iter().map(|&(_, ownership, _)| Purge::new(ownership, false)),
+                now,
+                now,
+            );
         }
         changed.into_iter().for_each(|(entry, _, source)| entry.finish(source));
         if !fits {
@@ -214,40 +218,40 @@ impl GateWriter {
 
     /// Kills its copies and fetches, even if the gate never knew that it had an owner.
     pub fn remove_host(&mut self, host: &Host) {
-        let tenure = self.region.tenure_key(host);
-        self.waiting.remove(&tenure);
-        match self.region.hosts().find(tenure) {
-            Some(entry) => entry.free(|| end_tenure(&self.purger, tenure)),
-            None => end_tenure(&self.purger, tenure),
+        let ownership = self.region.ownership_key(host);
+        self.waiting.remove(&ownership);
+        match self.region.hosts().find(ownership) {
+            Some(entry) => entry.free(|| end_ownership(&self.purger, ownership)),
+            None => end_ownership(&self.purger, ownership),
         }
     }
 
     /// Removes every other host that an earlier agent left.
     pub fn retain_hosts(&mut self, hosts: impl IntoIterator<Item = Host>) {
-        let tenures = hosts.into_iter().map(|host| self.region.tenure_key(&host));
-        let kept = LazyCell::new(|| FxHashSet::from_iter(tenures));
+        let ownerships = hosts.into_iter().map(|host| self.region.ownership_key(&host));
+        let kept = LazyCell::new(|| FxHashSet::from_iter(ownerships));
         for entry in self.region.hosts().iter() {
-            if let Some((tenure, is_leaving)) = entry.tenant()
-                && (is_leaving || !kept.contains(&tenure))
+            if let Some((ownership, is_leaving)) = entry.tenant()
+                && (is_leaving || !kept.contains(&ownership))
             {
-                entry.free(|| end_tenure(&self.purger, tenure));
+                entry.free(|| end_ownership(&self.purger, ownership));
             }
         }
     }
 
     /// As `larkspur_gate::Gate::set_bound`, for a host that has an owner.
     pub fn set_bound(&mut self, host: &Host, bound: Duration, now: Time) {
-        let tenure = self.region.tenure_key(host);
-        if let Some(entry) = self.region.hosts().find(tenure) {
+        let ownership = self.region.ownership_key(host);
+        if let Some(entry) = self.region.hosts().find(ownership) {
             entry.shorten(rule::shortening(LEAST_STALENESS_BOUND));
-            self.waiting.insert(tenure, (now, bound));
+            self.waiting.insert(ownership, (now, bound));
         }
     }
 
     /// As `larkspur_gate::Gate::set_terms`, for a host that has an owner.
     pub fn set_terms(&mut self, host: &Host, bound: Duration, (seconds, follows): (u32, bool), now: Time) {
         self.set_bound(host, bound, now);
-        if let Some(entry) = self.region.hosts().find(self.region.tenure_key(host)) {
+        if let Some(entry) = self.region.hosts().find(self.region.ownership_key(host)) {
             entry.grace.set(seconds, follows);
         }
     }
@@ -256,8 +260,8 @@ impl GateWriter {
         self.region.tables.lapses()
     }
 
-    pub fn holdings(&self) -> &Holdings {
-        self.purger.holdings()
+    pub fn applied_set(&self) -> &AppliedSet {
+        self.purger.applied_set()
     }
 
     /// Sets the keys that sign demands. Until it is called, every shield refuses the cache.
@@ -277,7 +281,8 @@ impl GateWriter {
     /// `None` for all hosts. Call it before `spells()`, which has no entries until then.
     fn spell_keys(&self, hosts: &HostChoice) -> Option<BTreeSet<u64>> {
         (!hosts.listed.is_empty()).then(|| self.region.open_spells());
-        (!hosts.has_all).then(|| hosts.hosts().map(|host| self.region.tenure_key(&host).to_bits()).collect())
+        (!hosts.has_all)
+            .then(|| hosts.hosts().map(|host| self.region.ownership_key(&host).to_bits()).collect())
     }
 
     /// A cache that has never enforced may run without its module, and a 304 may then bring a tag that the stamp lacks.
@@ -288,7 +293,7 @@ impl GateWriter {
                 Attendance::Guarded => Time::from_nanos(self.region.header().attended_since.load(SeqCst)),
                 _ => boot_time(),
             };
-            if self.region.tables.swept_before() < self.region.lineage().time(until) {
+            if self.region.tables.swept_before() < self.region.epochs().time(until) {
                 self.apply([Purge::SWEEP], until);
             }
         }
@@ -340,7 +345,7 @@ impl GateWriter {
 
     /// The copy that a reader of the page last got, since the first such call and the last fetch. `target` is its path
     /// and query, as readers spell them.
-    pub fn watch_for(&self, page: Fingerprint, target: &[u8]) -> Option<JudgedSighting> {
+    pub fn watch_for(&self, page: Fingerprint, target: &[u8]) -> Option<JudgedServedCopy> {
         let (region, now) = (&self.region, boot_time());
         region.open_lookouts();
         let copy = region.lookout(target)?.watch(page, target, now)?;
@@ -348,7 +353,7 @@ impl GateWriter {
         let is_confirmed = region.is_confirmed_for(now, stamp.hosts.iter().copied());
         let fits = stamp.carries(page) || region.is_clean(page, stamp.at_origin);
         let verdict = if fits { stamp.purges(region, now).given(is_confirmed) } else { Verdict::Refetch };
-        Some(JudgedSighting { copy, verdict, since_fetch: region.now() - stamp.stamped })
+        Some(JudgedServedCopy { copy, verdict, since_fetch: region.now() - stamp.stamped })
     }
 
     /// It takes a system call or two.
@@ -408,7 +413,7 @@ fn inherit(region: &Region, layout: Layout, checkpoint: Option<&Path>) -> io::Re
     }
 }
 
-fn end_tenure(purger: &Purger, tenure: Fingerprint) {
+fn end_ownership(purger: &Purger, ownership: Fingerprint) {
     let now = boot_time();
-    purger.apply([Purge::new(tenure, false)], now, now);
+    purger.apply([Purge::new(ownership, false)], now, now);
 }

@@ -224,12 +224,12 @@ mod tests {
     }
 
     #[test]
-    fn an_intake_whose_own_clock_races_does_not_carry_an_edges_estimate_ahead() {
-        let (relay, mut edge) = (listening(), listening());
+    fn an_intake_whose_own_clock_races_does_not_carry_a_servers_estimate_ahead() {
+        let (relay, mut server) = (listening(), listening());
         // The relay counts 900 ms in a true 100.
         let guessed = Duration::from_millis(relay.guessed_ms(at(500_900)).unwrap().into());
-        edge.follow(at(500_050), at(500_100), relay.estimate(at(500_900)), guessed);
-        assert_eq!(shows_ms(&edge, 500_100), 100_099);
+        server.follow(at(500_050), at(500_100), relay.estimate(at(500_900)), guessed);
+        assert_eq!(shows_ms(&server, 500_100), 100_099);
     }
 
     #[test]

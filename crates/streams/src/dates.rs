@@ -1,8 +1,8 @@
 //! Dates a frame, so that a late purge spares the copies that were fetched after it.
 //!
-//! An edge that was cut off cannot order a purge and a fetch without trusting clocks. The origin can. So clocks only
+//! A server that was cut off cannot order a purge and a fetch without trusting clocks. The origin can. So clocks only
 //! choose between dropping a body and checking it once. A copy is served unchecked only if its last request to the
-//! origin began after the edge knew that the frame existed, and that needs no clock but the order of its own events.
+//! origin began after the server knew that the frame existed, and that needs no clock but the order of its own events.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use crate::clock::most_drift;
 /// Past this many, frames are dated later than they need be.
 const MAX_MENTIONS: usize = 1024;
 
-/// Two times on the edge's own clock. For a prompt frame both are its arrival.
+/// Two times on the server's own clock. For a prompt frame both are its arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dates {
     /// When clocks say that the frame was sealed, or a little later. Never after `heard_by`.
@@ -34,7 +34,7 @@ impl Dates {
     }
 }
 
-/// What grants have told an edge of the frames that it lacks.
+/// What grants have told a server of the frames that it lacks.
 #[derive(Clone, Default)]
 pub(crate) struct Mentions {
     named: VecDeque<Mention>,
@@ -55,7 +55,7 @@ struct Mention {
     reading_before: Option<TimedReading>,
 }
 
-/// The stream's own intake read `clock` no sooner than `at`, on the edge's clock.
+/// The stream's own intake read `clock` no sooner than `at`, on the server's clock.
 #[derive(Clone, Copy)]
 struct TimedReading {
     at: Time,

@@ -1,4 +1,4 @@
-//! What an edge has applied of one stream, in terms that no liar can make two edges mistake for the same.
+//! What a server has applied of one stream, in terms that no liar can make two servers mistake for the same.
 //!
 //! Positions will not do, since a false frame may stand in a true one's place. But a link names a frame and all that
 //! it follows. So whoever has applied everything up to the end of each of another's runs has all that the other has.
@@ -22,7 +22,7 @@ pub struct LinkedRun {
 }
 
 #[derive(Clone, Copy)]
-pub struct Holding<'a> {
+pub struct AppliedRuns<'a> {
     pub(super) proof: &'a Proof,
     /// The chunk worker may apply frames up to here before the proof shows them.
     pub(super) applying: Position,
@@ -30,12 +30,12 @@ pub struct Holding<'a> {
     pub(super) named_epoch: u32,
 }
 
-impl Holding<'_> {
+impl AppliedRuns<'_> {
     pub fn leased(self, branches: u32, demand: Position) -> Self {
         Self { branches, named_epoch: demand.epoch(), ..self }
     }
 
-    /// The name that the edge's last lease gave to the streams' branches.
+    /// The name that the server's last lease gave to the streams' branches.
     pub fn branches(self) -> u32 {
         self.branches
     }

@@ -3,24 +3,24 @@
 //! Each intake writes one *stream* of *frames*, and numbers them by *position*. Purges commute, so frames are taken in any
 //! order. A node holds a *prefix* of each stream without a gap, and perhaps some spans above it.
 //!
-//! Frames reach an edge through other edges, any of which may lie. So each frame carries a *link*, which is the hash of
+//! Frames reach a server through other servers, any of which may lie. So each frame carries a *link*, which is the hash of
 //! the frame before, and waits in [`Quarantine`] until a signature or a link shows that an intake made it.
 //! With every lease an intake *vouches* for the hash of a recent frame, and that proves all before it.
 //!
-//! [`Streams::accept`] is where a frame enters, and [`Start`] decides where a new or restarted edge begins to read.
+//! [`Streams::accept`] is where a frame enters, and [`Start`] decides where a new or restarted server begins to read.
 //!
 //! Invariants:
 //!
 //! 1. A proven prefix never falls, and every proven position is held.
-//! 2. On an edge a frame is proven only by links that lead back from a vouch. On an intake it is proven by a MAC that
+//! 2. On a server a frame is proven only by links that lead back from a vouch. On an intake it is proven by a MAC that
 //!    only intakes can make. Positions are [skipped](Streams::skip_to) only when the caller no longer needs them.
 //! 3. Only proven positions [cover](Streams::covers) what a lease demands.
 //! 4. A frame had been sealed by its [`Dates::heard_by`], whatever any clock did, and `drop_by` is never later.
 
+mod buffer;
 mod clock;
 mod dates;
 mod doubts;
-mod history;
 mod holding;
 mod marks;
 mod pool;
@@ -45,9 +45,9 @@ use larkspur_types::Time;
 use larkspur_types::position::{PerIntake, Position, Positions};
 use larkspur_wire::{ClockReading, Digest, StreamDigest, StreamTime, Vouch};
 
+use buffer::FrameBuffer;
 pub use dates::Dates;
-use history::FrameHistory;
-pub use holding::{Holding, LinkedRun, MAX_LINKED_RUNS};
+pub use holding::{AppliedRuns, LinkedRun, MAX_LINKED_RUNS};
 pub use pool::PayloadPool;
 pub use quarantine::{Quarantine, Suspect};
 pub use runs::{AppliedRun, Dater};
@@ -102,8 +102,8 @@ impl Streams {
         (0..).zip(&self.streams)
     }
 
-    pub fn holding(&self, stream: u8, applying: Position) -> Holding<'_> {
-        Holding { proof: &self.get(stream).proof, applying, branches: 0, named_epoch: 0 }
+    pub fn holding(&self, stream: u8, applying: Position) -> AppliedRuns<'_> {
+        AppliedRuns { proof: &self.get(stream).proof, applying, branches: 0, named_epoch: 0 }
     }
 
     /// How far each stream is proven without a gap.
@@ -128,13 +128,13 @@ impl Streams {
         self.streams[usize::from(frame.stream)].accept(now, frame, via, check, self.pool.as_deref())
     }
 
-    /// The frames at a position that are in the history, and a few of those in quarantine, with their links.
+    /// The frames at a position that are in the frame buffer, and a few of those in quarantine, with their links.
     pub fn find(&self, stream: u8, position: Position) -> impl Iterator<Item = (&Frame, Link)> {
         let waiting = self.quarantine.at(stream, position).take(MAX_SUSPECTS_FOUND);
-        self.get(stream).history.rivals(position).chain(waiting.map(|it| (&it.frame, it.link)))
+        self.get(stream).buffer.rivals(position).chain(waiting.map(|it| (&it.frame, it.link)))
     }
 
-    /// Whether an intake has signed this frame. If so, the signature is kept for this edge's peers.
+    /// Whether an intake has signed this frame. If so, the signature is kept for this server's peers.
     pub fn verify(&mut self, signer: Signer<'_>, stream: u8, tip: Tip, signature: Signature) -> bool {
         let is_true = match &self.pool {
             Some(pool) => pool.verify(signer, stream, tip, &signature),
@@ -189,7 +189,7 @@ impl Streams {
         if proof.wants(suspect.frame.position) {
             proof.notice_lies(now, 1);
         } else if !self.quarantine.insert(now, suspect, signature) {
-            // Its peers drop the signatures. A wary edge reads the logs instead, which sign every chunk.
+            // Its peers drop the signatures. A wary server reads the logs instead, which sign every chunk.
             proof.grow_wary(now);
         }
     }
@@ -220,20 +220,20 @@ impl Streams {
         }
     }
 
-    /// Takes the frames that a peer names for a new edge, only to pass them on.
+    /// Takes the frames that a peer names for a new server, only to pass them on.
     pub fn hear_starts(&mut self, digest: &Digest) {
         for (stream, theirs) in self.streams.iter_mut().zip(digest) {
             stream.told_start = theirs.start.or(stream.told_start);
         }
     }
 
-    /// What an intake that holds these positions tells an edge: the hash of the frame at each, and each stream's clock.
+    /// What an intake that holds these positions tells a server: the hash of the frame at each, and each stream's clock.
     pub fn vouch(&self, now: Time, positions: &Positions, saved: &Positions) -> Vouch {
         let streams = self.streams.iter().zip(positions.iter()).enumerate();
         Vouch(streams.map(|(index, (stream, &at))| stream.vouch(now, at, saved[index])).collect())
     }
 
-    /// Takes what an intake said after this edge `asked`.
+    /// Takes what an intake said after this server `asked`.
     pub fn hear_vouch(&mut self, asked: Time, now: Time, vouch: &Vouch) {
         for (stream, vouch) in self.streams.iter_mut().zip(&vouch.0) {
             stream.hear_vouch(asked, now, vouch);
@@ -244,7 +244,7 @@ impl Streams {
         self.streams[usize::from(frame.stream)].awaits_clock(now, frame)
     }
 
-    /// If frames that an edge has yet to prove can never be proven, how far it must skip.
+    /// If frames that a server has yet to prove can never be proven, how far it must skip.
     pub fn unprovable(&self) -> Option<Positions> {
         let ends = || self.streams.iter().map(|stream| stream.proof.unprovable());
         ends().any(|end| end.is_some()).then(|| ends().map(Option::unwrap_or_default).collect())
@@ -277,7 +277,7 @@ impl Streams {
     }
 
     /// For an intake's own stream. After a split its next purges wait for the frames above `saved`, and a pull from
-    /// the history brings those sooner than a chunk from the log.
+    /// the frame buffer brings those sooner than a chunk from the log.
     pub fn keep_unsaved(&mut self, stream: u8, saved: Position) {
         self.streams[usize::from(stream)].kept_above = saved;
     }
@@ -300,7 +300,7 @@ impl Streams {
     pub fn digest(&self, now: Time) -> Digest {
         self.streams
             .iter()
-            .map(|stream| StreamDigest::new(stream.offered(now), stream.history.floor()))
+            .map(|stream| StreamDigest::new(stream.offered(now), stream.buffer.floor()))
             .collect()
     }
 
@@ -326,21 +326,21 @@ impl Streams {
 
     pub fn bytes(&self) -> usize {
         let evidence = self.streams.iter().map(|stream| stream.proof.bytes() + stream.signatures.bytes());
-        self.history_bytes() + self.quarantine.bytes() + evidence.sum::<usize>()
+        self.buffer_bytes() + self.quarantine.bytes() + evidence.sum::<usize>()
     }
 
-    fn history_bytes(&self) -> usize {
-        self.streams.iter().map(|stream| stream.history.bytes()).sum()
+    fn buffer_bytes(&self) -> usize {
+        self.streams.iter().map(|stream| stream.buffer.bytes()).sum()
     }
 
-    pub fn trim_history(&mut self, now: Time, keep: Duration) {
+    pub fn trim_buffer(&mut self, now: Time, keep: Duration) {
         self.quarantine.trim(now);
         for stream in &mut self.streams {
-            stream.trim_history(now, keep);
+            stream.trim_buffer(now, keep);
         }
-        while self.history_bytes() > MAX_HISTORY_BYTES {
-            let histories = self.streams.iter_mut().map(|stream| &mut stream.history);
-            histories.max_by_key(|history| history.bytes()).map(FrameHistory::drop_oldest);
+        while self.buffer_bytes() > MAX_HISTORY_BYTES {
+            let buffers = self.streams.iter_mut().map(|stream| &mut stream.buffer);
+            buffers.max_by_key(|buffer| buffer.bytes()).map(FrameBuffer::drop_oldest);
         }
     }
 }

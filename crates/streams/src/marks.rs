@@ -1,4 +1,4 @@
-//! Marks: how an edge says what it has applied beyond its proven prefixes. Receipts would otherwise wait for the proof.
+//! Marks: how a server says what it has applied beyond its proven prefixes. Receipts would otherwise wait for the proof.
 
 use larkspur_frame::trailer::{Link, Tip};
 use larkspur_types::position::{Position, Positions};
@@ -19,7 +19,7 @@ impl Stream {
 }
 
 impl Streams {
-    /// How far the edge has come, if nobody has lied to it.
+    /// How far the server has come, if nobody has lied to it.
     pub fn mark(&self) -> AppliedMark {
         let end = |Stream { proof, .. }: &Stream| match proof.claim().or_else(|| proof.end()) {
             Some(tip) => (tip.position, Some(tip.link)),
@@ -28,18 +28,18 @@ impl Streams {
         self.streams.iter().map(end).collect()
     }
 
-    /// Whether the edge may give another's mark as its own.
+    /// Whether the server may give another's mark as its own.
     pub fn has_reached(&self, mark: &AppliedMark) -> bool {
         self.streams.iter().zip(mark).all(|(stream, &(position, link))| stream.has_reached(position, link))
     }
 
-    /// For an intake: raises an edge's progress by as much of its mark as is true. Returns whether that may grow once
+    /// For an intake: raises a server's progress by as much of its mark as is true. Returns whether that may grow once
     /// the intake has more frames.
     pub fn credit(&self, progress: &mut Positions, mark: &AppliedMark) -> bool {
         let mut is_early = false;
         for ((stream, credited), &(position, link)) in self.streams.iter().zip(progress.iter_mut()).zip(mark)
         {
-            let own = || stream.history.link(position).or_else(|| stream.proof.link_at_end(position));
+            let own = || stream.buffer.link(position).or_else(|| stream.proof.link_at_end(position));
             if link.is_none() || link == own() {
                 *credited = position.max(*credited);
             } else {

@@ -1,17 +1,17 @@
-//! Which of a stream's frames are known to be in the intakes' history.
+//! Which of a stream's frames are known to be in the intakes' timeline.
 //!
-//! An edge applies a frame as soon as it knows that an intake made it. But that intake may not have saved it, and after
+//! A server applies a frame as soon as it knows that an intake made it. But that intake may not have saved it, and after
 //! a fork another frame can take its position. So the frame stays in doubt until the links lead back to it from one
 //! that an intake has vouched for. Only proven frames count towards a lease, a receipt or a bookmark. Several rivals for
 //! one position may be in doubt at once, so a false frame that comes first does not keep the true one out.
 //!
-//! A peer could still refill each gap with false frames sooner than repair brings the true ones. So an edge that has
+//! A peer could still refill each gap with false frames sooner than repair brings the true ones. So a server that has
 //! met one is wary for a while: of the frames that an intake has vouched for, it takes each only when the one
 //! after has named it. Repairs come newest first, so that costs no round trip.
 
 use std::collections::BTreeMap;
 
-use larkspur_base::timing::{LONG_HISTORY, UNVOUCHED_PASSED_ON_FOR, WARY_FOR, WORD_TRUSTED_FOR};
+use larkspur_base::timing::{FRAMES_KEPT_LONG, UNVOUCHED_PASSED_ON_FOR, WARY_FOR, WORD_TRUSTED_FOR};
 use larkspur_frame::FrameRef;
 use larkspur_frame::trailer::{Link, Tip};
 use larkspur_types::Time;
@@ -55,7 +55,7 @@ pub struct Proof {
     /// When each frame first came that has no entry of its own any more. It may be a true one that was cleared with its
     /// neighbours, or lies above a hole that its intake never lived to write off, and then comes again.
     strays: BTreeMap<Tip, Time>,
-    /// The starts of the last proven links, by position. In a split, later frames push those out of the history.
+    /// The starts of the last proven links, by position. In a split, later frames push those out of the timeline.
     recent_links: Vec<[u8; 4]>,
     /// The last wanted position for which a chunk has brought another frame, and when the first and the last did.
     contested: (Position, Time, Time),
@@ -71,7 +71,7 @@ pub struct Proof {
     edition: u64,
 }
 
-/// What becomes of a frame that an edge is offered.
+/// What becomes of a frame that a server is offered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Reception {
     New,
@@ -79,12 +79,12 @@ pub(super) enum Reception {
     Refused,
 }
 
-/// A true frame whose position the edge holds already.
+/// A true frame whose position the server holds already.
 pub(crate) struct Junction {
     pub tip: Tip,
-    /// Of the frame that the edge has proven there, if that ends a span.
+    /// Of the frame that the server has proven there, if that ends a span.
     pub own: Option<Link>,
-    /// Whether the edge has taken a later frame that names it, and so covers all that the edge held beyond it.
+    /// Whether the server has taken a later frame that names it, and so covers all that the server held beyond it.
     pub is_covered: bool,
 }
 
@@ -172,7 +172,7 @@ impl Proof {
         now < self.wary_until
     }
 
-    /// Whether it holds old frames that no vouch has reached. If so, it hands out no frame in doubt. Edges keep a false
+    /// Whether it holds old frames that no vouch has reached. If so, it hands out no frame in doubt. Servers keep a false
     /// frame for much longer than they hand it out, so none that has forgotten it can get it back.
     pub(super) fn has_strays(&self) -> bool {
         self.has_strays
@@ -192,7 +192,7 @@ impl Proof {
         }
     }
 
-    /// Drops the frames beyond the last vouch that a wary edge would not have taken.
+    /// Drops the frames beyond the last vouch that a wary server would not have taken.
     pub(super) fn grow_wary(&mut self, now: Time) {
         if !self.is_wary(now) {
             let (vouched, limit) = (self.vouched, self.vouched.0.saturating_add(MAX_UNSETTLED as u64));
@@ -361,8 +361,8 @@ impl Proof {
         let unvouched_for = last.map(|frame| now - frame.came);
         self.has_strays = unvouched_for > Some(UNVOUCHED_PASSED_ON_FOR);
         // A false frame far ahead would otherwise leave a gap for good.
-        if unvouched_for > Some(LONG_HISTORY) {
-            self.forget_if(|span, came| span.through > tip.position && now - came > LONG_HISTORY);
+        if unvouched_for > Some(FRAMES_KEPT_LONG) {
+            self.forget_if(|span, came| span.through > tip.position && now - came > FRAMES_KEPT_LONG);
         }
     }
 

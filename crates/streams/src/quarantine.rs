@@ -1,7 +1,7 @@
-//! Where an edge keeps the frames that it cannot yet tell from forgeries, and the signatures that it has yet to check.
+//! Where a server keeps the frames that it cannot yet tell from forgeries, and the signatures that it has yet to check.
 //!
 //! Most wait until the end of the turn, when the newest signature of each run is checked. None is applied, passed on or
-//! counted as held, so a liar who fills the quarantine only makes the edge fetch some true frames again.
+//! counted as held, so a liar who fills the quarantine only makes the server fetch some true frames again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;

@@ -18,7 +18,7 @@ pub struct Dater {
     pub(super) strays: Vec<Position>,
     /// It dates only frames above this.
     pub(super) after: Position,
-    /// Later frames belong in the history, or may yet be named by a vouch.
+    /// Later frames belong in the frame buffer, or may yet be named by a vouch.
     pub through: Position,
 }
 

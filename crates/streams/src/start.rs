@@ -1,10 +1,10 @@
-//! Where a new edge begins in each stream. It skips only frames that were sealed before it last emptied its cache.
+//! Where a new server begins in each stream. It skips only frames that were sealed before it last emptied its cache.
 //!
-//! Hearing of a position proves that its frame exists, whatever any clock does. So an edge empties its cache at its
+//! Hearing of a position proves that its frame exists, whatever any clock does. So a server empties its cache at its
 //! first word from the network, and can then keep every later copy by reading on from the positions in that word.
 //! A peer may lie, so it must name the frames by their links, which show later whether they existed.
 //!
-//! An edge whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
+//! A server whose copies have outlived its last process reads on from that one's bookmark instead. It first waits to
 //! hear that the network has come as far as its landmark. The landmark's links then tell whether it has the same past.
 
 use larkspur_base::NetworkId;
@@ -80,7 +80,7 @@ impl Bookmark {
     }
 }
 
-/// What an edge held at one moment.
+/// What a server held at one moment.
 #[derive(Clone)]
 pub struct HeldPrefixes {
     pub positions: Positions,
@@ -113,7 +113,7 @@ impl HeldPrefixes {
     }
 }
 
-/// Finds what an edge held before its newest lease began, and a majority of intakes has since saved. No power cut
+/// Finds what a server held before its newest lease began, and a majority of intakes has since saved. No power cut
 /// takes that much away, so a later process can read on from there.
 #[derive(Default)]
 pub struct Landmark {
@@ -134,12 +134,12 @@ impl Landmark {
         self.was_confirmed
     }
 
-    /// The edge is about to skip frames, which it could not read again.
+    /// The server is about to skip frames, which it could not read again.
     pub fn forget(&mut self) {
         (self.passed, self.next) = (None, None);
     }
 
-    /// Call it only while the streams are [of one history](Streams::is_of_one_history) with the last vouch.
+    /// Call it only while the streams are [on one timeline](Streams::is_on_one_timeline) with the last vouch.
     pub fn confirm(&mut self, now: Time, as_of: Time, streams: &Streams) {
         self.was_confirmed = true;
         self.next.take_if(|(_, held)| held.are_overtaken(streams));
@@ -153,7 +153,7 @@ impl Landmark {
     }
 }
 
-/// How far an edge has come in finding its place in the streams. It begins as `Resuming` if it has a bookmark, and
+/// How far a server has come in finding its place in the streams. It begins as `Resuming` if it has a bookmark, and
 /// else as `Unheard`. Invariant: it enters `Heard` only together with emptying its cache.
 pub enum Start {
     /// The cache has applied all up to `bookmark`. Other nodes have shown that the streams reach `heard`.
@@ -162,14 +162,14 @@ pub enum Start {
     Unheard { since: Time },
     /// The cache was `emptied` after a peer named these frames. It holds so little that a grant may move a start on that is far behind.
     Heard { emptied: Time, tips: Vec<Option<Tip>> },
-    /// The edge reads every frame that it lacks.
+    /// The server reads every frame that it lacks.
     Settled,
 }
 
 /// What becomes of a bookmark.
 pub enum Resumption {
     From(Box<Bookmark>),
-    /// The cache must be emptied. The edge goes on as a new one.
+    /// The cache must be emptied. The server goes on as a new one.
     Refused,
 }
 

@@ -1,11 +1,11 @@
 //! One stream, as one node knows it.
 
-mod lineage;
+mod fork_check;
 
 use std::borrow::Cow;
 use std::time::Duration;
 
-use larkspur_base::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR, LONG_HISTORY};
+use larkspur_base::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR, FRAMES_KEPT_LONG};
 use larkspur_credentials::MacKey;
 use larkspur_frame::trailer::{HashedFrame, Link, Tip};
 use larkspur_frame::{Frame, FrameRef};
@@ -14,9 +14,9 @@ use larkspur_types::position::Position;
 use larkspur_types::span::{Span, SpanSet};
 use larkspur_wire::{CHUNK_FRAMES, ClockReading, Fence, StreamVouch};
 
+use crate::buffer::FrameBuffer;
 use crate::clock::StreamClock;
 use crate::dates::{Dates, Mentions};
-use crate::history::FrameHistory;
 use crate::pool::PayloadPool;
 use crate::proof::{Proof, Reception};
 use crate::runs::{AppliedRun, Dater};
@@ -29,7 +29,7 @@ const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
 /// Past this many holes a frame that would make another is ignored, to be fetched again later.
 pub(super) const MAX_HOLES: usize = 1 << 16;
 
-/// What an edge has found out about whether it shares the intakes' history of a stream. The rules are in [`lineage`].
+/// What a server has found out about whether it shares the intakes' timeline of a stream. The rules are in [`fork_check`].
 #[derive(Default)]
 struct ForkCheck {
     /// Where an earlier process's bookmark was resumed.
@@ -47,11 +47,11 @@ pub struct Stream {
     /// What has come, proven or not. Repair and catch-up fill its gaps. It shrinks when a frame proves false.
     pub held: SpanSet,
     pub proof: Proof,
-    pub history: FrameHistory,
+    pub buffer: FrameBuffer,
     /// An intake keeps only those that it has made, since it checks no others.
     pub signatures: Signatures,
     pub clock: StreamClock,
-    lineage: ForkCheck,
+    fork_check: ForkCheck,
     /// An intake takes no frame by its tag beyond this, or of another branch.
     pub fence: Fence,
     mentions: Mentions,
@@ -63,13 +63,13 @@ pub struct Stream {
     /// The proven end as of an earlier confirmation, and of one before that.
     noted_end: Option<Tip>,
     shared_end: Option<Tip>,
-    /// Where a peer said that a new edge may start. A bookmark has no links, so a resumed edge can name no other frame.
+    /// Where a peer said that a new server may start. A bookmark has no links, so a resumed server can name no other frame.
     pub(super) told_start: Option<Tip>,
-    /// Frames above this stay in the history however old they are.
+    /// Frames above this stay in the frame buffer however old they are.
     pub(super) kept_above: Position,
 }
 
-/// What an intake's log holds of one stream at a start. An edge starts with the default, which is nothing.
+/// What an intake's log holds of one stream at a start. A server starts with the default, which is nothing.
 #[derive(Clone, Default)]
 pub struct StoredStream {
     pub held: SpanSet,
@@ -103,7 +103,7 @@ pub enum Via {
 /// How a node tells whether a frame is true.
 #[derive(Clone, Copy)]
 pub enum Check<'a> {
-    /// An edge knows that an intake made it, and finds out later by the links whether it is in their history.
+    /// A server knows that an intake made it, and finds out later by the links whether it is in their timeline.
     Links,
     /// An intake looks at the tag.
     Tag(&'a MacKey),
@@ -115,15 +115,15 @@ pub enum Check<'a> {
 
 impl Stream {
     pub(super) fn new(now: Time, StoredStream { held, ends, clock, clock_age, fence }: StoredStream) -> Self {
-        let mut history = FrameHistory::default();
-        history.raise_floor(held.highest());
+        let mut buffer = FrameBuffer::default();
+        buffer.raise_floor(held.highest());
         Self {
             held: held.clone(),
             proof: Proof::of_log(held, ends.into_iter()),
-            history,
+            buffer,
             signatures: Signatures::default(),
             clock: StreamClock::restored(now, clock, clock_age),
-            lineage: ForkCheck::default(),
+            fork_check: ForkCheck::default(),
             fence,
             mentions: Mentions::default(),
             last_vouched: now,
@@ -153,14 +153,14 @@ impl Stream {
     /// What it gives a peer that asks for this span.
     pub fn repairs(&self, span: Span) -> impl DoubleEndedIterator<Item = &Frame> {
         let is_given = |frame: &&Frame| !self.proof.has_strays() || frame.position <= self.proof.vouched();
-        self.history.overlapping(span).filter(is_given)
+        self.buffer.overlapping(span).filter(is_given)
     }
 
     pub(super) fn note_end(&mut self) {
         self.shared_end = std::mem::replace(&mut self.noted_end, self.proof.end());
     }
 
-    /// Where a new edge may start. The last frames before a split may never be saved, and no later one would name them.
+    /// Where a new server may start. The last frames before a split may never be saved, and no later one would name them.
     pub(super) fn start(&self) -> Option<Tip> {
         self.shared_end.or(self.proof.end())
     }
@@ -186,7 +186,7 @@ impl Stream {
     pub fn has(&self, now: Time, frame: FrameRef<'_>, link: Link, via: Via) -> bool {
         // A late frame may be part of a run in doubt, so it cannot be told from a rival. It is fetched again if need be.
         self.held.contains(frame.span())
-            && (self.history.rivals(frame.position).any(|(_, kept)| kept == link)
+            && (self.buffer.rivals(frame.position).any(|(_, kept)| kept == link)
                 || self.proof.proven().contains(frame.span())
                 || !self.is_fresh(now, frame, via))
     }
@@ -234,9 +234,9 @@ impl Stream {
         let frame = pool.map(|pool| frame.with(pool.share(frame))).unwrap_or(hashed.frame);
         // Peers pull what they lack of a backlog that is pushed on, and read chunks from the shelf.
         if is_fresh || via != Via::Chunk || self.held.highest().0 - frame.position.0 < CHUNK_FRAMES {
-            self.history.insert(frame.clone(), tip.link, pool);
+            self.buffer.insert(frame.clone(), tip.link, pool);
         } else {
-            self.history.raise_floor(frame.position);
+            self.buffer.raise_floor(frame.position);
         }
         (reception == Reception::New).then_some(Arrival { frame, dates, is_fresh, overtook })
     }
@@ -253,7 +253,7 @@ impl Stream {
         let is_taken = is_new && self.proof.receive_run(now, run) == Reception::New;
         if is_taken {
             self.held.insert(run.span());
-            self.history.raise_floor(run.tip.position);
+            self.buffer.raise_floor(run.tip.position);
         }
         self.follow_proof();
         is_taken
@@ -266,7 +266,7 @@ impl Stream {
             self.held = self.proof.held();
         }
         for (tip, _) in forgotten {
-            self.history.remove(tip);
+            self.buffer.remove(tip);
         }
         assert!(self.held.prefix() >= self.proof.proven().prefix(), "a proven frame is not held");
     }
@@ -274,7 +274,7 @@ impl Stream {
     /// Counts everything up to `through` as proven, without having it.
     pub(super) fn skip(&mut self, through: Position) {
         self.held.insert(Span { after: Position(0), through });
-        self.history.raise_floor(through);
+        self.buffer.raise_floor(through);
         self.proof.skip(through);
         self.follow_proof();
     }
@@ -283,12 +283,12 @@ impl Stream {
     pub(super) fn presume(&mut self, now: Time, tip: Tip) {
         self.proof.presume(now, tip);
         self.held = self.proof.held();
-        self.history.raise_floor(tip.position);
+        self.buffer.raise_floor(tip.position);
     }
 
     /// An intake's word on the frame at `position`. If it no longer has that frame in memory, it names a later one.
     pub(super) fn vouch(&self, now: Time, position: Position, saved: Position) -> StreamVouch {
-        let kept = self.history.link(position).map(|link| Tip { position, link });
+        let kept = self.buffer.link(position).map(|link| Tip { position, link });
         let tip = kept.or(self.proof.end().filter(|end| end.position >= position));
         let (position, time) = (tip.map_or(position, |tip| tip.position), self.clock.time(now));
         StreamVouch {
@@ -302,7 +302,7 @@ impl Stream {
     }
 
     pub(super) fn hear_vouch(&mut self, asked: Time, now: Time, vouch: &StreamVouch) {
-        // For a silent stream the edge's own estimate is as good, and rests on one clock fewer.
+        // For a silent stream the server's own estimate is as good, and rests on one clock fewer.
         if vouch.guessed_ms.is_some() || vouch.clock.epoch > self.clock.estimate(now).epoch {
             self.clock.follow(asked, now, vouch.clock, vouch.guessed());
         }
@@ -318,19 +318,19 @@ impl Stream {
         self.mentions.forget_through(self.proof.proven().prefix());
     }
 
-    pub(super) fn trim_history(&mut self, now: Time, keep: Duration) {
-        let newest_us = self.history.newest().map_or(0, |frame| frame.stamp_us);
+    pub(super) fn trim_buffer(&mut self, now: Time, keep: Duration) {
+        let newest_us = self.buffer.newest().map_or(0, |frame| frame.stamp_us);
         let clock_us = if self.clock.is_known() { self.clock.estimate(now).micros } else { newest_us };
         let expired_us = clock_us.saturating_sub(keep.as_micros() as u64);
-        while self.history.len() > ALWAYS_KEPT_FRAMES
+        while self.buffer.len() > ALWAYS_KEPT_FRAMES
             && self
-                .history
+                .buffer
                 .oldest()
                 .is_some_and(|frame| frame.stamp_us < expired_us && frame.position <= self.kept_above)
         {
-            self.history.drop_oldest();
+            self.buffer.drop_oldest();
         }
-        self.signatures.serves_other_cities = keep >= LONG_HISTORY;
-        self.signatures.forget_before(self.history.oldest().map_or(self.history.floor(), |it| it.position));
+        self.signatures.serves_other_cities = keep >= FRAMES_KEPT_LONG;
+        self.signatures.forget_before(self.buffer.oldest().map_or(self.buffer.floor(), |it| it.position));
     }
 }

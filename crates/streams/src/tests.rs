@@ -1,4 +1,4 @@
-use larkspur_base::timing::{FRAME_FRESH_FOR, LONG_HISTORY};
+use larkspur_base::timing::{FRAME_FRESH_FOR, FRAMES_KEPT_LONG};
 use larkspur_credentials::MacKey;
 use larkspur_frame::{Frame, Payload};
 use larkspur_types::span::Span;
@@ -43,14 +43,17 @@ fn true_frames(count: u64) -> Vec<Frame> {
 }
 
 /// Returns how many were applied.
-fn offer<'a>(edge: &mut Streams, frames: impl IntoIterator<Item = &'a Frame>) -> usize {
-    frames.into_iter().filter_map(|frame| edge.accept(NOW, frame.borrowed(), Via::Push, Check::Links)).count()
+fn offer<'a>(server: &mut Streams, frames: impl IntoIterator<Item = &'a Frame>) -> usize {
+    frames
+        .into_iter()
+        .filter_map(|frame| server.accept(NOW, frame.borrowed(), Via::Push, Check::Links))
+        .count()
 }
 
-fn vouch_at(now: Time, edge: &mut Streams, frame: &Frame) {
+fn vouch_at(now: Time, server: &mut Streams, frame: &Frame) {
     let Tip { position, link } = frame.borrowed().tip();
-    let clock = edge.get(0).clock.estimate(now);
-    edge.hear_vouch(
+    let clock = server.get(0).clock.estimate(now);
+    server.hear_vouch(
         now,
         now,
         &Vouch(
@@ -68,99 +71,99 @@ fn vouch_at(now: Time, edge: &mut Streams, frame: &Frame) {
     );
 }
 
-fn vouch(edge: &mut Streams, frame: &Frame) {
-    vouch_at(NOW, edge, frame);
+fn vouch(server: &mut Streams, frame: &Frame) {
+    vouch_at(NOW, server, frame);
 }
 
-fn proven(edge: &Streams) -> u64 {
-    edge.prefixes()[0].0
+fn proven(server: &Streams) -> u64 {
+    server.prefixes()[0].0
 }
 
-/// What an intake that holds `frames` would count as the edge's progress.
-fn credited(edge: &Streams, frames: &[Frame]) -> u64 {
-    let (mut intake, mut prefixes) = (new_node(), edge.prefixes());
+/// What an intake that holds `frames` would count as the server's progress.
+fn credited(server: &Streams, frames: &[Frame]) -> u64 {
+    let (mut intake, mut prefixes) = (new_node(), server.prefixes());
     for frame in frames {
         intake.accept(NOW, frame.borrowed(), Via::Push, Check::Tag(&key()));
     }
-    intake.credit(&mut prefixes, &edge.mark());
+    intake.credit(&mut prefixes, &server.mark());
     prefixes[0].0
 }
 
 #[test]
 fn frames_count_once_an_intake_has_vouched_for_a_later_one() {
-    let (mut edge, frames) = (new_node(), true_frames(9));
-    assert_eq!([offer(&mut edge, &frames), offer(&mut edge, &frames)], [9, 0]);
-    assert_eq!((proven(&edge), credited(&edge, &frames)), (0, 9));
-    vouch(&mut edge, &frames[5]);
-    assert_eq!((proven(&edge), credited(&edge, &frames), edge.false_frames()), (6, 9, 0));
+    let (mut server, frames) = (new_node(), true_frames(9));
+    assert_eq!([offer(&mut server, &frames), offer(&mut server, &frames)], [9, 0]);
+    assert_eq!((proven(&server), credited(&server, &frames)), (0, 9));
+    vouch(&mut server, &frames[5]);
+    assert_eq!((proven(&server), credited(&server, &frames), server.false_frames()), (6, 9, 0));
 }
 
 #[test]
 fn a_false_frame_that_comes_first_does_not_keep_the_true_one_out() {
-    let (mut edge, frames) = (new_node(), true_frames(9));
-    offer(&mut edge, frames[..3].iter().chain(&run(Some(&frames[2]), 6, Duration::ZERO, 2)));
-    assert_eq!(credited(&edge, &frames), 0);
-    assert_eq!(offer(&mut edge, &frames), 6);
-    vouch(&mut edge, &frames[8]);
-    assert_eq!((proven(&edge), edge.false_frames()), (9, 6));
+    let (mut server, frames) = (new_node(), true_frames(9));
+    offer(&mut server, frames[..3].iter().chain(&run(Some(&frames[2]), 6, Duration::ZERO, 2)));
+    assert_eq!(credited(&server, &frames), 0);
+    assert_eq!(offer(&mut server, &frames), 6);
+    vouch(&mut server, &frames[8]);
+    assert_eq!((proven(&server), server.false_frames()), (9, 6));
 }
 
 #[test]
 fn a_frame_that_covers_the_future_leaves_a_gap_again_at_the_next_vouch() {
-    let (mut edge, frames) = (new_node(), true_frames(9));
+    let (mut server, frames) = (new_node(), true_frames(9));
     let cover = Frame { skipped: (1 << 50) - 4, ..bare(1 << 50, Duration::ZERO, &[]) };
     let cover = cover.sealed(Some(frames[2].borrowed().tip().link), &key());
-    offer(&mut edge, frames[..3].iter().chain([&cover]));
-    vouch(&mut edge, &frames[8]);
-    assert_eq!((proven(&edge), edge.get(0).held.highest()), (0, Position(3)));
-    assert_eq!(offer(&mut edge, [&cover]), 0, "the true frame is awaited");
-    offer(&mut edge, &frames);
-    assert_eq!(proven(&edge), 9);
+    offer(&mut server, frames[..3].iter().chain([&cover]));
+    vouch(&mut server, &frames[8]);
+    assert_eq!((proven(&server), server.get(0).held.highest()), (0, Position(3)));
+    assert_eq!(offer(&mut server, [&cover]), 0, "the true frame is awaited");
+    offer(&mut server, &frames);
+    assert_eq!(proven(&server), 9);
 }
 
 #[test]
 fn a_false_frame_far_ahead_is_forgotten_in_time() {
-    let (mut edge, frames) = (new_node(), true_frames(3));
-    offer(&mut edge, frames.iter().chain([&bare(1 << 50, Duration::ZERO, &[]).owned()]));
-    vouch_at(NOW + 2 * LONG_HISTORY, &mut edge, &frames[2]);
-    assert_eq!((edge.get(0).held.highest(), edge.get(0).history.len()), (Position(3), 3));
+    let (mut server, frames) = (new_node(), true_frames(3));
+    offer(&mut server, frames.iter().chain([&bare(1 << 50, Duration::ZERO, &[]).owned()]));
+    vouch_at(NOW + 2 * FRAMES_KEPT_LONG, &mut server, &frames[2]);
+    assert_eq!((server.get(0).held.highest(), server.get(0).buffer.len()), (Position(3), 3));
 }
 
 #[test]
 fn a_catch_up_is_proven_in_any_order_of_chunks_with_one_entry_for_each() {
-    let (mut edge, frames) = (new_node(), run(None, 40 * CHUNK_FRAMES, 2 * FRAME_FRESH_FOR, 1));
+    let (mut server, frames) = (new_node(), run(None, 40 * CHUNK_FRAMES, 2 * FRAME_FRESH_FOR, 1));
     let mut chunks = Vec::from_iter(frames.chunks(CHUNK_FRAMES as usize));
     let last = chunks.pop().unwrap();
     fastrand::Rng::with_seed(1).shuffle(&mut chunks);
-    vouch(&mut edge, &frames[frames.len() - 1]);
-    offer(&mut edge, chunks.into_iter().flatten());
-    assert!(proven(&edge) == 0 && edge.get(0).proof.bytes() < 40 * 200);
-    offer(&mut edge, last);
-    assert_eq!(proven(&edge), frames.len() as u64);
+    vouch(&mut server, &frames[frames.len() - 1]);
+    offer(&mut server, chunks.into_iter().flatten());
+    assert!(proven(&server) == 0 && server.get(0).proof.bytes() < 40 * 200);
+    offer(&mut server, last);
+    assert_eq!(proven(&server), frames.len() as u64);
 }
 
 #[test]
 fn a_peers_word_on_where_to_start_holds_only_if_it_named_a_true_frame() {
     let frames = true_frames(9);
     for (named, expected) in [(&frames[4], 9), (&run(None, 5, Duration::ZERO, 2)[4], 0)] {
-        let mut edge = new_node();
-        edge.presume(NOW, &[Some(named.borrowed().tip())]);
-        offer(&mut edge, &frames[5..]);
-        vouch(&mut edge, &frames[8]);
-        assert_eq!((proven(&edge), edge.get(0).held.prefix().0), (expected, expected));
+        let mut server = new_node();
+        server.presume(NOW, &[Some(named.borrowed().tip())]);
+        offer(&mut server, &frames[5..]);
+        vouch(&mut server, &frames[8]);
+        assert_eq!((proven(&server), server.get(0).held.prefix().0), (expected, expected));
     }
 }
 
 #[test]
 fn frames_without_trailers_can_be_proven_only_one_by_one() {
-    let (mut edge, old) =
+    let (mut server, old) =
         (new_node(), [1, 2].map(|position| bare(position, Duration::ZERO, &[3; 8]).owned()));
     let new = run(Some(&old[1]), 1, Duration::ZERO, 1);
-    offer(&mut edge, old.iter().chain(&new));
-    vouch(&mut edge, &new[0]);
-    assert_eq!((proven(&edge), edge.unprovable().map(|through| through[0].0)), (0, Some(1)));
-    edge.skip_to(&edge.unprovable().unwrap());
-    assert_eq!((proven(&edge), edge.unprovable()), (3, None));
+    offer(&mut server, old.iter().chain(&new));
+    vouch(&mut server, &new[0]);
+    assert_eq!((proven(&server), server.unprovable().map(|through| through[0].0)), (0, Some(1)));
+    server.skip_to(&server.unprovable().unwrap());
+    assert_eq!((proven(&server), server.unprovable()), (3, None));
 }
 
 #[test]
@@ -193,10 +196,10 @@ fn of_chunks_only_fresh_frames_and_the_newest_are_kept_for_repair() {
         let mut streams = new_node();
         assert!(takes_bare(&mut streams, NEWEST, Duration::ZERO));
         assert!(streams.accept(NOW, bare(NEWEST - behind, age, &[]), via, Check::Done).is_some());
-        let (history, position) = (&streams.get(0).history, Position(NEWEST - behind));
-        assert_eq!(history.get(position).is_some(), is_kept, "{behind} behind, {age:?} old");
+        let (buffer, position) = (&streams.get(0).buffer, Position(NEWEST - behind));
+        assert_eq!(buffer.get(position).is_some(), is_kept, "{behind} behind, {age:?} old");
         // Peers must not ask for a frame that was let go.
-        assert_eq!(history.floor() >= position, !is_kept);
+        assert_eq!(buffer.floor() >= position, !is_kept);
     }
 }
 
@@ -236,23 +239,23 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 /// Returns the index of a true frame, if one was applied.
-fn play(edge: &mut Streams, frames: &[Frame], step: &Step) -> Option<usize> {
+fn play(server: &mut Streams, frames: &[Frame], step: &Step) -> Option<usize> {
     match *step {
-        Step::True(index) => return (offer(edge, [&frames[index]]) == 1).then_some(index),
+        Step::True(index) => return (offer(server, [&frames[index]]) == 1).then_some(index),
         Step::False { after, count, is_late } => {
-            offer(edge, &run(Some(&frames[after]), count, FRAME_FRESH_FOR * u32::from(is_late), 2));
+            offer(server, &run(Some(&frames[after]), count, FRAME_FRESH_FOR * u32::from(is_late), 2));
         }
         Step::Cover { after, skipped } => {
             let cover = Frame { skipped, ..bare(after as u64 + 2 + skipped, Duration::ZERO, &[]) };
-            offer(edge, [&cover.sealed(Some(frames[after].borrowed().tip().link), &key())]);
+            offer(server, [&cover.sealed(Some(frames[after].borrowed().tip().link), &key())]);
         }
-        Step::Vouch(index) => vouch(edge, &frames[index]),
+        Step::Vouch(index) => vouch(server, &frames[index]),
     }
     None
 }
 
 /// The rule by which a shield meets a demand.
-fn meets(shield: Holding<'_>, child: Holding<'_>) -> bool {
+fn meets(shield: AppliedRuns<'_>, child: AppliedRuns<'_>) -> bool {
     child.runs().iter().all(|wanted| {
         let has_run = |run: &LinkedRun| {
             run.link == wanted.link && run.after.zip(wanted.after).is_some_and(|(own, theirs)| own <= theirs)
@@ -292,15 +295,15 @@ proptest! {
         start in 0..FRAMES,
         steps in prop::collection::vec((step(), 0..6), 0..20),
     ) {
-        let (mut edges, frames) = ([new_node(), new_node()], true_frames(FRAMES as u64));
+        let (mut servers, frames) = ([new_node(), new_node()], true_frames(FRAMES as u64));
         let mut applied = [[false; FRAMES]; 2];
         for (step, lacking) in (0..start).map(|index| (Step::True(index), 2)).chain(steps) {
             for side in (0..2).filter(|&side| side != lacking as usize) {
-                if let Some(index) = play(&mut edges[side], &frames, &step) {
+                if let Some(index) = play(&mut servers[side], &frames, &step) {
                     applied[side][index] = true;
                 }
             }
-            let [shield, child] = &edges;
+            let [shield, child] = &servers;
             // A frame that the child has forgotten will be applied again.
             let is_kept = |frame: &Frame| {
                 let proof = &child.get(0).proof;
@@ -317,19 +320,19 @@ proptest! {
 proptest! {
     #[test]
     fn a_holding_changes_only_with_its_edition(steps in prop::collection::vec((step(), 0..20u8, 0..FRAMES), 0..120)) {
-        let (mut edge, frames) = (new_node(), true_frames(FRAMES as u64));
-        let look = |edge: &Streams| {
-            let held = edge.holding(0, Position(0));
+        let (mut server, frames) = (new_node(), true_frames(FRAMES as u64));
+        let look = |server: &Streams| {
+            let held = server.holding(0, Position(0));
             (held.edition(), (held.proven(), Vec::from_iter(held.chain()), held.runs()))
         };
         for (step, kind, index) in steps {
-            let (before, tip) = (look(&edge), frames[index].borrowed().tip());
+            let (before, tip) = (look(&server), frames[index].borrowed().tip());
             match kind {
-                0 => edge.skip_to(&[tip.position].into_iter().collect()),
-                1 => edge.presume(NOW, &[Some(tip)]),
-                _ => _ = play(&mut edge, &frames, &step),
+                0 => server.skip_to(&[tip.position].into_iter().collect()),
+                1 => server.presume(NOW, &[Some(tip)]),
+                _ => _ = play(&mut server, &frames, &step),
             }
-            let after = look(&edge);
+            let after = look(&server);
             prop_assert!(after.0 != before.0 || after.1 == before.1);
         }
     }
@@ -339,53 +342,53 @@ proptest! {
         steps in prop::collection::vec(step(), 0..120),
         is_late in any::<bool>(),
     ) {
-        let (mut edge, frames) = (new_node(), run(None, FRAMES as u64, FRAME_FRESH_FOR * u32::from(is_late), 1));
+        let (mut server, frames) = (new_node(), run(None, FRAMES as u64, FRAME_FRESH_FOR * u32::from(is_late), 1));
         let mut applied = [false; FRAMES];
         for step in steps {
-            if let Some(index) = play(&mut edge, &frames, &step) {
+            if let Some(index) = play(&mut server, &frames, &step) {
                 applied[index] = true;
             }
-            prop_assert!(applied[..credited(&edge, &frames) as usize].iter().all(|&is_applied| is_applied));
-            prop_assert_eq!(&edge.get(0).held, &edge.get(0).proof.held());
+            prop_assert!(applied[..credited(&server, &frames) as usize].iter().all(|&is_applied| is_applied));
+            prop_assert_eq!(&server.get(0).held, &server.get(0).proof.held());
         }
         for _ in 0..4 {
-            vouch(&mut edge, &frames[FRAMES - 1]);
+            vouch(&mut server, &frames[FRAMES - 1]);
             for (index, frame) in frames.iter().enumerate().rev() {
-                if !edge.get(0).held.contains(Span::at(frame.position)) {
-                    applied[index] |= offer(&mut edge, [frame]) == 1;
+                if !server.get(0).held.contains(Span::at(frame.position)) {
+                    applied[index] |= offer(&mut server, [frame]) == 1;
                 }
             }
         }
-        prop_assert_eq!((proven(&edge), applied), (FRAMES as u64, [true; FRAMES]));
+        prop_assert_eq!((proven(&server), applied), (FRAMES as u64, [true; FRAMES]));
     }
 }
 
 /// A vouch from an intake that is behind names a frame inside the run, which is then fetched again.
 #[test]
 fn a_frame_that_came_before_a_split_keeps_its_first_date_when_the_run_after_it_is_cleared() {
-    let (mut edge, frames, later) = (new_node(), true_frames(9), NOW + Duration::from_secs(10));
-    offer(&mut edge, &frames[..3]);
-    vouch_at(later, &mut edge, &frames[8]);
-    let mut repair = |frame: &Frame| edge.accept(later, frame.borrowed(), Via::Repair, Check::Links);
+    let (mut server, frames, later) = (new_node(), true_frames(9), NOW + Duration::from_secs(10));
+    offer(&mut server, &frames[..3]);
+    vouch_at(later, &mut server, &frames[8]);
+    let mut repair = |frame: &Frame| server.accept(later, frame.borrowed(), Via::Repair, Check::Links);
     frames[3..7].iter().for_each(|frame| _ = repair(frame));
-    vouch_at(later, &mut edge, &frames[5]);
-    let dater = Dater { through: Position(9), ..edge.get(0).dater(Position(0)) };
+    vouch_at(later, &mut server, &frames[5]);
+    let dater = Dater { through: Position(9), ..server.get(0).dater(Position(0)) };
     assert_eq!(dater.date(later, frames[2].borrowed()), None, "the worker does not know when it first came");
-    let again = edge.accept(later, frames[2].borrowed(), Via::Repair, Check::Links);
+    let again = server.accept(later, frames[2].borrowed(), Via::Repair, Check::Links);
     assert_eq!(again.expect("the test has missed its aim").dates.heard_by, NOW);
 }
 
-/// The edge awaits a frame through `seconds` of vouches, and is sent a rival in each second that `has_rival`.
+/// The server awaits a frame through `seconds` of vouches, and is sent a rival in each second that `has_rival`.
 fn sees_a_fork(via: Via, seconds: u64, has_rival: fn(u64) -> bool) -> bool {
-    let (mut edge, frames, others) = (new_node(), true_frames(1), run(None, 1, Duration::ZERO, 2));
+    let (mut server, frames, others) = (new_node(), true_frames(1), run(None, 1, Duration::ZERO, 2));
     for second in 0..seconds {
         let now = NOW + Duration::from_secs(second);
-        vouch_at(now, &mut edge, &frames[0]);
+        vouch_at(now, &mut server, &frames[0]);
         if has_rival(second) {
-            assert!(edge.accept(now, others[0].borrowed(), via, Check::Links).is_none());
+            assert!(server.accept(now, others[0].borrowed(), via, Check::Links).is_none());
         }
     }
-    edge.may_have_forked()
+    server.may_have_forked()
 }
 
 #[test]
@@ -403,12 +406,12 @@ fn one_forged_chunk_passes_for_no_fork_if_the_true_one_is_slow_to_come() {
 
 #[test]
 fn after_a_stamp_from_the_future_no_frame_passes_for_prompt_until_the_next_reading() {
-    let (mut edge, split) = (new_node(), Duration::from_secs(30));
+    let (mut server, split) = (new_node(), Duration::from_secs(30));
     let ahead_by =
         |ms: u64| Frame { stamp_us: CLOCK.micros + 1000 * (30_000 + ms), ..bare(9, split, &[1; 40]) };
-    assert_eq!([0, 3600, 0].map(|ms| edge.awaits_clock(NOW + split, ahead_by(ms))), [false, true, true]);
-    vouch_at(NOW + split, &mut edge, &true_frames(1)[0]);
-    assert!(!edge.awaits_clock(NOW + split, ahead_by(0)));
+    assert_eq!([0, 3600, 0].map(|ms| server.awaits_clock(NOW + split, ahead_by(ms))), [false, true, true]);
+    vouch_at(NOW + split, &mut server, &true_frames(1)[0]);
+    assert!(!server.awaits_clock(NOW + split, ahead_by(0)));
 }
 
 #[test]

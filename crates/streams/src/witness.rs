@@ -1,6 +1,6 @@
 use larkspur_frame::trailer::Link;
 
-/// The first bits of a frame's hash, which are all that a bookmark has room for. They let a restarted edge check that
+/// The first bits of a frame's hash, which are all that a bookmark has room for. They let a restarted server check that
 /// the frame at its bookmark is still the one that it applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness(pub(crate) u64);

@@ -8,7 +8,7 @@ use larkspur_credentials::IntakeKeys;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Base, TableEntry};
-use crate::history::TableLog;
+use crate::log::TableLog;
 use crate::proof::EntryProof;
 use crate::rules::RevisionId;
 

@@ -6,7 +6,7 @@ use larkspur_base::{NetworkId, Roster};
 use rustc_hash::FxHashMap;
 
 use crate::entry::{Base, TableEntry};
-use crate::history::TableLog;
+use crate::log::TableLog;
 use crate::rules::{Registers, RevisionId};
 
 /// No entry begins with it.
@@ -25,7 +25,7 @@ pub struct TableBatch {
 #[derive(Clone, Debug, Default)]
 pub struct StoredTable {
     pub(super) registers: Registers,
-    pub(super) history: TableLog,
+    pub(super) log: TableLog,
     pub(super) accepted: Option<TableEntry>,
     done: u64,
     network: NetworkId,
@@ -67,15 +67,9 @@ impl StoredTable {
             run.push(entry);
         }
         run.reverse();
-        let mut history = TableLog::default();
-        history.extend(run);
-        (history.newest() == registers.committed).then_some(Self {
-            registers,
-            history,
-            accepted,
-            done,
-            network,
-        })
+        let mut log = TableLog::default();
+        log.extend(run);
+        (log.newest() == registers.committed).then_some(Self { registers, log, accepted, done, network })
     }
 
     /// A version that was known to be in force everywhere. That stays true, however old the disk is.
@@ -89,12 +83,12 @@ impl StoredTable {
     }
 
     pub fn roster(&self) -> Option<&Roster> {
-        self.history.roster().map(AsRef::as_ref)
+        self.log.roster().map(AsRef::as_ref)
     }
 
     /// The chosen table: a snapshot and the changes since.
     pub fn entries(&self) -> Vec<TableEntry> {
-        self.history.whole().cloned().collect()
+        self.log.whole().cloned().collect()
     }
 
     /// The newest version that it holds as chosen.
@@ -117,7 +111,7 @@ impl TableRecorder {
     pub fn new(stored: &StoredTable) -> Self {
         Self {
             written: stored.registers,
-            written_snapshot: stored.history.snapshot().map(|snapshot| snapshot.base),
+            written_snapshot: stored.log.snapshot().map(|snapshot| snapshot.base),
             written_done: stored.done,
             synced: stored.registers,
             is_writing: false,
@@ -135,12 +129,12 @@ impl TableRecorder {
     pub fn next_batch(
         &mut self,
         registers: Registers,
-        history: &TableLog,
+        log: &TableLog,
         accepted: Option<&TableEntry>,
         done: u64,
         network: NetworkId,
     ) -> Option<TableBatch> {
-        let snapshot = history.snapshot().map(|snapshot| snapshot.base);
+        let snapshot = log.snapshot().map(|snapshot| snapshot.base);
         let replaces_all = snapshot != self.written_snapshot;
         if self.is_writing {
             return None;
@@ -163,10 +157,10 @@ impl TableRecorder {
         }
         let entries: Vec<_> = if replaces_all {
             self.written_done = 0;
-            history.whole().chain(accepted).collect()
+            log.whole().chain(accepted).collect()
         } else {
             let on_disk = self.written.accepted.map(|proposal| proposal.revision);
-            let new = history.between(self.written.committed, u64::MAX).into_iter().chain(accepted);
+            let new = log.between(self.written.committed, u64::MAX).into_iter().chain(accepted);
             new.filter(|entry| Some(entry.revision) != on_disk).collect()
         };
         let parts = [header()].into_iter().chain(entries.iter().flat_map(|entry| entry.encode(true)));

@@ -22,7 +22,7 @@ const SEALED: &str = "table secrets for edges";
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TableContent {
     pub public: Bytes,
-    /// An edge is sent it only sealed, and its host never sees it.
+    /// A server is sent it only sealed, and its host never sees it.
     pub secret: Bytes,
 }
 
@@ -49,9 +49,9 @@ pub struct TableEntry {
     pub(crate) base: Base,
     pub(crate) revision: RevisionId,
     pub content: TableContent,
-    /// The roster that this change makes, or for a snapshot the newest. Edges get it by another way.
+    /// The roster that this change makes, or for a snapshot the newest. Servers get it by another way.
     pub(crate) roster: Option<Arc<Roster>>,
-    /// Every entry that an edge holds or is sent has one.
+    /// Every entry that a server holds or is sent has one.
     pub(crate) proof: Option<EntryProof>,
     /// The secret part, encrypted for intakes. It comes with the proof.
     pub(crate) sealed: Bytes,
@@ -85,7 +85,7 @@ impl TableEntry {
         }
     }
 
-    /// The same on intakes and on edges that hold all of it.
+    /// The same on intakes and on servers that hold all of it.
     pub(crate) fn content_bytes(&self) -> usize {
         self.content.public.len() + self.content.secret.len().max(self.sealed.len())
     }
@@ -95,7 +95,7 @@ impl TableEntry {
         self.roster.as_deref().map(encode).unwrap_or_default()
     }
 
-    /// The encoding, in parts that share the entry's memory. For an edge the proof and the sealed part take the secret's place.
+    /// The encoding, in parts that share the entry's memory. For a server the proof and the sealed part take the secret's place.
     pub(crate) fn encode(&self, with_secret: bool) -> [Bytes; 4] {
         let (proof, secret) = match with_secret {
             true => (Vec::new(), &self.content.secret),
@@ -143,20 +143,20 @@ impl TableEntry {
         })
     }
 
-    /// What an edge was sent, as an intake holds it.
+    /// What a server was sent, as an intake holds it.
     pub(super) fn unsealed(mut self, keys: &IntakeKeys) -> Option<Self> {
         self.is_signed_by(keys.public_key()).then_some(())?;
         self.content.secret = keys.open(SEALED, &self.sealed)?.into();
         Some(self)
     }
 
-    /// Reads what was encoded for an edge, provided that an intake has signed every entry.
+    /// Reads what was encoded for a server, provided that an intake has signed every entry.
     pub(super) fn decode_signed(bytes: Bytes, intakes: PublicKey) -> Option<Vec<Self>> {
         let check = |entry: Self| entry.with_proof().filter(|entry| entry.is_signed_by(intakes));
         Self::decode_all(bytes)?.into_iter().map(check).collect()
     }
 
-    /// Reads what was encoded for an edge, as far as it is whole. It checks no signature.
+    /// Reads what was encoded for a server, as far as it is whole. It checks no signature.
     pub(super) fn decode_proven(mut bytes: Bytes) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || Self::decode(&mut bytes)?.with_proof())
     }

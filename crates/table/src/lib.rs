@@ -11,15 +11,15 @@
 //!
 //! 1. An intake's registers never fall, and it holds the content of each change that they name.
 //! 2. A change is chosen only when a majority has synced it under one ballot.
-//! 3. No host or edge sees a version until a majority has committed it. The version is then *released*.
+//! 3. No host or server sees a version until a majority has committed it. The version is then *released*.
 //! 4. A host's version only rises.
-//! 5. An edge takes only what an intake has signed, and is sent the secret part, which has the tokens' hashes, only sealed.
+//! 5. A server takes only what an intake has signed, and is sent the secret part, which has the tokens' hashes, only sealed.
 
 mod copy;
 mod disk;
 mod entry;
 mod fetcher;
-mod history;
+mod log;
 mod offers;
 mod parcel;
 mod proof;

@@ -1,4 +1,4 @@
-//! What shows an edge that an entry is the intakes', whichever node it came from.
+//! What shows a server that an entry is the intakes', whichever node it came from.
 
 use larkspur_base::NetworkId;
 use larkspur_credentials::{IntakeKeys, Mac, MacKey, PublicKey, Signature};
@@ -11,7 +11,7 @@ const LINE_BYTES: usize = 3;
 /// The intakes' signature on an entry. They make it again after each start, so it is never on their disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct EntryProof {
-    /// Lets an edge show an intake that has lost its disk how far the versions had come. It begins with the
+    /// Lets a server show an intake that has lost its disk how far the versions had come. It begins with the
     /// network's line, unless that is zero, as in release 0.3.0.
     pub voucher: Mac,
     pub network: NetworkId,

@@ -129,7 +129,7 @@ impl Proposer {
         let request = self.request.as_ref()?;
         if replica.installed() > request.base {
             let outcome = request.sent.map_or(Err(TableRefusal::Conflict), |(base, revision)| {
-                match replica.history.between(base, u64::MAX).first() {
+                match replica.log.between(base, u64::MAX).first() {
                     Some(next) if next.revision == revision => Ok(revision.version),
                     Some(TableEntry { base: Base::Revision(_), .. }) => Err(TableRefusal::Conflict),
                     // A snapshot has taken the place of the change that would tell.

@@ -12,14 +12,14 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use crate::copy::{CopyEnd, CopyWrite};
 use crate::entry::{Base, TableContent, TableEntry};
 use crate::fetcher::Fetcher;
-use crate::history::TableLog;
+use crate::log::TableLog;
 use crate::parcel::{Parcel, TableMessage, TableParcel, TableRequest};
 use crate::proof::is_foreign;
 use crate::rules::{Ballot, RevisionId};
 use crate::server::ParcelServer;
 use crate::slices::pushed;
 
-/// A snapshot's sealed part goes to every edge up to this size. A larger one goes only to feeders, and after the rest.
+/// A snapshot's sealed part goes to every server up to this size. A larger one goes only to feeders, and after the rest.
 const SMALL_SEALED_BYTES: usize = 2 << 20;
 
 /// What a host must apply to the table that it has in force.
@@ -29,20 +29,20 @@ pub struct TableUpdate {
     pub entries: Vec<TableEntry>,
     /// Whether the host must hand back the whole of the resulting table.
     pub wants_snapshot: bool,
-    /// Edges get no table before the first snapshot, so that one must come with this update.
+    /// Servers get no table before the first snapshot, so that one must come with this update.
     pub lacks_snapshot: bool,
 }
 
 /// A node's copy of the table. It fetches what it lacks, serves what it has, and hands it to the host.
 ///
-/// An edge holds only what intakes have signed, so it cannot make snapshots. It fetches those too.
+/// A server holds only what intakes have signed, so it cannot make snapshots. It fetches those too.
 pub struct Replica {
     intake_keys: Option<IntakeKeys>,
     intakes_public_key: PublicKey,
     /// The node's. Its [line](NetworkId::line) names this table in vouchers.
     pub network: NetworkId,
-    pub(super) history: TableLog,
-    /// Neither the host nor an edge is shown a later version. An edge only ever hears of released ones.
+    pub(super) log: TableLog,
+    /// Neither the host nor a server is shown a later version. A server only ever hears of released ones.
     released: u64,
     announced: RevisionId,
     installed: RevisionId,
@@ -56,7 +56,7 @@ pub struct Replica {
     /// Apart from the other, so that no change waits behind a snapshot that only saves memory.
     snapshot_fetcher: Fetcher,
     server: ParcelServer,
-    /// Where an edge's copy ends, and when that copy or another feeder last needed the snapshot's sealed part.
+    /// Where a server's copy ends, and when that copy or another feeder last needed the snapshot's sealed part.
     copy: Option<CopyEnd>,
     sealed_needed: Time,
 }
@@ -71,7 +71,7 @@ impl Replica {
             intake_keys: credentials.intake().cloned(),
             intakes_public_key: credentials.intakes_public_key(),
             network: NetworkId::default(),
-            history: TableLog::default(),
+            log: TableLog::default(),
             released: if is_intake { 0 } else { u64::MAX },
             announced: RevisionId::default(),
             installed: RevisionId::default(),
@@ -87,11 +87,11 @@ impl Replica {
         }
     }
 
-    /// For an edge. If it `drops_signatures`, it fetches the entries again before it serves any. Its table stays in force.
+    /// For a server. If it `drops_signatures`, it fetches the entries again before it serves any. Its table stays in force.
     pub fn set_intakes_key(&mut self, key: PublicKey, drops_signatures: bool) {
         self.intakes_public_key = key;
         if drops_signatures {
-            self.history = TableLog::default();
+            self.log = TableLog::default();
         }
     }
 
@@ -109,23 +109,23 @@ impl Replica {
         self.aged
     }
 
-    /// The version that edges can fetch from here. Each begins with a snapshot, so there is none before the first.
+    /// The version that servers can fetch from here. Each begins with a snapshot, so there is none before the first.
     pub fn offered(&self) -> u64 {
-        self.history.snapshot().map_or(0, |_| self.history.newest().version.min(self.released))
+        self.log.snapshot().map_or(0, |_| self.log.newest().version.min(self.released))
     }
 
     /// Shows an intake that the version on offer was once released.
     pub fn voucher(&self) -> Option<Mac> {
-        Some(self.history.newest_through(self.offered())?.proof?.voucher)
+        Some(self.log.newest_through(self.offered())?.proof?.voucher)
     }
 
     /// The newest that has been chosen, as far as an intake's table knows.
     pub fn roster(&self) -> Option<&Arc<Roster>> {
-        self.history.roster()
+        self.log.roster()
     }
 
     pub fn bytes(&self) -> usize {
-        self.history.bytes() + self.fetcher.bytes() + self.snapshot_fetcher.bytes()
+        self.log.bytes() + self.fetcher.bytes() + self.snapshot_fetcher.bytes()
     }
 
     pub(super) fn release(&mut self, version: u64) {
@@ -146,7 +146,7 @@ impl Replica {
     pub fn handle_parcel(&mut self, parcel: Received<TableParcel>) -> Option<Bytes> {
         match self.only_compacts(parcel.header.parcel) {
             true => self.snapshot_fetcher.handle_parcel(parcel, self.snapshot_revision()),
-            false => self.fetcher.handle_parcel(parcel, self.history.newest()),
+            false => self.fetcher.handle_parcel(parcel, self.log.newest()),
         }
     }
 
@@ -158,12 +158,12 @@ impl Replica {
     fn only_compacts(&self, parcel: Parcel) -> bool {
         self.intake_keys.is_none()
             && matches!(parcel.base, Base::Nothing { .. })
-            && parcel.through <= self.history.newest()
+            && parcel.through <= self.log.newest()
     }
 
-    /// An edge takes in a whole parcel. Returns false if it is forged.
+    /// A server takes in a whole parcel. Returns false if it is forged.
     pub fn take_signed(&mut self, now: Time, from: SocketAddr, parcel: Parcel, bytes: Bytes) -> bool {
-        let (newest, only_compacts) = (self.history.newest(), self.only_compacts(parcel));
+        let (newest, only_compacts) = (self.log.newest(), self.only_compacts(parcel));
         let fetcher = if only_compacts { &mut self.snapshot_fetcher } else { &mut self.fetcher };
         let Some(entries) = TableEntry::decode_signed(bytes, self.intakes_public_key) else {
             fetcher.distrust(from);
@@ -172,14 +172,14 @@ impl Replica {
         if only_compacts {
             fetcher.reached(u64::MAX);
             if let Some(snapshot) = entries.into_iter().find(TableEntry::is_snapshot) {
-                self.history.compact(now, snapshot);
+                self.log.compact(now, snapshot);
             }
             return true;
         }
-        self.history.extend(entries);
-        fetcher.reached(self.history.newest().version);
+        self.log.extend(entries);
+        fetcher.reached(self.log.newest().version);
         // A source that has no newer snapshot yet is asked again at the next change.
-        if self.history.wants_snapshot() {
+        if self.log.wants_snapshot() {
             let source = PullSource { address: from, round_trip: LONGEST_ROUND_TRIP_ALLOWANCE };
             self.snapshot_fetcher.follow(source, newest.version);
         }
@@ -188,16 +188,16 @@ impl Replica {
 
     /// Takes a snapshot and changes whose signatures have been checked, unless it holds newer ones.
     pub fn share(&mut self, entries: &[TableEntry]) {
-        let mut history = TableLog::default();
-        history.extend(entries.to_vec());
-        if history.newest() >= self.history.newest() {
-            self.history = history;
-            self.fetcher.reached(self.history.newest().version);
+        let mut log = TableLog::default();
+        log.extend(entries.to_vec());
+        if log.newest() >= self.log.newest() {
+            self.log = log;
+            self.fetcher.reached(self.log.newest().version);
         }
     }
 
     fn snapshot_revision(&self) -> RevisionId {
-        let revision = self.history.snapshot().map(|snapshot| snapshot.revision).unwrap_or_default();
+        let revision = self.log.snapshot().map(|snapshot| snapshot.revision).unwrap_or_default();
         // One that lacks its sealed part counts as a little older than the same with it.
         match self.lacks_sealed() {
             true => RevisionId { version: revision.version.saturating_sub(1), id: u64::MAX },
@@ -207,14 +207,14 @@ impl Replica {
 
     fn lacks_sealed(&self) -> bool {
         let is_lacking = |it: &TableEntry| it.sealed.is_empty() && !self.has_copied(it);
-        self.snapshot_fetcher.wants_sealed && self.history.snapshot().is_some_and(is_lacking)
+        self.snapshot_fetcher.wants_sealed && self.log.snapshot().is_some_and(is_lacking)
     }
 
     fn has_copied(&self, snapshot: &TableEntry) -> bool {
         self.copy.is_some_and(|end| end.begins_with(snapshot))
     }
 
-    /// For an edge whose copy ends there. One that names a `source` keeps a copy however large the table is, and fetches
+    /// For a server whose copy ends there. One that names a `source` keeps a copy however large the table is, and fetches
     /// the rest from there.
     pub fn next_copy_write(&mut self, end: Option<CopyEnd>, source: Option<SocketAddr>) -> Option<CopyWrite> {
         (self.copy, self.snapshot_fetcher.wants_sealed) = (end, source.is_some());
@@ -222,14 +222,14 @@ impl Replica {
             let source = PullSource { address, round_trip: LONGEST_ROUND_TRIP_ALLOWANCE };
             self.snapshot_fetcher.follow(source, self.offered());
         }
-        self.history.next_write(end)
+        self.log.next_write(end)
     }
 
     /// A large sealed part is twice the size of the public one, and only a copy has a use for it.
     fn expire_sealed(&mut self, now: Time) {
-        match self.history.snapshot().filter(|it| it.sealed.len() > SMALL_SEALED_BYTES) {
+        match self.log.snapshot().filter(|it| it.sealed.len() > SMALL_SEALED_BYTES) {
             Some(snapshot) if !self.has_copied(snapshot) => self.sealed_needed = now,
-            Some(_) if now - self.sealed_needed > SEALED_PART_KEPT_FOR => self.history.drop_sealed(),
+            Some(_) if now - self.sealed_needed > SEALED_PART_KEPT_FOR => self.log.drop_sealed(),
             _ => {}
         }
     }
@@ -239,14 +239,14 @@ impl Replica {
         let mut entries = TableEntry::decode_all(bytes)?;
         let proposal = announced.ballot.and_then(|ballot| Some((ballot, entries.pop()?)));
         if announced.ballot.is_none() {
-            self.history.extend(entries);
+            self.log.extend(entries);
         }
-        self.fetcher.reached(self.history.newest().version);
+        self.fetcher.reached(self.log.newest().version);
         proposal
     }
 
     pub fn hides_loss_of(&self, version: u64) -> bool {
-        self.history.hides_loss_of(version)
+        self.log.hides_loss_of(version)
     }
 
     /// Whether the voucher is for a table that a restore replaced. None is, until the network is known.
@@ -256,7 +256,7 @@ impl Replica {
 
     /// Whether that version is of a table that a restore replaced, and no skip is known to have reported it.
     pub fn owes_report_of(&self, version: u64, voucher: &Mac) -> bool {
-        self.has_replaced(voucher) && !self.history.has_reported_loss_of(version)
+        self.has_replaced(voucher) && !self.log.has_reported_loss_of(version)
     }
 
     /// The answer to a request. Only intakes are given secrets, unreleased versions and `proposal`.
@@ -272,7 +272,7 @@ impl Replica {
             Some((ballot, entry)) => self.server.answer(now, from, true, &[entry], Some(ballot)),
             None => {
                 let mut entries = if request.wants_secrets {
-                    self.history.between(request.held, u64::MAX)
+                    self.log.between(request.held, u64::MAX)
                 } else if request.wants_snapshot {
                     // A reader that may lack just the sealed part is not sent the rest again.
                     let is_wanted = |snapshot: &&TableEntry| {
@@ -282,9 +282,9 @@ impl Replica {
                                 && snapshot.sealed.is_empty()
                                 && snapshot.version() <= request.held.version + 1)
                     };
-                    self.history.snapshot().into_iter().filter(is_wanted).collect()
+                    self.log.snapshot().into_iter().filter(is_wanted).collect()
                 } else {
-                    self.history.for_edge(request.held, self.offered())
+                    self.log.for_server(request.held, self.offered())
                 };
                 if request.wants_sealed && !entries.is_empty() {
                     self.sealed_needed = now;
@@ -308,20 +308,20 @@ impl Replica {
 
     fn sign(&mut self) {
         if let Some(keys) = &self.intake_keys {
-            self.history.sign(self.network, keys);
+            self.log.sign(self.network, keys);
         }
     }
 
     /// Sends what is due, and returns when to call again.
     pub fn poll(&mut self, now: Time, mut send: impl FnMut(SocketAddr, TableMessage)) -> Time {
-        self.history.expire(now);
+        self.log.expire(now);
         self.expire_sealed(now);
         while let Some((version, _)) =
             self.young.pop_front_if(|&mut (_, at)| now - at > lease_wait(STALENESS_BOUND))
         {
             self.aged = version;
         }
-        let due = self.fetcher.poll(now, self.history.newest(), &mut send);
+        let due = self.fetcher.poll(now, self.log.newest(), &mut send);
         let snapshot_due = self.snapshot_fetcher.poll(now, self.snapshot_revision(), &mut send);
         due.min(snapshot_due).min(self.server.poll(now, &mut send))
     }
@@ -332,27 +332,26 @@ impl Replica {
             return Vec::new();
         }
         self.sign();
-        let entries = self.history.for_edge(self.announced, self.released);
+        let entries = self.log.for_server(self.announced, self.released);
         self.announced = entries.last().map_or(self.announced, |last| last.revision);
         pushed(&entries, None)
     }
 
     /// What the host should install next. There is one update at a time.
     pub fn take_update(&mut self) -> Option<TableUpdate> {
-        if self.installing.is_some() || self.installed >= self.history.newest() {
+        if self.installing.is_some() || self.installed >= self.log.newest() {
             return None;
         }
-        let entries: Vec<_> =
-            self.history.between(self.installed, self.released).into_iter().cloned().collect();
+        let entries: Vec<_> = self.log.between(self.installed, self.released).into_iter().cloned().collect();
         let revision = entries.last()?.revision;
         assert!(
             revision > self.installed && revision.version <= self.released,
             "an update is old or unreleased"
         );
         self.installing = Some(revision);
-        let lacks_snapshot = self.history.snapshot().is_none();
+        let lacks_snapshot = self.log.snapshot().is_none();
         let may_ask = lacks_snapshot || self.snapshot_of.is_none();
-        let wants_snapshot = self.intake_keys.is_some() && may_ask && self.history.wants_snapshot();
+        let wants_snapshot = self.intake_keys.is_some() && may_ask && self.log.wants_snapshot();
         self.snapshot_of = wants_snapshot.then_some(revision).or(self.snapshot_of);
         Some(TableUpdate { entries, wants_snapshot, lacks_snapshot })
     }
@@ -371,7 +370,7 @@ impl Replica {
             && let Some(revision) = self.snapshot_of.take()
         {
             let snapshot = TableEntry::new(Base::Nothing { edition: rng.u64(..) }, revision, content);
-            self.history.compact(now, TableEntry { roster: self.history.roster().cloned(), ..snapshot });
+            self.log.compact(now, TableEntry { roster: self.log.roster().cloned(), ..snapshot });
         }
         Some(revision.version)
     }

@@ -28,7 +28,7 @@ pub(super) fn pushed(entries: &[&TableEntry], ballot: Option<Ballot>) -> Vec<(Ta
     }
     let Blob { label, bytes } = Blob::new(bytes.into());
     let message = |(index, slice)| (header, [&[index][..], &label.checksum.to_le_bytes(), slice].concat());
-    // An edge has the copies of several parents, and an intake only the proposer's.
+    // A server has the copies of several parents, and an intake only the proposer's.
     let copies = if ballot.is_some() { 3 } else { 2 };
     std::iter::repeat_n((0..).zip(bytes.chunks(SLICE_BYTES)), copies).flatten().map(message).collect()
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use larkspur_base::timing::CHANGE_DUE_AFTER;
 use larkspur_base::{NetworkId, Roster, Voters};
 use larkspur_credentials::Mac;
-use larkspur_types::{Time, VERSIONS_IN_A_LEAP, next_version, version_past_replaced};
+use larkspur_types::{Time, VERSIONS_IN_A_JUMP, next_version, version_past_replaced};
 
 use crate::disk::{StoredTable, TableBatch, TableRecorder};
 use crate::entry::{Base, TableContent, TableEntry};
@@ -22,8 +22,8 @@ const NOBODY: u8 = u8::MAX;
 pub struct Voting<'a> {
     pub index: u8,
     pub epoch: u32,
-    /// How often operators have given up missing intakes. Each time the versions leap past any that those may have used.
-    pub leaps: u64,
+    /// How often operators have given up missing intakes. Each time the versions jump past any that those may have used.
+    pub jumps: u64,
     /// The verified voters' registers, its own among them.
     pub votes: &'a [Registers],
     /// The newest version that a majority has committed, verified or not.
@@ -47,14 +47,14 @@ pub struct Voter {
     accepted: Option<(TableEntry, Time)>,
     recorder: TableRecorder,
     proposer: Proposer,
-    /// The highest version of this table that any edge has claimed, and when. It is above all that the intakes hold only
-    /// if more of their disks were lost than the rules allow for. Edges would ignore the versions up to it.
+    /// The highest version of this table that any server has claimed, and when. It is above all that the intakes hold only
+    /// if more of their disks were lost than the rules allow for. Servers would ignore the versions up to it.
     rumoured: (u64, Time),
     /// Its voucher, which may turn out to be a replaced table's once the network is known.
     rumours_voucher: Option<Mac>,
-    /// A version that it or an edge has had, and that the table may have passed over.
+    /// A version that it or a server has had, and that the table may have passed over.
     passed_over: Option<u64>,
-    /// The highest version that an edge has shown of a table that a restore replaced, until a skip reports it.
+    /// The highest version that a server has shown of a table that a restore replaced, until a skip reports it.
     replaced: Option<u64>,
     rng: fastrand::Rng,
 }
@@ -62,7 +62,7 @@ pub struct Voter {
 impl Voter {
     pub fn new(now: Time, stored: StoredTable, replica: &mut Replica, rng: fastrand::Rng) -> Self {
         let recorder = TableRecorder::new(&stored);
-        replica.history = stored.history;
+        replica.log = stored.log;
         Self {
             registers: stored.registers,
             accepted: stored.accepted.map(|entry| (entry, now)),
@@ -115,7 +115,7 @@ impl Voter {
     }
 
     pub fn hear_rumour(&mut self, now: Time, version: u64, voucher: Option<Mac>) {
-        if version / VERSIONS_IN_A_LEAP > self.rumoured.0 / VERSIONS_IN_A_LEAP {
+        if version / VERSIONS_IN_A_JUMP > self.rumoured.0 / VERSIONS_IN_A_JUMP {
             self.passed_over = self.passed_over.max(Some(self.rumoured.0));
         }
         if version > self.rumoured.0 {
@@ -129,7 +129,7 @@ impl Voter {
 
     /// Takes a version that is known to have been chosen.
     pub fn look_for_loss(&mut self, version: u64, replica: &Replica) {
-        if replica.history.hides_loss_of(version) {
+        if replica.log.hides_loss_of(version) {
             self.passed_over = Some(version);
         }
     }
@@ -142,7 +142,7 @@ impl Voter {
 
     /// Call it after each piece, with any proposal that the replica has returned.
     pub fn receive(&mut self, now: Time, proposal: Option<(Ballot, TableEntry)>, replica: &mut Replica) {
-        let newest = replica.history.newest();
+        let newest = replica.log.newest();
         self.look_for_loss(self.registers.committed.version, replica);
         self.update(now, replica, |registers| registers.commit(newest));
         let Some((ballot, entry)) = proposal.filter(|(_, entry)| entry.follows(newest)) else { return };
@@ -159,7 +159,7 @@ impl Voter {
         assert!(self.registers.covers(&before), "a register fell");
         if self.registers.committed != before.committed {
             let chosen = self.accepted.take().filter(|(entry, _)| entry.revision == self.registers.committed);
-            replica.history.extend(chosen.into_iter().map(|(entry, _)| entry).collect());
+            replica.log.extend(chosen.into_iter().map(|(entry, _)| entry).collect());
             self.proposer.notice_commit(self.registers.committed, before.promised.round);
         }
         if self.registers.promised.intake == NOBODY {
@@ -207,9 +207,9 @@ impl Voter {
             self.hear_of_replaced(version);
         }
         self.look_for_loss(self.rumoured.0, replica);
-        let hides_loss = self.passed_over.is_some_and(|version| replica.history.hides_loss_of(version));
+        let hides_loss = self.passed_over.is_some_and(|version| replica.log.hides_loss_of(version));
         self.passed_over.take_if(|&mut version| version <= base.version && !hides_loss);
-        self.replaced.take_if(|&mut version| replica.history.has_reported_loss_of(version));
+        self.replaced.take_if(|&mut version| replica.log.has_reported_loss_of(version));
         let owes_report = self.replaced.is_some() && base.version > 0;
         let is_forgotten = hides_loss
             || owes_report
@@ -236,8 +236,8 @@ impl Voter {
             let own = base.version.saturating_add(hides_loss.into());
             let used = own.max(self.rumoured.0).max(voting.roster.version);
             let version = match owes_report && used == base.version {
-                true => version_past_replaced(base.version, self.replaced(), voting.leaps)?,
-                false => next_version(base.version, used.max(self.replaced()), voting.leaps)?,
+                true => version_past_replaced(base.version, self.replaced(), voting.jumps)?,
+                false => next_version(base.version, used.max(self.replaced()), voting.jumps)?,
             };
             let revision = RevisionId { version, id: self.rng.u64(..) };
             let change = self.proposer.take_change(base, revision);
@@ -264,6 +264,6 @@ impl Voter {
             self.registers.accepted.map(|proposal| proposal.revision),
             "a vote names content that is not held"
         );
-        self.recorder.next_batch(self.registers, &replica.history, accepted, done, network)
+        self.recorder.next_batch(self.registers, &replica.log, accepted, done, network)
     }
 }

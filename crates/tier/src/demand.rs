@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkspur_types::{Fingerprint, Time};
 use siphasher::sip::SipHasher24;
 
-use crate::holdings::{FrameChain, Holdings};
+use crate::applied_set::{AppliedSet, FrameChain};
 use crate::words;
 
 pub const DEMAND_HEADER: &str = "larkspur-demand";
@@ -85,9 +85,9 @@ impl TierKeys {
     }
 
     /// Call it after the fetch has begun at the gate. `terms` is called last, so that it sees every purge that is demanded.
-    pub fn demand(self, holdings: &Holdings, began: Time, terms: impl FnOnce() -> CopyTerms) -> Demand {
-        let wanted = holdings.wanted(began);
-        let has_applied_all = holdings.covers(&wanted);
+    pub fn demand(self, applied_set: &AppliedSet, began: Time, terms: impl FnOnce() -> CopyTerms) -> Demand {
+        let wanted = applied_set.wanted(began);
+        let has_applied_all = applied_set.covers(&wanted);
         let mut terms = terms();
         // A purge that is being applied just now may be of one of the keys.
         if !has_applied_all {
@@ -176,13 +176,13 @@ impl Demand {
         !self.wanted.is_empty()
     }
 
-    pub fn is_met_by(&self, holdings: &Holdings) -> bool {
-        holdings.covers(&self.wanted)
+    pub fn is_met_by(&self, applied_set: &AppliedSet) -> bool {
+        applied_set.covers(&self.wanted)
     }
 
     /// A shield that is unconfirmed and behind is cut off or catching up, so waiting would not help.
-    pub fn progress(&self, holdings: &Holdings, is_confirmed: bool, now: Time) -> DemandStatus {
-        if self.is_met_by(holdings) {
+    pub fn progress(&self, applied_set: &AppliedSet, is_confirmed: bool, now: Time) -> DemandStatus {
+        if self.is_met_by(applied_set) {
             DemandStatus::Met
         } else if is_confirmed && now - self.arrived < PATIENCE && self.can_be_met() {
             DemandStatus::Waiting

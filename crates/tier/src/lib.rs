@@ -2,10 +2,10 @@
 //! no clock or IO.
 //!
 //! ```
-//! use larkspur_tier::{Holdings, ShieldAddress, ShieldLabel, HeldStream, CopyTerms, TierKeys};
+//! use larkspur_tier::{AppliedSet, ShieldAddress, ShieldLabel, HeldStream, CopyTerms, TierKeys};
 //! use larkspur_types::Time;
 //!
-//! let (keys, at_child, at_shield) = (TierKeys::new([7]), Holdings::default(), Holdings::default());
+//! let (keys, at_child, at_shield) = (TierKeys::new([7]), AppliedSet::default(), AppliedSet::default());
 //! at_child.hold_through(HeldStream::Stream(0), 5);
 //! at_child.settle();
 //!
@@ -21,16 +21,16 @@
 //! ```
 
 mod address;
+mod applied_set;
 mod backend;
 mod demand;
-mod holdings;
 mod label;
 pub mod marks;
 pub mod vcl;
 mod words;
 
 pub use address::ShieldAddress;
+pub use applied_set::{AppliedSet, FrameChain, HeldStream, MAX_RUNS, MAX_STREAMS};
 pub use backend::backend_key;
 pub use demand::{CopyTerms, DEMAND_HEADER, Demand, DemandStatus, POLL_INTERVAL, TierKeys};
-pub use holdings::{FrameChain, HeldStream, Holdings, MAX_RUNS, MAX_STREAMS};
 pub use label::{BadLabel, CopyProvenance, LABEL_HEADER, ShieldLabel};

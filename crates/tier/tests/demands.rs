@@ -5,7 +5,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use larkspur_gate::validators::Trust;
 use larkspur_tier::{
-    BadLabel, CopyProvenance, CopyTerms, Demand, DemandStatus, FrameChain, HeldStream, Holdings,
+    AppliedSet, BadLabel, CopyProvenance, CopyTerms, Demand, DemandStatus, FrameChain, HeldStream,
     ShieldAddress, ShieldLabel, TierKeys,
 };
 use larkspur_types::{Fingerprint, Time};
@@ -24,25 +24,25 @@ fn false_frame(position: u64) -> FrameChain {
 }
 
 /// Each span `above` is given by the position before it and its last.
-fn holding(proven: u64, above: &[(u64, u64)]) -> Holdings {
+fn holding(proven: u64, above: &[(u64, u64)]) -> AppliedSet {
     let run = |&(after, through): &(u64, u64)| FrameChain {
         length: (through - after) as u32,
         ..true_frame(through)
     };
-    let holdings = Holdings::default();
-    holdings.hold(STREAM, proven, [].into_iter(), above.iter().map(run).chain([true_frame(proven)]));
-    holdings.settle();
-    holdings
+    let applied_set = AppliedSet::default();
+    applied_set.hold(STREAM, proven, [].into_iter(), above.iter().map(run).chain([true_frame(proven)]));
+    applied_set.settle();
+    applied_set
 }
 
 /// The frames are newest first, and none is proven.
-fn doubting(proven: u64, chain: &[FrameChain]) -> Holdings {
-    let holdings = holding(proven, &[]);
-    holdings.hold(STREAM, proven, chain.iter().copied(), [chain[0]].into_iter());
-    holdings
+fn doubting(proven: u64, chain: &[FrameChain]) -> AppliedSet {
+    let applied_set = holding(proven, &[]);
+    applied_set.hold(STREAM, proven, chain.iter().copied(), [chain[0]].into_iter());
+    applied_set
 }
 
-fn demand(child: &Holdings) -> Demand {
+fn demand(child: &AppliedSet) -> Demand {
     let text = KEYS.demand(child, Time::from_nanos(50), CopyTerms::default).to_text();
     KEYS.admit(text.as_bytes(), Time::ZERO).unwrap()
 }
@@ -194,13 +194,13 @@ fn no_part_of_a_demand_is_a_label_and_no_label_can_be_altered() {
 
 #[test]
 fn a_shield_meets_no_demand_from_another_network() {
-    let hold = |holdings: &Holdings, network, proven| {
-        holdings.enter(network);
-        holdings.hold_through(HeldStream::Table, 1);
-        holdings.hold_through(STREAM, proven);
-        holdings.settle();
+    let hold = |applied_set: &AppliedSet, network, proven| {
+        applied_set.enter(network);
+        applied_set.hold_through(HeldStream::Table, 1);
+        applied_set.hold_through(STREAM, proven);
+        applied_set.settle();
     };
-    let (child, shield) = (Holdings::default(), Holdings::default());
+    let (child, shield) = (AppliedSet::default(), AppliedSet::default());
     for (childs, shields) in [(7, 0), (0, 7), (8, 7), (8, 8)] {
         hold(&child, childs, 5);
         hold(&shield, shields, 9);

@@ -21,6 +21,6 @@ pub use time::{
 };
 pub use token_bucket::TokenBucket;
 pub use version::{
-    VERSIONS_IN_A_LEAP, ends_leap, is_last_before_leap, last_before_leap, next_version, reports_loss,
+    VERSIONS_IN_A_JUMP, ends_jump, is_last_before_jump, last_before_jump, next_version, reports_loss,
     reports_own_loss, version_past_replaced,
 };

@@ -51,7 +51,7 @@ pub const fn grace_wait(serve_stale_s: u32) -> Duration {
     Duration::from_millis(serve_stale_s as u64 * 1100).saturating_add(HARMLESS_FREEZE)
 }
 
-/// Under any bound, an edge's clock may stand still for this long and its lease will still end before the wait does.
+/// Under any bound, a server's clock may stand still for this long and its lease will still end before the wait does.
 pub const HARMLESS_FREEZE: Duration = Duration::from_millis(250);
 
 const _: () = assert!(

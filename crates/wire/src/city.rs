@@ -35,7 +35,7 @@ pub const NEIGHBOURS: usize = 5;
 /// A feeder or an intake at each of the nearest sites.
 pub type NearestSites = ArrayVec<SocketAddr, NEIGHBOURS>;
 
-/// What an edge tells a head from which it wants a place.
+/// What a server tells a head from which it wants a place.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct MemberReport {
     #[serde(with = "postcard::fixint::le")]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larkspur_base::{City, Roster, RosterProof, SignedRoster, Voters};
 use larkspur_catch_up::{self as catch_up, ChunkName, LogSource, Neighbours, Offer, PackedSpans};
-use larkspur_credentials::{EdgeId, IntakeKeys, MacKey, ShortKey};
+use larkspur_credentials::{IntakeKeys, MacKey, ServerId, ShortKey};
 use larkspur_frame::trailer::Link;
 use larkspur_frame::{Frame, FrameRef, Payload};
 use larkspur_push::batch::Batches;
@@ -25,17 +25,17 @@ use crate::digest::{Digest, StreamDigest};
 use crate::envelope::{Envelope, Undecodable};
 use crate::exchange::{GossipAnswer, GossipAsk, Nonce, Pulse};
 use crate::fence::Fence;
-use crate::home::Home;
+use crate::heartbeats::{BareHeartbeat, FleetNews, Heartbeat, Heartbeats};
+use crate::last_address::LastAddress;
 use crate::lease::{
-    About, CarriedAsk, CarriedGrant, Confirmation, Consignment, CourierProbe, Grant, GrantBatch, Handout,
-    LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Wants,
+    About, CarriedAsk, CarriedGrant, Confirmation, CourierProbe, CourierReply, CourierRequest, Grant,
+    GrantBatch, LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Wants,
 };
 use crate::message::{Body, Message, Pull};
 use crate::outbox::Outbox;
 use crate::overlay::{OverlayMessage, OverlayRole, Profile, Rank, Route};
 use crate::report::{AppliedReport, DiskStanding, RecoveryReport, Report};
 use crate::short_lease::{Alias, ShortAsk, ShortGrant};
-use crate::sightings::{FleetNews, Glimpse, Sighting, Sightings};
 use crate::subscription::Way;
 use crate::vouch::{AppliedMark, ClockReading, StreamTime, StreamVouch, Vouch};
 
@@ -196,11 +196,11 @@ fn report(recovered: bool, is_held: bool) -> Body {
                 is_verified: recovered,
                 trusts_receiver: true,
             },
-            leaps: 2,
+            jumps: 2,
             shown_version: 7,
-            mileage: Position(8),
-            receivers_mileage: Position(9),
-            homes: [Home::default(), Home::IN_DOUBT].into_iter().collect(),
+            write_count: Position(8),
+            receivers_write_count: Position(9),
+            last_addresses: [LastAddress::default(), LastAddress::IN_DOUBT].into_iter().collect(),
             holder: is_held.then(|| ([10, 0, 0, 9], 7000).into()),
             lacks_frames: false,
         },
@@ -225,7 +225,7 @@ fn report(recovered: bool, is_held: bool) -> Body {
 }
 
 fn edge_key() -> MacKey {
-    IntakeKeys::new(&[7; 32]).enrol(EdgeId(5)).key
+    IntakeKeys::new(&[7; 32]).enrol(ServerId(5)).key
 }
 
 fn mark() -> AppliedMark {
@@ -251,7 +251,7 @@ fn lease_ask(wants: Wants) -> SignedAsk {
         former_name: Some("oslo-0".into()),
     };
     let ask = LeaseAsk {
-        edge: EdgeId(5),
+        server: ServerId(5),
         nonce: NONCE,
         network: Default::default(),
         progress: progress(30),
@@ -304,14 +304,14 @@ fn lease_messages() -> [(&'static str, Body); 6] {
     let short = CarriedGrant::Short(ShortGrant::new(&confirmation.subject(), ECHO, Some(Time::ZERO), &key));
     let grants = Some((confirmation.clone(), vec![grant.clone(), short]));
     let news = vec![
-        FleetNews::Sighting(Box::new(Sighting::of(&lease_ask(Wants::Lease).ask).unwrap())),
-        FleetNews::Glimpses(Box::new(progress(30)), 2, vec![Glimpse::new(EdgeId(5), NONCE)]),
+        FleetNews::Heartbeat(Box::new(Heartbeat::of(&lease_ask(Wants::Lease).ask).unwrap())),
+        FleetNews::BareHeartbeats(Box::new(progress(30)), 2, vec![BareHeartbeat::new(ServerId(5), NONCE)]),
         FleetNews::Stranger(Alias::of(7)),
     ];
     [
         ("origins", Body::Origins(Box::new(crate::origins::OriginMessage::example(address(3))))),
-        ("sightings", Body::Sightings(Sightings { sound_servers: 40, branches: 6, news })),
-        ("lease_ask", Body::LeaseAsk(Box::new(Consignment { ask: full(Wants::Lease), is_polled: true }))),
+        ("heartbeats", Body::Heartbeats(Heartbeats { sound_servers: 40, branches: 6, news })),
+        ("lease_ask", Body::LeaseAsk(Box::new(CourierRequest { ask: full(Wants::Lease), is_polled: true }))),
         (
             "lease_asks",
             Body::LeaseAsks(Box::new(AskBatch { intake: 1, trail: trail(), probe: Some(probe), asks })),
@@ -329,7 +329,7 @@ fn lease_messages() -> [(&'static str, Body); 6] {
         ),
         (
             "lease_grant",
-            Body::LeaseGrant(Box::new(Handout {
+            Body::LeaseGrant(Box::new(CourierReply {
                 grant: Some((confirmation, grant)),
                 poll: Some(Poll::new(&call, 3, true)),
             })),
@@ -342,22 +342,22 @@ fn encoded(value: impl Serialize) -> Vec<u8> {
 }
 
 fn debt_messages() -> [(&'static str, Body); 4] {
-    use crate::{BequeathedFrame, BequestMessage, RepeatInquiry};
+    use crate::{HandedOffFrame, HandoffMessage, RepeatInquiry};
     let (stream, position) = (1, SPAN.through);
-    let frame = BequeathedFrame { stream, position, stamp_us: 4_000_000 };
+    let frame = HandedOffFrame { stream, position, stamp_us: 4_000_000 };
     let answer = Some((6, [SPAN.after, SPAN.through].into_iter().collect()));
     let inquiry = RepeatInquiry { stream, position, frames: 0x82, index: 3, branch: 700, answer };
     [
-        ("bequest_offer", Body::Bequest(BequestMessage::Offer { frame, is_recent: true })),
-        ("bequest_known", Body::Bequest(BequestMessage::Known(frame))),
-        ("bequest_saved", Body::Bequest(BequestMessage::Saved(frame))),
+        ("handoff_offer", Body::Handoff(HandoffMessage::Offer { frame, is_recent: true })),
+        ("handoff_known", Body::Handoff(HandoffMessage::Known(frame))),
+        ("handoff_saved", Body::Handoff(HandoffMessage::Saved(frame))),
         ("repeat_inquiry", Body::RepeatInquiry(Box::new(inquiry))),
     ]
 }
 
 fn departure_messages() -> [(&'static str, Body); 8] {
     use crate::{Departure, DepartureMessage, DepartureTopic, Goodbye, OperatorsWord};
-    let (id, voters) = ((EdgeId(5), 6), Voters::new(3, 4, 0..3));
+    let (id, voters) = ((ServerId(5), 6), Voters::new(3, 4, 0..3));
     let goodbye: Goodbye = postcard::from_bytes(&[&[5, 2, 6, 7][..], &[9; 32]].concat()).unwrap();
     let of = |topic| Body::Departures(Box::new(DepartureMessage { index: 1, voters, topic }));
     let word = |word| of(DepartureTopic::Word { number: 7, incarnation: 8, word });
@@ -474,8 +474,11 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
             "former_table",
             Body::FormerTable(super::FormerTable { version: 5, voucher: larkspur_credentials::Mac([3; _]) }),
         ),
-        ("seat_wanted", Body::SeatWanted),
-        ("seat", Body::Seat(Box::new(crate::seats::IntakeSeat { index: 1, epoch: 4, signature }))),
+        ("address_proof_wanted", Body::AddressProofWanted),
+        (
+            "address_proof",
+            Body::AddressProof(Box::new(crate::addresses::AddressProof { index: 1, epoch: 4, signature })),
+        ),
         ("rival", Body::Overlay(OverlayMessage::Rival(address(2)))),
         ("train_wanted", Body::Overlay(OverlayMessage::TrainWanted { cars: 20 })),
         ("car", Body::Overlay(OverlayMessage::Car)),

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use larkspur_base::{Config, Counters, Events, InputCursor, Roster, Tuning};
-use larkspur_credentials::{EdgeId, EdgeKeys, IntakeKeys, MacKey};
+use larkspur_credentials::{EdgeKeys, IntakeKeys, MacKey, ServerId};
 use larkspur_frame::signature::Signer;
 use larkspur_types::Time;
 
@@ -12,8 +12,8 @@ use crate::outbox::Outbox;
 /// What every part of a node is lent: who the node is, and where its output goes. It holds no protocol state.
 pub struct Context {
     config: Config,
-    /// The edges whose keys are refused, by the table that this intake has in force.
-    pub revoked: BTreeSet<EdgeId>,
+    /// The servers whose keys are refused, by the table that this intake has in force.
+    pub revoked: BTreeSet<ServerId>,
     pub rng: fastrand::Rng,
     pub outbox: Outbox,
     pub counters: Counters,
@@ -50,17 +50,17 @@ impl Context {
         self.config.incarnation
     }
 
-    /// `None` on an intake. An edge's keys can be replaced while it runs.
+    /// `None` on an intake. A server's keys can be replaced while it runs.
     pub fn edge_keys(&self) -> Option<&EdgeKeys> {
-        self.config.credentials.edge()
+        self.config.credentials.server()
     }
 
     pub fn set_edge_keys(&mut self, keys: EdgeKeys) {
-        self.config.credentials = larkspur_credentials::Credentials::Edge(keys);
+        self.config.credentials = larkspur_credentials::Credentials::Server(keys);
     }
 
-    /// Lets an edge follow an intake that has named its own address in a grant. An intake never calls this, since it
-    /// judges each peer's [`Home`](crate::Home) by the roster's address.
+    /// Lets a server follow an intake that has named its own address in a grant. An intake never calls this, since it
+    /// judges each peer's [`LastAddress`](crate::LastAddress) by the roster's address.
     pub fn move_intake(&mut self, index: u8, address: SocketAddr) {
         self.config.intakes[usize::from(index)] = address;
     }
@@ -87,10 +87,10 @@ impl Context {
         (Signer { network: self.outbox.network.0, credentials: &self.config.credentials }, &mut self.outbox)
     }
 
-    /// The key that this intake shares with an edge, unless the edge is revoked.
-    pub fn key_of(&self, edge: EdgeId) -> Option<MacKey> {
-        let keys = self.intake_keys().filter(|_| !self.revoked.contains(&edge))?;
-        Some(keys.enrol(edge).key)
+    /// The key that this intake shares with a server, unless the server is revoked.
+    pub fn key_of(&self, server: ServerId) -> Option<MacKey> {
+        let keys = self.intake_keys().filter(|_| !self.revoked.contains(&server))?;
+        Some(keys.enrol(server).key)
     }
 
     pub fn nonce(&self, now: Time) -> Nonce {

@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_base::Voters;
-use larkspur_credentials::{EdgeId, EdgeKeys, Mac, MacKey};
+use larkspur_credentials::{EdgeKeys, Mac, MacKey, ServerId};
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::origins::HolderId;
+use crate::origins::LeaseholderId;
 
 /// So many fit a datagram.
 pub const IDS_IN_A_MESSAGE: usize = 40;
@@ -16,7 +16,7 @@ pub const IDS_IN_A_MESSAGE: usize = 40;
 /// No cache goes by the origin leases of these processes, or ever will. So a late copy is as true as the first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Goodbye {
-    pub edge: EdgeId,
+    pub server: ServerId,
     pub incarnations: Vec<u64>,
     /// Also names it in the answer.
     pub mac: Mac,
@@ -26,7 +26,7 @@ impl Goodbye {
     const PURPOSE: &str = "goodbye";
 
     pub fn new(incarnations: Vec<u64>, keys: &EdgeKeys) -> Self {
-        Self { edge: keys.id, mac: keys.key.mac(Self::PURPOSE, &incarnations), incarnations }
+        Self { server: keys.id, mac: keys.key.mac(Self::PURPOSE, &incarnations), incarnations }
     }
 
     pub fn is_authentic(&self, key: &MacKey) -> bool {
@@ -51,7 +51,7 @@ pub enum Departure {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OperatorsWord {
     /// These processes are off, and so are their caches.
-    AreOff(Vec<HolderId>),
+    AreOff(Vec<LeaseholderId>),
     /// So is every server that the intakes do not list.
     UnlistedAreOff,
     /// The files of the intakes that are left are no old copies.
@@ -61,14 +61,14 @@ pub enum OperatorsWord {
 /// Names a server as the status does.
 #[derive(Clone, Copy, Debug)]
 pub enum ServerName {
-    Enrolled(EdgeId),
+    Enrolled(ServerId),
     Address(SocketAddr),
 }
 
 impl ServerName {
-    pub fn matches(self, edge: EdgeId, address: SocketAddr) -> bool {
+    pub fn matches(self, server: ServerId, address: SocketAddr) -> bool {
         match self {
-            Self::Enrolled(named) => named == edge,
+            Self::Enrolled(named) => named == server,
             Self::Address(named) => named == address,
         }
     }
@@ -86,8 +86,8 @@ pub struct DepartureMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DepartureTopic {
     /// The sender lists or awaits these processes, and does not hear them. Only news of them is answered.
-    Silent(Vec<HolderId>),
-    Departed(Vec<(HolderId, Departure)>),
+    Silent(Vec<LeaseholderId>),
+    Departed(Vec<(LeaseholderId, Departure)>),
     /// Only for the process with this `incarnation`, since the word may not be true of a later one's disk.
     Word {
         number: u64,

@@ -1,16 +1,16 @@
-//! Leases on the wire. An edge and an intake authenticate what they say to each other. A *courier* is an edge that
+//! Leases on the wire. A server and an intake authenticate what they say to each other. A *courier* is a server that
 //! carries those messages for its neighbours in batches, and cannot alter them.
 //!
 //! ```text
-//! edge --Consignment--> courier --AskBatch----> intake
-//! edge <--Handout------ courier <--GrantBatch-- intake
+//! server --Consignment--> courier --AskBatch----> intake
+//! server <--Handout------ courier <--GrantBatch-- intake
 //! ```
 
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 use larkspur_base::{City, MAX_CITY_NAME_BYTES, MAX_WHOLE_BYTES, NetworkId};
-use larkspur_credentials::{EdgeId, HeldKeys, Mac, MacKey, ShortKey, Subject};
+use larkspur_credentials::{HeldKeys, Mac, MacKey, ServerId, ShortKey, Subject};
 use larkspur_types::Time;
 use larkspur_types::position::Progress;
 use serde::{Deserialize, Serialize};
@@ -25,21 +25,21 @@ use crate::vouch::{AppliedMark, Vouch};
 /// The nodes that a batch has passed, apart from the last. Its answer retraces them.
 pub type Trail = ArrayVec<SocketAddr, { MAX_TRANSIT_CITIES + 2 }>;
 
-/// An edge's request for a lease, which also tells the intake how far it has applied each stream.
+/// A server's request for a lease, which also tells the intake how far it has applied each stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeaseAsk {
-    pub edge: EdgeId,
+    pub server: ServerId,
     pub nonce: Nonce,
     /// The network in which `progress` is counted.
     pub network: NetworkId,
     /// Its proven prefixes, and its table.
     pub progress: Progress,
-    /// How far it has come beyond those. An edge with no lease leaves it out, since no receipt waits for that.
+    /// How far it has come beyond those. A server with no lease leaves it out, since no receipt waits for that.
     pub mark: Option<AppliedMark>,
     /// The [name of the streams' branches](crate::Fence::branches) in its last lease. Its positions count only at an
     /// intake that has the same.
     pub branches: u32,
-    /// The date of the edge's lease. It will never take one that is dated earlier.
+    /// The date of the server's lease. It will never take one that is dated earlier.
     pub dated: Time,
     pub wants: Wants,
     /// In a network with only one intake: that one's clock, from a confirmation that came before this ask.
@@ -78,7 +78,7 @@ pub struct About {
     pub asks_origins: bool,
     /// An earlier process at this address, as named by the last origin lease. This counts as its goodbye.
     pub predecessor: Option<u64>,
-    /// An earlier process of this edge, which this one has proven to serve no more.
+    /// An earlier process of this server, which this one has proven to serve no more.
     pub ended: Option<u64>,
     /// The files of earlier releases lack these two.
     #[serde(default)]
@@ -90,13 +90,13 @@ pub struct About {
 
 impl About {
     /// Its name, if that is the one that its keys were made for.
-    pub fn true_name(&self, edge: EdgeId) -> Option<&str> {
-        Some(self.name.as_str()).filter(|name| EdgeId::named(name) == edge)
+    pub fn true_name(&self, server: ServerId) -> Option<&str> {
+        Some(self.name.as_str()).filter(|name| ServerId::named(name) == server)
     }
 
     /// The claim stalls every receipt, so a thief must give the name that revokes it. All else that it says could be false.
-    pub fn is_unguarded(&self, edge: EdgeId) -> bool {
-        Symptom::CacheUnguarded.is_in(self.health) && self.true_name(edge).is_some()
+    pub fn is_unguarded(&self, server: ServerId) -> bool {
+        Symptom::CacheUnguarded.is_in(self.health) && self.true_name(server).is_some()
     }
 }
 
@@ -117,7 +117,7 @@ impl SignedAsk {
         key.verify(Self::PURPOSE, &self.ask, &self.mac)
     }
 
-    /// An edge that has stopped serving for good will take no lease of any date.
+    /// A server that has stopped serving for good will take no lease of any date.
     pub fn is_goodbye(&self) -> bool {
         self.ask.dated == Time::NEVER
     }
@@ -129,7 +129,7 @@ impl SignedAsk {
     }
 }
 
-/// An intake's statement of what an edge must hold, its *demand*. Whoever has met the demand has every purge and every
+/// An intake's statement of what a server must hold, its *demand*. Whoever has met the demand has every purge and every
 /// version of the table that was acknowledged before the date of its [`Grant`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirmation {
@@ -150,7 +150,7 @@ pub struct Confirmation {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Grant {
     pub answers: Nonce,
-    /// When the edge sent an ask that reached the intake before the confirmation began. Without it there is no
+    /// When the server sent an ask that reached the intake before the confirmation began. Without it there is no
     /// lease, and the demand is only a goal.
     pub date: Option<Time>,
     pub origins: Option<OriginGrant>,
@@ -267,9 +267,9 @@ pub struct Poll {
     pub moves: u8,
     /// An earlier poll of this round has had no answer.
     pub is_repeat: bool,
-    /// The courier heard this edge in the last round.
+    /// The courier heard this server in the last round.
     pub was_heard: bool,
-    /// Some intake does not know this edge, which should say who it is.
+    /// Some intake does not know this server, which should say who it is.
     pub is_stranger: bool,
 }
 
@@ -279,23 +279,23 @@ impl Poll {
     }
 }
 
-/// What an edge gives a courier.
+/// What a server gives a courier.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Consignment {
+pub struct CourierRequest {
     pub ask: CarriedAsk,
     /// It answers a poll, so its grant can wait for the next.
     pub is_polled: bool,
 }
 
-impl Consignment {
+impl CourierRequest {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         !matches!(&self.ask, CarriedAsk::Full(signed) if !signed.fits(intakes))
     }
 }
 
-/// What a courier gives an edge.
+/// What a courier gives a server.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Handout {
+pub struct CourierReply {
     pub grant: Option<(Confirmation, CarriedGrant)>,
     pub poll: Option<Poll>,
 }
@@ -334,7 +334,7 @@ impl Confirmation {
     }
 }
 
-impl Handout {
+impl CourierReply {
     pub(super) fn fits(&self, intakes: usize) -> bool {
         self.grant.as_ref().is_none_or(|(confirmation, _)| confirmation.fits(intakes))
             && self.poll.as_ref().is_none_or(|poll| poll.call.mark.len() == intakes)

@@ -8,13 +8,13 @@
 //! | A parent and its child | [`Body::Push`], [`Pull`], [`Body::Repair`] | Moving frames |
 //! | Any two nodes | [`GossipAsk`], [`GossipAnswer`] | Finding gaps, routes and dead peers |
 //! | Two intakes | [`Report`] | Voting on frames and on the table of publishers |
-//! | An edge and an intake | [`LeaseAsk`], [`Confirmation`], [`Grant`] | Leases and receipts |
+//! | A server and an intake | [`LeaseAsk`], [`Confirmation`], [`Grant`] | Leases and receipts |
 //!
 //! Invariant: whatever [`Message::decode`] returns fits the receiver's number of intakes, so a handler may index by the
 //! streams that it names. Decoding does not show who sent a message.
 
+mod addresses;
 mod ask_batch;
-mod bequest;
 mod city;
 #[cfg(test)]
 mod compatibility;
@@ -25,8 +25,10 @@ mod envelope;
 mod exchange;
 mod fence;
 mod frames;
-mod home;
+mod handoff;
+mod heartbeats;
 mod intakes_only;
+mod last_address;
 mod lease;
 mod message;
 mod network;
@@ -35,15 +37,13 @@ mod outbox;
 mod overlay;
 mod packer;
 mod report;
-mod seats;
 mod short_lease;
-mod sightings;
 mod subscription;
 mod symptom;
 mod vouch;
 
+pub use addresses::{AddressProof, IntakeAddresses};
 pub use ask_batch::{AskBatch, AskTally, PackedAsks};
-pub use bequest::{BequeathedFrame, BequestMessage};
 pub use city::{CityId, CityView, Join, LINE, MemberReport, NEIGHBOURS, NearestSites, Placement};
 pub use context::Context;
 pub use departures::{
@@ -54,17 +54,19 @@ pub use envelope::{Undecodable, append};
 pub use exchange::{GossipAnswer, GossipAsk, Nonce, Pulse};
 pub use fence::{Branch, Fence};
 pub use frames::{CHUNK_FRAMES, ChunkName, chunk_frames};
-pub use home::{Home, Homes, ReportSource};
+pub use handoff::{HandedOffFrame, HandoffMessage};
+pub use heartbeats::{BareHeartbeat, FleetNews, Heartbeat, Heartbeats};
 pub use intakes_only::proven_tail;
+pub use last_address::{LastAddress, LastAddresses, ReportSource};
 pub use lease::{
-    About, CarriedAsk, CarriedGrant, Confirmation, Consignment, CourierProbe, Grant, GrantBatch, Handout,
-    LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
+    About, CarriedAsk, CarriedGrant, Confirmation, CourierProbe, CourierReply, CourierRequest, Grant,
+    GrantBatch, LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
 };
 pub use message::{Body, Message, Pull, RepeatInquiry, message_kind};
 pub use network::{Blank, FormerTable, HAS_COPIES, Introduction};
 pub use origins::{
-    ANY_TABLE, GraceReport, HOLDERS_IN_A_MESSAGE, HolderId, Knowledge, OriginGrant, OriginHolder,
-    OriginMessage, OriginTopic, RUNGS_S, Recall, Rungs,
+    ANY_TABLE, BUCKETS_S, Buckets, GraceReport, HOLDERS_IN_A_MESSAGE, Knowledge, LeaseholderId, OriginGrant,
+    OriginLeaseholder, OriginMessage, OriginTopic, Recall,
 };
 pub use outbox::Outbox;
 pub use overlay::{
@@ -72,9 +74,7 @@ pub use overlay::{
     Rank, Route,
 };
 pub use report::{AppliedReport, DiskStanding, RecoveryReport, Report};
-pub use seats::{IntakeSeat, Seats};
 pub use short_lease::{Alias, ShortAsk, ShortGrant};
-pub use sightings::{FleetNews, Glimpse, Sighting, Sightings};
 pub use subscription::{WAYS, Way};
 pub use symptom::{PURGES_LATE, Symptom};
 pub use vouch::{AppliedMark, ClockReading, StreamTime, StreamVouch, Vouch};

@@ -10,19 +10,19 @@ use larkspur_types::position::{MAX_INTAKES, Position, Positions};
 use larkspur_types::span::Span;
 use serde::{Deserialize, Serialize};
 
+use crate::addresses::AddressProof;
 use crate::ask_batch::AskBatch;
-use crate::bequest::BequestMessage;
 use crate::city::Join;
 use crate::departures::{DepartureMessage, Goodbye};
 use crate::envelope::{Envelope, Undecodable};
 use crate::exchange::{GossipAnswer, GossipAsk};
-use crate::lease::{Consignment, GrantBatch, Handout};
+use crate::handoff::HandoffMessage;
+use crate::heartbeats::Heartbeats;
+use crate::lease::{CourierReply, CourierRequest, GrantBatch};
 use crate::network::{Blank, FormerTable, Introduction};
 use crate::origins::OriginMessage;
 use crate::overlay::{OverlayMessage, Queueing};
 use crate::report::{AppliedReport, Report};
-use crate::seats::IntakeSeat;
-use crate::sightings::Sightings;
 
 #[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -34,16 +34,16 @@ pub enum Body {
     Pull(Pull),
     Ask(Box<GossipAsk>),
     Answer(Box<GossipAnswer>),
-    /// A new edge looks for its city's head.
+    /// A new server looks for its city's head.
     Join(Join),
     /// Names the head, which may be the joiner itself.
     Welcome(SocketAddr),
-    /// An edge has stopped for good, and tells its feeders.
+    /// A server has stopped for good, and tells its feeders.
     Leave {
         incarnation: u64,
     },
     Overlay(OverlayMessage),
-    LeaseAsk(Box<Consignment>),
+    LeaseAsk(Box<CourierRequest>),
     Report(Box<Report>),
     /// A whole message follows, for an intake that the sender cannot reach directly.
     Forward {
@@ -59,25 +59,25 @@ pub enum Body {
     /// An edit of the table follows, encrypted, which waits at the sender.
     TableOffer,
     LeaseGrants(Box<GrantBatch>),
-    LeaseGrant(Box<Handout>),
-    /// An intake has stopped taking tokens for good, and no edge serves on its grants.
+    LeaseGrant(Box<CourierReply>),
+    /// An intake has stopped taking tokens for good, and no server serves on its grants.
     IntakeLeave {
         incarnation: u64,
     },
     /// For a sender that has claimed to be an intake, at a new address.
-    SeatWanted,
-    Seat(Box<IntakeSeat>),
+    AddressProofWanted,
+    AddressProof(Box<AddressProof>),
     TableFetch(Box<PieceRequest<Parcel>>),
     /// The piece's bytes follow.
     TablePiece(TablePiece),
-    Sightings(Sightings),
+    Heartbeats(Heartbeats),
     /// For a node that has another roster, or may have.
     Roster(RosterProof),
     Introduction(Introduction),
     Blank(Blank),
     FormerTable(FormerTable),
     Origins(Box<OriginMessage>),
-    Bequest(BequestMessage),
+    Handoff(HandoffMessage),
     RepeatInquiry(Box<RepeatInquiry>),
     Goodbye(Box<Goodbye>),
     GoodbyeHeard {
@@ -150,11 +150,11 @@ impl Body {
         }
     }
 
-    /// Whether it ends in a proof that an intake sent it. No edge takes such a message.
+    /// Whether it ends in a proof that an intake sent it. No server takes such a message.
     pub fn is_between_intakes(&self) -> bool {
         match self {
-            Self::Report(_) | Self::Sightings(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
-            Self::Blank(_) | Self::Origins(_) | Self::Bequest(_) | Self::RepeatInquiry(_) => true,
+            Self::Report(_) | Self::Heartbeats(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
+            Self::Blank(_) | Self::Origins(_) | Self::Handoff(_) | Self::RepeatInquiry(_) => true,
             Self::Departures(_) | Self::Witness => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
@@ -174,21 +174,26 @@ impl Body {
             Self::Pull(pull) => pull.wanted.iter().all(|&(stream, _)| exists(stream)),
             // It may come from an intake that was added, of which the receiver has yet to learn.
             Self::Blank(blank) => usize::from(blank.index) < larkspur_types::position::MAX_INTAKES,
-            Self::Bequest(BequestMessage::Offer { frame, .. }) => exists(frame.stream),
+            Self::Handoff(HandoffMessage::Offer { frame, .. }) => exists(frame.stream),
             Self::RepeatInquiry(inquiry) => exists(inquiry.stream),
-            Self::Seat(seat) => exists(seat.index),
+            Self::AddressProof(proof) => exists(proof.index),
             Self::Ask(ask) => ask.fits(intakes),
             Self::Answer(answer) => answer.fits(intakes),
-            Self::LeaseAsk(consignment) => consignment.fits(intakes),
-            Self::Sightings(sightings) => sightings.fits(intakes),
+            Self::LeaseAsk(request) => request.fits(intakes),
+            Self::Heartbeats(heartbeats) => heartbeats.fits(intakes),
             Self::LeaseAsks(batch) => batch.fits(intakes),
             Self::LeaseGrants(batch) => batch.fits(intakes),
-            Self::LeaseGrant(handout) => handout.fits(intakes),
+            Self::LeaseGrant(reply) => reply.fits(intakes),
             Self::Report(report) => {
                 let Report { recovery, fences, synced, discarded, clocks, applied, .. } = &**report;
                 let AppliedReport { progress, settled, .. } = applied;
-                let lengths =
-                    [recovery.homes.len(), fences.len(), synced.len(), discarded.len(), clocks.len()];
+                let lengths = [
+                    recovery.last_addresses.len(),
+                    fences.len(),
+                    synced.len(),
+                    discarded.len(),
+                    clocks.len(),
+                ];
                 exists(report.index)
                     && lengths == [intakes; 5]
                     && progress.positions.len().max(settled.positions.len()) <= intakes

@@ -3,7 +3,7 @@
 use larkspur_base::{NetworkId, RosterProof, Voters};
 use serde::{Deserialize, Serialize};
 
-/// A bit beside those of an edge's symptoms: it has set aside copies of the table, which no intake has released.
+/// A bit beside those of a server's symptoms: it has set aside copies of the table, which no intake has released.
 pub const HAS_COPIES: u16 = 1 << 15;
 
 /// Answers any message from another network.
@@ -32,7 +32,7 @@ pub struct Blank {
     pub nonce: super::Nonce,
 }
 
-/// From an edge: the version of the table that it had in an earlier network or process, with the proof of that.
+/// From a server: the version of the table that it had in an earlier network or process, with the proof of that.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FormerTable {
     pub version: u64,

@@ -24,7 +24,7 @@ pub struct OverlaySite {
 pub enum OverlayMessage {
     /// Feeders and intakes that the sender can reach.
     Peers(Vec<SocketAddr>),
-    /// From an intake to a head: this edge was head of the same city when it was last heard.
+    /// From an intake to a head: this server was head of the same city when it was last heard.
     Rival(SocketAddr),
     /// Asks for so many cars, back to back.
     TrainWanted { cars: u8 },
@@ -66,7 +66,7 @@ pub struct Rank {
     pub incarnation: u64,
 }
 
-/// Who follows a head. An edge or a machine that has made itself head for want of an answer deposes nobody.
+/// Who follows a head. A server or a machine that has made itself head for want of an answer deposes nobody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Following {
     Nobody,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::exchange::Nonce;
 use crate::fence::Fence;
-use crate::home::Home;
+use crate::last_address::LastAddress;
 use crate::vouch::StreamTime;
 
 /// All that one intake tells another. `synced` is its vote. `nonce` asks a question, which the next report in the
@@ -56,16 +56,16 @@ pub struct Report {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RecoveryReport {
     pub disk: DiskStanding,
-    /// How often operators have given up missing intakes. Each time the table's versions leap ahead.
-    pub leaps: u32,
+    /// How often operators have given up missing intakes. Each time the table's versions jump ahead.
+    pub jumps: u32,
     /// The highest version of the table that any node has shown the sender.
     pub shown_version: u64,
     /// How many writes the sender's disk has synced, and how many it has heard of the receiver's. A disk that shows
     /// fewer than a peer has heard of is an old copy.
-    pub mileage: Position,
-    pub receivers_mileage: Position,
+    pub write_count: Position,
+    pub receivers_write_count: Position,
     /// For each index, where the sender last heard that intake at work.
-    pub homes: PerIntake<Home>,
+    pub last_addresses: PerIntake<LastAddress>,
     /// The address of the process that holds the receiver's index, if that is in touch.
     pub holder: Option<SocketAddr>,
     /// Whether the sender has yet to recover, and `synced` lacks frames that it may have voted for.
@@ -75,9 +75,9 @@ pub struct RecoveryReport {
 /// What the servers have applied, from which receipts are made.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AppliedReport {
-    /// Applied by every edge that holds a lease from the sender.
+    /// Applied by every server that holds a lease from the sender.
     pub progress: Progress,
-    /// Applied by every edge whose lease rests on an answer of the sender's.
+    /// Applied by every server whose lease rests on an answer of the sender's.
     pub settled: Progress,
     /// What those of the sender's leaseholders that are in touch have applied, if there are any.
     pub in_touch: Option<Progress>,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::exchange::Nonce;
 
-/// Stands for a process of an edge. Two may share one, and then only their keys tell them apart.
+/// Stands for a process of a server. Two may share one, and then only their keys tell them apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Alias(#[serde(with = "postcard::fixint::le")] u32);
 
@@ -41,7 +41,7 @@ impl ShortTime {
     }
 }
 
-/// An edge's word that it had reached a [`AppliedMark`](super::vouch::AppliedMark) at a time on its clock.
+/// A server's word that it had reached a [`AppliedMark`](super::vouch::AppliedMark) at a time on its clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ShortAsk {
     pub alias: Alias,
@@ -107,8 +107,8 @@ mod tests {
 
     use super::*;
 
-    fn key(edge: u8) -> ShortKey {
-        ShortKey::of(&MacKey::new(&[edge; 32]))
+    fn key(server: u8) -> ShortKey {
+        ShortKey::of(&MacKey::new(&[server; 32]))
     }
 
     proptest! {
@@ -137,15 +137,15 @@ mod tests {
         let ask = ShortAsk::new(&subject, nonce, 0, &key(1));
         let grant = ShortGrant::new(&subject, nonce, Some(Time::ZERO), &key(1));
         let a_wrap_later = Nonce { sent: nonce.sent + Duration::from_millis(1 << 16), ..nonce };
-        for (subject, nonce, edge, is_true) in [
+        for (subject, nonce, server, is_true) in [
             (subject, nonce, 1, true),
             (other, nonce, 1, false),
             (subject, a_wrap_later, 1, false),
             (subject, Nonce { incarnation: 8, ..nonce }, 1, false),
             (subject, nonce, 2, false),
         ] {
-            assert_eq!(ask.is_authentic(&subject, nonce, &key(edge)), is_true);
-            assert_eq!(grant.is_authentic(&subject, nonce, &key(edge)), is_true);
+            assert_eq!(ask.is_authentic(&subject, nonce, &key(server)), is_true);
+            assert_eq!(grant.is_authentic(&subject, nonce, &key(server)), is_true);
         }
         assert!(!ShortAsk { table_lead: 1, ..ask }.is_authentic(&subject, nonce, &key(1)));
         assert!(!ShortGrant { age_ms: 1, ..grant }.is_authentic(&subject, nonce, &key(1)));

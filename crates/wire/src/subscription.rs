@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// How many feeders a city has, and so how many parents each edge. A third way overloaded real machines: see
+/// How many feeders a city has, and so how many parents each server. A third way overloaded real machines: see
 /// journal/two-ways.md.
 pub const WAYS: usize = 2;
 

@@ -1,4 +1,4 @@
-//! What can be wrong on a server although the protocol does its part. Each edge tells every intake its own.
+//! What can be wrong on a server although the protocol does its part. Each server tells every intake its own.
 
 use serde::{Deserialize, Serialize};
 

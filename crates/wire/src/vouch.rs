@@ -1,4 +1,4 @@
-//! What intakes and edges tell each other of the streams. It is believed only under the sender's own key.
+//! What intakes and servers tell each other of the streams. It is believed only under the sender's own key.
 
 use std::time::Duration;
 
@@ -45,8 +45,8 @@ pub struct StreamTime {
     pub is_from_disk: bool,
 }
 
-/// For each stream, a position through which an edge has applied every frame. If a link is given, that counts only
-/// where the intake's own frame has the same, since the edge may not have proven it yet.
+/// For each stream, a position through which a server has applied every frame. If a link is given, that counts only
+/// where the intake's own frame has the same, since the server may not have proven it yet.
 pub type AppliedMark = PerIntake<(Position, Option<Link>)>;
 
 /// About what a stream's clock once showed.

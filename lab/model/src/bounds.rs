@@ -1,5 +1,5 @@
-pub const MAX_SEATS: usize = 5;
-pub const MAX_MACHINES: usize = MAX_SEATS + 2;
+pub const MAX_MEMBERS: usize = 5;
+pub const MAX_MACHINES: usize = MAX_MEMBERS + 2;
 pub const MAX_DELAYED: usize = 4;
 
 /// A rule of the protocol that a test can remove.
@@ -11,7 +11,7 @@ pub enum Rule {
     RelayedFences,
     /// Recovery needs a majority of recovered others, or everyone. Without it any majority will do.
     RecoveryQuorum,
-    /// A process stops when it learns of a later epoch in its own seat.
+    /// A process stops when it learns of a later epoch in its own member ID.
     Fencing,
     /// An answer counts towards recovery only if the peer has synced the claim.
     ClaimSyncedFirst,
@@ -39,9 +39,9 @@ pub enum Rule {
     BranchInTags,
     /// A process that learns of another past than its own sweeps before it votes again.
     ForksSweep,
-    /// An index whose home is in doubt counts in no bare majority.
+    /// An index whose last address is in doubt counts in no bare majority.
     MovedIntakes,
-    /// A starting process doubts each home on which a peer differs.
+    /// A starting process doubts each last address on which a peer differs.
     SharedDoubts,
     /// It keeps those doubts when it has recovered.
     KeptDoubts,
@@ -74,16 +74,16 @@ impl Disk {
 /// The limits within which every order of events is possible.
 #[derive(Clone, Debug)]
 pub struct Bounds {
-    pub seats: usize,
+    pub members: usize,
     /// Otherwise all have recovered in epoch 1 when the run begins.
     pub from_first_boot: bool,
-    /// How many frames of purges seat 0 seals. Openings come on top.
+    /// How many frames of purges member 0 seals. Openings come on top.
     pub frames: u8,
     pub restarts: u8,
     pub disks: &'static [Disk],
-    /// The seats that may restart.
+    /// The members that may restart.
     pub victims: &'static [usize],
-    /// The seats whose confirmations are checked.
+    /// The members whose confirmations are checked.
     pub confirmers: &'static [usize],
     /// How many reports can be in flight at once, for any time and any number of deliveries.
     pub delayed_reports: usize,
@@ -100,9 +100,9 @@ pub struct Bounds {
 
 impl Bounds {
     /// One frame, and one restart of any kind.
-    pub fn new(seats: usize) -> Self {
+    pub fn new(members: usize) -> Self {
         Self {
-            seats,
+            members,
             from_first_boot: false,
             frames: 1,
             restarts: 1,
@@ -120,7 +120,7 @@ impl Bounds {
     }
 
     /// Far too wide to search, so for sampling.
-    pub fn wide(seats: usize) -> Self {
+    pub fn wide(members: usize) -> Self {
         Self {
             frames: 6,
             restarts: 6,
@@ -130,20 +130,20 @@ impl Bounds {
             takes_backups: true,
             gives_way: true,
             max_epoch: 9,
-            ..Self::new(seats)
+            ..Self::new(members)
         }
     }
 
     /// Wide as well, and bare majorities may go on.
-    pub fn with_skips(seats: usize) -> Self {
+    pub fn with_skips(members: usize) -> Self {
         use Disk::*;
         let disks =
             &[Proven, Kept, Wiped, RolledBack, RolledBack, RolledBack, RolledBack, Corrupted, Replaced];
-        Self { frames: 4, disks, max_epoch: 14, skips: 8, ..Self::wide(seats) }
+        Self { frames: 4, disks, max_epoch: 14, skips: 8, ..Self::wide(members) }
     }
 
     pub(crate) fn majority(&self) -> usize {
-        self.seats / 2 + 1
+        self.members / 2 + 1
     }
 
     pub(crate) fn has(&self, rule: Rule) -> bool {

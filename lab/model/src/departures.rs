@@ -45,7 +45,7 @@ pub enum Action {
     Void,
     SwitchHolder,
     TwinSaysGoodbye,
-    /// From the edge, however late.
+    /// From the server, however late.
     HearGoodbye(usize, usize),
     AskOthers(usize, usize),
     GiveUp(usize, usize),

@@ -3,7 +3,7 @@
 //! As in [`crate::networks`], a majority acts in one step. The search is over which one that is, and what is known of its
 //! disks.
 
-use larkspur_types::{last_before_leap, next_version, reports_loss};
+use larkspur_types::{last_before_jump, next_version, reports_loss};
 use stateright::{Model, Property};
 
 pub const TOKEN_STAYS_REVOKED: &str = "no intake takes a revoked token before an operator has been asked";
@@ -204,7 +204,7 @@ impl Bounds {
             Fault::Snapshot => old.rebooted_on(FIRST_DISK),
             Fault::GiveUp => world.given_up.replace(index).is_none().then_some(old)?,
             Fault::Refound => {
-                let used = if self.has(Rule::FirstFileAwaitsApproval) { last_before_leap(1) } else { 0 };
+                let used = if self.has(Rule::FirstFileAwaitsApproval) { last_before_jump(1) } else { 0 };
                 let disk = Disk { table: skip(Table::default(), used)?, has_purge: true, ..FIRST_DISK };
                 (world.intakes, world.is_spoilt) = ([Intake { disk, ..RUNNING }; _], [true; _]);
                 world.intakes[index]
@@ -234,7 +234,7 @@ impl Bounds {
         if outdated + usize::from(has_word && self.has(Rule::GivenUpDisksCount)) >= MAJORITY {
             disk.has_purge |= world.is_purged && self.has(Rule::OutdatedMajoritySweeps);
             if self.has(Rule::LossIsPresumed) {
-                disk.once_held = last_before_leap(disk.once_held.max(disk.table.version).max(1));
+                disk.once_held = last_before_jump(disk.once_held.max(disk.table.version).max(1));
             }
         }
         let is_verified = from == EVERYONE || has_word || old.is_verified && is_unbroken;

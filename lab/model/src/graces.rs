@@ -1,6 +1,6 @@
-//! A receipt of a publisher that serves stale, while that setting rises and falls, its host moves and the edge reboots.
+//! A receipt of a publisher that serves stale, while that setting rises and falls, its host moves and the server reboots.
 //!
-//! There is one purge and one edge, and a lease lasts one tick. The intakes act as one and know all as early as they could,
+//! There is one purge and one server, and a lease lasts one tick. The intakes act as one and know all as early as they could,
 //! since other models show that `done` and a majority's release are true. It is a sketch, and runs none of the product.
 
 use stateright::{Model, Property};
@@ -19,18 +19,18 @@ pub enum Rule {
     DatedByLapse,
     /// A higher setting covers no doubt from before a confirmation that was asked for under it.
     RiseAwaitsConfirmation,
-    /// No earlier doubt is covered once the edge has skipped a setting.
+    /// No earlier doubt is covered once the server has skipped a setting.
     SkipEndsGrace,
     RebootEndsGrace,
     /// A swept copy is never served stale, since the sweep may stand in for a hard purge.
     SweepEndsGrace,
     /// Nor does its `ETag` go to the origin, which may have kept that for the new page.
     SweptCopyHasNoValidator,
-    /// Nor does that of an unconfirmed edge, which may lack a hard purge.
+    /// Nor does that of an unconfirmed server, which may lack a hard purge.
     UnconfirmedCopyHasNoValidator,
-    /// An unconfirmed edge counts from when its origin lease was overdue, at the latest.
+    /// An unconfirmed server counts from when its origin lease was overdue, at the latest.
     DatedByOriginLease,
-    /// A receipt also waits for each former setting, until no edge can go by it.
+    /// A receipt also waits for each former setting, until no server can go by it.
     FormerSettingsCount,
     /// A release of the purge alone does not end that wait.
     FormerNeedsVersion,
@@ -51,13 +51,13 @@ pub enum Action {
     Change(u8),
     SavePurge,
     ApplyPurge,
-    /// The edge passes the purge's position by a sweep.
+    /// The server passes the purge's position by a sweep.
     ApplySweep,
     Learn(usize),
     Ask,
     Confirm,
     RenewOriginLease,
-    /// The edge keeps its copy, and has to apply the purge again.
+    /// The server keeps its copy, and has to apply the purge again.
     Reboot,
 }
 
@@ -88,19 +88,19 @@ pub struct World {
     /// With the version that it was authorised under.
     purge: Option<(usize, Saved)>,
     is_done: bool,
-    edge_version: usize,
+    server_version: usize,
     purged_since: Option<u8>,
     is_swept: bool,
     lease_end: Option<u8>,
     renewed: u8,
-    /// Its tick, the version and the purge that its answer demands, and whether the edge has learned a setting since.
+    /// Its tick, the version and the purge that its answer demands, and whether the server has learned a setting since.
     ask: Option<(u8, usize, bool, bool)>,
     caps: [Cap; 2],
 }
 
 impl World {
     fn purge_matches(&self) -> bool {
-        !self.has_moved || self.edge_version > 0
+        !self.has_moved || self.server_version > 0
     }
 
     fn serves(&self, bounds: &Bounds) -> bool {
@@ -114,7 +114,7 @@ impl World {
         self.caps.iter().any(|cap| covers(cap) && self.tick < since + cap.ticks)
     }
 
-    /// Whether the edge asks the origin about the old copy, which an unchanged `ETag` would then renew.
+    /// Whether the server asks the origin about the old copy, which an unchanged `ETag` would then renew.
     fn sends_validator(&self, bounds: &Bounds) -> bool {
         let is_confirmed = Some(self.tick) < self.lease_end;
         match self.purged_since {
@@ -125,7 +125,7 @@ impl World {
     }
 
     fn set_cap(&mut self, follows: bool, bounds: &Bounds) {
-        let ticks = self.versions[self.edge_version].0;
+        let ticks = self.versions[self.server_version].0;
         self.caps.iter_mut().for_each(|cap| cap.ticks = if follows { cap.ticks.min(ticks) } else { 0 });
         let [present, earlier] = self.caps;
         if present.ticks < ticks {
@@ -138,7 +138,7 @@ impl World {
 
     /// Moves the intakes on as far as they can go.
     fn settle(&mut self, bounds: &Bounds) {
-        let Self { tick, renewed, edge_version, .. } = *self;
+        let Self { tick, renewed, server_version, .. } = *self;
         let settle = |saved: &mut Saved, has_it: bool, has_version: bool| {
             saved.was_applied |= has_it;
             saved.done = saved.done.or((has_it && has_version || tick > saved.tick).then_some(tick));
@@ -148,10 +148,10 @@ impl World {
             }
         };
         for (version, (_, saved)) in self.versions.iter_mut().enumerate() {
-            settle(saved, edge_version >= version, true);
+            settle(saved, server_version >= version, true);
         }
         let Some((first, purge)) = &mut self.purge else { return };
-        settle(purge, self.purged_since.is_some(), edge_version >= *first);
+        settle(purge, self.purged_since.is_some(), server_version >= *first);
         let is_over = |saved: &Saved, ticks: u8, may_release: bool| {
             saved.done.is_some_and(|done| tick >= done + ticks)
                 || may_release && saved.is_released[usize::from(ticks)]
@@ -199,9 +199,9 @@ impl Model for Bounds {
         let differs =
             |&ticks: &u8| newest < self.changes && (is_another_owners || ticks != world.versions[newest].0);
         actions.extend((0..3).filter(differs).map(Action::Change));
-        actions.extend((world.edge_version + 1..=newest).map(Action::Learn));
+        actions.extend((world.server_version + 1..=newest).map(Action::Learn));
         let is_met = |ask: (u8, usize, bool, bool)| {
-            world.edge_version >= ask.1 && (world.purged_since.is_some() || !ask.2)
+            world.server_version >= ask.1 && (world.purged_since.is_some() || !ask.2)
         };
         let possible = [
             (Action::Tick, world.tick < self.ticks),
@@ -229,8 +229,8 @@ impl Model for Bounds {
                 next.purged_since = Some(lease_end.unwrap_or(u8::MAX).min(world.tick));
             }
             Action::Learn(version) => {
-                next.edge_version = version;
-                let follows = version == world.edge_version + 1 || !self.has(Rule::SkipEndsGrace);
+                next.server_version = version;
+                let follows = version == world.server_version + 1 || !self.has(Rule::SkipEndsGrace);
                 next.set_cap(follows && world.purge_matches(), self);
             }
             Action::Ask => next.ask = Some((world.tick, newest, world.purge.is_some(), false)),
@@ -261,7 +261,7 @@ impl Model for Bounds {
             Property::<Self>::sometimes(
                 "a soft-purged copy is served after every change",
                 |bounds, world| {
-                    world.edge_version == bounds.changes
+                    world.server_version == bounds.changes
                         && world.purged_since.is_some()
                         && world.serves(bounds)
                 },

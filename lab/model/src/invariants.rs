@@ -24,13 +24,12 @@ pub(crate) fn all() -> Vec<Property<Bounds>> {
 
 /// Guards against a run that is safe because nothing happens in it.
 pub fn has_recovered_from_every_restart(bounds: &Bounds, state: &State) -> bool {
-    let is_filled = |seat| {
-        state
-            .machines
-            .iter()
-            .any(|machine| machine.process.seat == seat && machine.process.is_verified() && !machine.is_stale)
+    let is_filled = |member| {
+        state.machines.iter().any(|machine| {
+            machine.process.member == member && machine.process.is_verified() && !machine.is_stale
+        })
     };
-    state.restarts == bounds.restarts && state.acknowledged != 0 && (0..bounds.seats).all(is_filled)
+    state.restarts == bounds.restarts && state.acknowledged != 0 && (0..bounds.members).all(is_filled)
 }
 
 /// Guards likewise: a sweep stands in for an acknowledged frame, which a voter lacks or an opening covers.
@@ -44,7 +43,7 @@ fn covered(state: &State) -> Frames {
         // No intake takes an earlier opening of another branch in the frame's place.
         let mut others =
             state.stream.iter().filter(|&(its_bit, it)| its_bit >= bit || it.branch == frame.branch);
-        others.any(|(_, other)| other.is_opening() && other.covers(frame.seat, frame.position))
+        others.any(|(_, other)| other.is_opening() && other.covers(frame.member, frame.position))
     };
     state
         .stream
@@ -53,10 +52,10 @@ fn covered(state: &State) -> Frames {
         .fold(0, |frames, (bit, _)| frames | bit)
 }
 
-/// The frames on its disk that an edge must have before that intake confirms it.
+/// The frames on its disk that a server must have before that intake confirms it.
 fn demanded(state: &State, process: &Process) -> impl Iterator<Item = (Frames, Frame)> {
     let prefixes = state.stream.prefixes(process.disk.frames);
-    state.stream.among(process.disk.frames).filter(move |(_, frame)| frame.position <= prefixes[frame.seat])
+    state.stream.among(process.disk.frames).filter(move |(_, frame)| frame.position <= prefixes[frame.member])
 }
 
 /// The frames that its sweeps stand in for.
@@ -81,7 +80,7 @@ fn in_every_majority(bounds: &Bounds, state: &State) -> bool {
         let lacking = state.processes().filter(lacks);
         let count = lacking.clone().count();
         let is_accepted_by = |one: &Process, other: &Process| {
-            other.disk.fences[one.seat].epoch <= one.epoch && one.has_same_past(&other.disk.fences)
+            other.disk.fences[one.member].epoch <= one.epoch && one.has_same_past(&other.disk.fences)
         };
         (0u32..1 << count).filter(|members| members.count_ones() as usize == bounds.majority()).all(
             |members| {
@@ -97,7 +96,8 @@ fn positions_unique(_: &Bounds, state: &State) -> bool {
     frames.clone().all(|(bit, frame)| {
         frames.clone().all(|(other_bit, other)| {
             bit == other_bit
-                || (frame.seat, frame.branch, frame.position) != (other.seat, other.branch, other.position)
+                || (frame.member, frame.branch, frame.position)
+                    != (other.member, other.branch, other.position)
         })
     })
 }

@@ -23,7 +23,9 @@ pub mod signatures;
 mod state;
 mod stream;
 
-use larkspur_protocol::{Fence, Home, Homes, PerIntake, Position, Positions, ReportSource, Voters};
+use larkspur_protocol::{
+    Fence, LastAddress, LastAddresses, PerIntake, Position, Positions, ReportSource, Voters,
+};
 
 pub use bounds::{Bounds, Disk, Rule};
 pub use invariants::*;

@@ -32,7 +32,7 @@ impl<'a> Lockstep<'a> {
     pub fn new(bounds: &'a Bounds, first_boot: &State) -> Option<Self> {
         let is_comparable = bounds.without.is_none_or(|rule| rule == crate::Rule::BadDisksAddUp)
             && bounds.slow_disks
-            && bounds.confirmers.len() >= bounds.seats;
+            && bounds.confirmers.len() >= bounds.members;
         let mut lockstep =
             Self { bounds, quorums: Vec::new(), delayed: Default::default(), acknowledged: vec![0] };
         lockstep.quorums =
@@ -45,20 +45,20 @@ impl<'a> Lockstep<'a> {
     }
 
     fn fences(&self, fences: &[process::Fence]) -> PerIntake<Fence> {
-        fences[..self.bounds.seats].iter().map(|fence| fence.widened()).collect()
+        fences[..self.bounds.members].iter().map(|fence| fence.widened()).collect()
     }
 
     fn synced(&self, process: &Process, state: &State) -> Positions {
-        state.stream.prefixes(process.disk.frames)[..self.bounds.seats].iter().copied().map(widen).collect()
+        state.stream.prefixes(process.disk.frames)[..self.bounds.members].iter().copied().map(widen).collect()
     }
 
     fn start(&self, process: &Process, state: &State) -> Quorum {
         let (fences, synced) = (self.fences(&process.disk.fences), self.synced(process, state));
         let mut quorum = Quorum::new(
-            process.seat as u8,
-            first_voters(self.bounds.seats),
+            process.member as u8,
+            first_voters(self.bounds.members),
             process.incarnation.into(),
-            (fences, process.disk.homes),
+            (fences, process.disk.last_addresses),
             (synced, Default::default()),
         );
         quorum.owes_sweep = process.disk.owes_sweep;
@@ -68,11 +68,11 @@ impl<'a> Lockstep<'a> {
         quorum
     }
 
-    fn report(&self, from: usize, seat: usize, state: &State) -> Message {
+    fn report(&self, from: usize, member: usize, state: &State) -> Message {
         let (quorum, process) = (&self.quorums[from], &state.machines[from].process);
-        let (echo, disk) = quorum.answer_for(seat as u8);
+        let (echo, disk) = quorum.answer_for(member as u8);
         let report = Report {
-            index: process.seat as u8,
+            index: process.member as u8,
             epoch: quorum.epoch(),
             recovered: quorum.is_voting(),
             nonce: Nonce { incarnation: process.incarnation.into(), sent: self.now() },
@@ -80,14 +80,14 @@ impl<'a> Lockstep<'a> {
             echo,
             recovery: RecoveryReport {
                 disk,
-                homes: quorum.homes().into_iter().take(self.bounds.seats).collect(),
+                last_addresses: quorum.last_addresses().into_iter().take(self.bounds.members).collect(),
                 ..Default::default()
             },
             fences: quorum.synced_fences().clone(),
             synced: quorum.synced().clone(),
             ..Report::default()
         };
-        (report, process::sender(from, process.seat))
+        (report, process::sender(from, process.member))
     }
 
     /// `state` is the model's, after the action.
@@ -97,16 +97,18 @@ impl<'a> Lockstep<'a> {
             Action::Seal { .. } | Action::Receive { .. } | Action::BackUp { .. } => {}
             Action::Sync { machine } => {
                 let (fences, synced) = (
-                    (self.quorums[machine].fences().clone(), self.quorums[machine].homes()),
+                    (self.quorums[machine].fences().clone(), self.quorums[machine].last_addresses()),
                     self.synced(&state.machines[machine].process, state),
                 );
                 self.quorums[machine].handle_synced(fences, synced);
             }
             Action::Report { from, to } => {
-                let report = self.report(from, state.machines[to].process.seat, state);
+                let report = self.report(from, state.machines[to].process.member, state);
                 deliver(now, &report, &mut self.quorums[to]);
             }
-            Action::Delay { from, seat, slot } => self.delayed[slot] = Some(self.report(from, seat, state)),
+            Action::Delay { from, member, slot } => {
+                self.delayed[slot] = Some(self.report(from, member, state))
+            }
             Action::Deliver { slot, to } => {
                 deliver(
                     now,
@@ -143,8 +145,8 @@ impl<'a> Lockstep<'a> {
             process::Phase::Outbid => Phase::Superseded,
         };
         assert_eq!(
-            (quorum.phase(), quorum.epoch(), quorum.homes(), quorum.proof()),
-            (phase, process.epoch.into(), process.memory.homes, process.proof()),
+            (quorum.phase(), quorum.epoch(), quorum.last_addresses(), quorum.proof()),
+            (phase, process.epoch.into(), process.memory.last_addresses, process.proof()),
             "the model is out of date"
         );
         assert_eq!(
@@ -152,7 +154,7 @@ impl<'a> Lockstep<'a> {
             self.fences(&process.memory.fences),
             "the model's fences are out of date"
         );
-        if process.seat == 0 {
+        if process.member == 0 {
             let saved = widen(process.saved(&state.stream, self.bounds));
             assert_eq!(quorum.saved()[0], saved, "the model's saving is out of date");
         }

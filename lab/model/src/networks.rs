@@ -1,9 +1,9 @@
-//! What power cuts, old disks, an operator's word and restores do to the table and to one edge.
+//! What power cuts, old disks, an operator's word and restores do to the table and to one server.
 //!
 //! The other models show that a majority which works together is safe. So here it acts in one step, and the search is
-//! over which majority that is, what its disks hold, and what it has heard from the edge.
+//! over which majority that is, what its disks hold, and what it has heard from the server.
 
-use larkspur_types::{VERSIONS_IN_A_LEAP, ends_leap, next_version, reports_loss};
+use larkspur_types::{VERSIONS_IN_A_JUMP, ends_jump, next_version, reports_loss};
 use stateright::{Model, Property};
 
 pub const VERSION_NAMES_TABLE: &str = "an edge that is confirmed at a version has that version's table";
@@ -27,7 +27,7 @@ const MAJORITIES: [&[usize]; 4] = [&[0, 1], &[0, 2], &[1, 2], EVERYONE];
 /// The rules that a test can remove, one at a time.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
-    /// Intakes that begin on blank disks draw an identity, and an edge that follows it begins again.
+    /// Intakes that begin on blank disks draw an identity, and a server that follows it begins again.
     Identity,
     /// Only verified intakes vote on the table.
     OnlyVerifiedVote,
@@ -35,13 +35,13 @@ pub enum Rule {
     RecordKeepsStanding,
     /// An intake that is not verified takes no purge while it has been shown a newer table.
     ShownTableStops,
-    /// Versions leap once an operator has given up the missing intakes.
-    Leaps,
-    /// A version that passes over lost ones is never the first of a leap.
+    /// Versions jump once an operator has given up the missing intakes.
+    Jumps,
+    /// A version that passes over lost ones is never the first of a jump.
     SkipsShow,
-    /// An intake that returns with a change which a leap dropped has a version skipped.
+    /// An intake that returns with a change which a jump dropped has a version skipped.
     ReturnersReport,
-    /// So does one that an edge has told of such a change.
+    /// So does one that a server has told of such a change.
     LateClaimsReport,
 }
 
@@ -74,14 +74,14 @@ pub enum Action {
     Purge(usize),
     Change(&'static [usize]),
     Confirm(&'static [usize]),
-    /// The edge shows an intake its version.
+    /// The server shows an intake its version.
     Tell(usize),
     /// An intake copies what these hold, and recovers or is verified if they allow it.
     Hear {
         intake: usize,
         from: &'static [usize],
     },
-    Birth,
+    Bootstrap,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -90,7 +90,7 @@ struct Table {
     /// A bit for each version that it was made by.
     changes: u8,
     reports_loss: bool,
-    /// The base of the last leap, and the version that ended it.
+    /// The base of the last jump, and the version that ended it.
     gap: (u64, u64),
 }
 
@@ -108,17 +108,17 @@ struct Intake {
     /// Its disk is empty.
     is_outdated: bool,
     table: Table,
-    leaps: u64,
-    /// The highest version that the edge has claimed to this process.
+    jumps: u64,
+    /// The highest version that the server has claimed to this process.
     rumoured: u64,
-    /// A version that it or the edge has had, and that a leap may have been made without.
+    /// A version that it or the server has had, and that a jump may have been made without.
     former: u64,
     /// The changes that this process could have known of. No rule reads it.
     shown: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
-struct Edge {
+struct Server {
     network: u8,
     table: Table,
     /// What it had in an earlier network.
@@ -128,14 +128,14 @@ struct Edge {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct World {
     intakes: [Intake; INTAKES],
-    edge: Edge,
+    server: Server,
     network: u8,
     is_unborn: bool,
     /// The changes that were acknowledged since the last restore or operator's word.
     acknowledged: u8,
     may_have_lost: bool,
     has_bad_disk: bool,
-    is_edge_confirmed: bool,
+    is_server_confirmed: bool,
     faults: u8,
     versions: u8,
     broken: Option<&'static str>,
@@ -148,7 +148,7 @@ impl Intake {
     }
 
     fn rebooted(self) -> Self {
-        Self { table: self.table, leaps: self.leaps, is_outdated: self.is_outdated, ..Self::default() }
+        Self { table: self.table, jumps: self.jumps, is_outdated: self.is_outdated, ..Self::default() }
     }
 }
 
@@ -202,11 +202,11 @@ impl Bounds {
                     return None;
                 }
                 let table = world.newest(rest);
-                let leaps = u64::from(self.has(Rule::Leaps)) + table.version / VERSIONS_IN_A_LEAP;
+                let jumps = u64::from(self.has(Rule::Jumps)) + table.version / VERSIONS_IN_A_JUMP;
                 for &index in rest {
                     let intake = Intake { is_outdated: false, is_proven: false, ..world.intakes[index] };
                     world.intakes[index] =
-                        Intake { is_recovered: true, is_verified: true, table, leaps, ..intake };
+                        Intake { is_recovered: true, is_verified: true, table, jumps, ..intake };
                 }
                 world.intakes[0] = world.intakes[0].rebooted();
                 world.may_have_lost |= world.acknowledged & !table.changes != 0;
@@ -220,13 +220,13 @@ impl Bounds {
         let votes = |it: &Intake| it.is_recovered && (it.is_verified || !self.has(Rule::OnlyVerifiedVote));
         world.of(by).all(votes).then_some(())?;
         let (base, leader) = (world.newest(by), world.intakes[by[0]]);
-        let leaps = world.of(by).map(|it| it.leaps).max()?;
+        let jumps = world.of(by).map(|it| it.jumps).max()?;
         let hides = |version| base.hides_loss_of(version);
         let owes_skip = hides(leader.former) || hides(leader.rumoured) && self.has(Rule::LateClaimsReport);
         let used = (base.version + u64::from(owes_skip)).max(leader.rumoured);
-        let version = next_version(if self.has(Rule::SkipsShow) { base.version } else { used }, used, leaps)?;
+        let version = next_version(if self.has(Rule::SkipsShow) { base.version } else { used }, used, jumps)?;
         let (is_reported, change) = (reports_loss(base.version, version), 1 << world.versions);
-        let gap = if ends_leap(version) { (base.version, version) } else { base.gap };
+        let gap = if ends_jump(version) { (base.version, version) } else { base.gap };
         let table = Table {
             version,
             changes: base.changes | change,
@@ -237,31 +237,31 @@ impl Bounds {
         world.require(LOSS_IS_REPORTED, table.reports_loss || leader.shown & !base.changes == 0);
         world.require(REPORT_IS_TRUE, !is_reported || world.may_have_lost);
         by.iter()
-            .for_each(|&index| (world.intakes[index].table, world.intakes[index].leaps) = (table, leaps));
+            .for_each(|&index| (world.intakes[index].table, world.intakes[index].jumps) = (table, jumps));
         (world.acknowledged, world.versions) = (world.acknowledged | change, world.versions + 1);
         Some(())
     }
 
     fn confirm(&self, world: &mut World, by: &'static [usize]) -> Option<()> {
         world.of(by).all(|it| self.is_serving(it)).then_some(())?;
-        let (table, edge) = (world.newest(by), &mut world.edge);
-        if edge.network != world.network {
-            *edge = Edge { network: world.network, former: edge.claim(), ..Edge::default() };
+        let (table, server) = (world.newest(by), &mut world.server);
+        if server.network != world.network {
+            *server = Server { network: world.network, former: server.claim(), ..Server::default() };
         }
-        if table.version > edge.table.version {
-            edge.table = table;
+        if table.version > server.table.version {
+            server.table = table;
         }
-        let held = edge.table;
+        let held = server.table;
         world.require(VERSION_NAMES_TABLE, held.version != table.version || held == table);
-        world.is_edge_confirmed = true;
+        world.is_server_confirmed = true;
         Some(())
     }
 
     fn tell(&self, world: &mut World, index: usize) {
-        let (claim, newest) = (world.edge.claim(), world.newest(EVERYONE).version);
+        let (claim, newest) = (world.server.claim(), world.newest(EVERYONE).version);
         let intake = &mut world.intakes[index];
-        let has_leapt = claim.version / VERSIONS_IN_A_LEAP > intake.rumoured / VERSIONS_IN_A_LEAP;
-        if has_leapt && self.has(Rule::LateClaimsReport) {
+        let has_jumped = claim.version / VERSIONS_IN_A_JUMP > intake.rumoured / VERSIONS_IN_A_JUMP;
+        if has_jumped && self.has(Rule::LateClaimsReport) {
             intake.former = intake.former.max(intake.rumoured);
         }
         intake.rumoured = intake.rumoured.max(claim.version);
@@ -273,7 +273,7 @@ impl Bounds {
 
     fn hear(&self, world: &mut World, index: usize, from: &'static [usize]) -> Option<()> {
         (from.contains(&index) && !world.is_unborn).then_some(())?;
-        let (table, leaps) = (world.newest(from), world.of(from).map(|it| it.leaps).max()?);
+        let (table, jumps) = (world.newest(from), world.of(from).map(|it| it.jumps).max()?);
         let are_proven = world.of(from).all(|it| it.is_recovered || it.is_proven);
         let are_sound = world.of(from).all(|it| !it.is_outdated);
         (from == EVERYONE || are_sound).then_some(())?;
@@ -286,14 +286,14 @@ impl Bounds {
             intake.former = intake.table.version;
         }
         intake.is_verified = from == EVERYONE || intake.is_verified && (intake.is_recovered || are_proven);
-        (intake.table, intake.leaps) = (table, leaps);
+        (intake.table, intake.jumps) = (table, jumps);
         (intake.is_recovered, intake.is_proven, intake.is_outdated) = (true, false, false);
         Some(())
     }
 
     /// A majority is sound if none of it has an empty disk, or has been shown a version that all of it lacks.
     fn can_go_on(&self, world: &World) -> bool {
-        let world = self.next_state(world, Action::Birth).unwrap_or_else(|| world.clone());
+        let world = self.next_state(world, Action::Bootstrap).unwrap_or_else(|| world.clone());
         MAJORITIES.into_iter().all(|by| {
             let is_sound = world.of(by).all(|it| !it.is_outdated && it.rumoured <= world.newest(by).version);
             let world = &mut world.clone();
@@ -304,7 +304,7 @@ impl Bounds {
     }
 }
 
-impl Edge {
+impl Server {
     fn claim(&self) -> Table {
         if self.former.version > self.table.version { self.former } else { self.table }
     }
@@ -315,8 +315,8 @@ impl Model for Bounds {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let edge = Edge { table: Intake::running().table, ..Edge::default() };
-        vec![World { intakes: [Intake::running(); _], edge, ..World::default() }]
+        let server = Server { table: Intake::running().table, ..Server::default() };
+        vec![World { intakes: [Intake::running(); _], server, ..World::default() }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -329,7 +329,7 @@ impl Model for Bounds {
             actions.extend(by.iter().map(|&intake| Action::Hear { intake, from: by }));
         }
         actions.extend((0..INTAKES).flat_map(|intake| [Action::Tell(intake), Action::Purge(intake)]));
-        actions.push(Action::Birth);
+        actions.push(Action::Bootstrap);
     }
 
     fn next_state(&self, before: &World, action: Action) -> Option<World> {
@@ -337,7 +337,7 @@ impl Model for Bounds {
         match action {
             Action::Fault(fault) => {
                 self.strike(&mut world, fault)?;
-                (world.faults, world.is_edge_confirmed) = (before.faults + 1, false);
+                (world.faults, world.is_server_confirmed) = (before.faults + 1, false);
             }
             // A verified intake that is merely behind takes tokens until its lease ends, which receipts wait for.
             Action::Purge(index) if self.is_serving(&before.intakes[index]) => {
@@ -351,7 +351,7 @@ impl Model for Bounds {
             Action::Confirm(by) => self.confirm(&mut world, by)?,
             Action::Tell(index) if !before.is_unborn => self.tell(&mut world, index),
             Action::Hear { intake, from } => self.hear(&mut world, intake, from)?,
-            Action::Birth if before.is_unborn => {
+            Action::Bootstrap if before.is_unborn => {
                 world.intakes = [Intake { table: Table::default(), ..Intake::running() }; _];
                 (world.network, world.is_unborn) =
                     (before.network + u8::from(self.has(Rule::Identity)), false);
@@ -375,7 +375,7 @@ impl Model for Bounds {
             Property::always(REPORT_IS_TRUE, |_, world: &World| world.broken != Some(REPORT_IS_TRUE)),
             Property::always(CAN_GO_ON, Self::can_go_on),
             Property::sometimes(ALL_HAS_HAPPENED, |bounds: &Self, world: &World| {
-                world.is_edge_confirmed
+                world.is_server_confirmed
                     && (world.faults, world.versions) == (bounds.most_faults, bounds.versions)
             }),
         ]

@@ -1,8 +1,8 @@
 //! One origin lease and one change of origin, while intakes restart, lose their disks and change.
 //!
-//! The other models show that a version which is done for confirmations bars every edge without it, and that a confirmation
+//! The other models show that a version which is done for confirmations bars every server without it, and that a confirmation
 //! shows each restart that came before it.
-//! Nothing can go wrong once the edge has the change or its lease has ended, so the search stops short of both.
+//! Nothing can go wrong once the server has the change or its lease has ended, so the search stops short of both.
 
 use larkspur_protocol::Voters;
 use larkspur_wire::{Knowledge, Recall};
@@ -21,7 +21,7 @@ pub enum Rule {
     MajorityReleases,
     /// An intake answers a note only once its disk has it.
     NotedOnDisk,
-    /// An intake releases a version only once no edge without it can be confirmed.
+    /// An intake releases a version only once no server without it can be confirmed.
     ReleasedAfterConfirmations,
     AdoptedWhileConfirmed,
     /// An answer stops counting if its intake restarts before the grant.
@@ -72,13 +72,13 @@ pub enum Disk {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    /// The edge asks an intake that has this roster.
+    /// The server asks an intake that has this roster.
     Ask(usize),
     Note(usize),
     Adopt,
     Confirm,
     Lapse,
-    /// No edge without the change can be confirmed any longer.
+    /// No server without the change can be confirmed any longer.
     TableDone,
     Grant,
     Restart(usize, Disk),

@@ -6,9 +6,9 @@
 use larkspur_protocol::Branch;
 use larkspur_wire::DiskStanding;
 
-use crate::bounds::{Bounds, MAX_SEATS, Rule};
+use crate::bounds::{Bounds, MAX_MEMBERS, Rule};
 use crate::stream::{Frames, Position, Prefixes, Stream, covers, opening_of};
-use crate::{Home, Homes, ReportSource};
+use crate::{LastAddress, LastAddresses, ReportSource};
 
 type Moment = Frames;
 
@@ -36,9 +36,9 @@ impl Fence {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct Contents {
-    pub fences: [Fence; MAX_SEATS],
+    pub fences: [Fence; MAX_MEMBERS],
     pub frames: Frames,
-    pub homes: Homes,
+    pub last_addresses: LastAddresses,
     /// An intake has recovered on it. A rollback keeps that, so it is never found out.
     pub is_sound: bool,
     pub owes_sweep: bool,
@@ -69,19 +69,19 @@ struct Nonce {
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Report {
-    pub seat: usize,
+    pub member: usize,
     pub to: usize,
     epoch: u8,
     recovered: bool,
     nonce: Nonce,
     echo: Option<Nonce>,
-    fences: [Fence; MAX_SEATS],
+    fences: [Fence; MAX_MEMBERS],
     synced: Prefixes,
     /// The sender's machine.
     from: u8,
-    homes: [Home; MAX_SEATS],
+    last_addresses: [LastAddress; MAX_MEMBERS],
     disk: DiskStanding,
-    /// A bit for each delayed report of the same seat that is no newer than this one.
+    /// A bit for each delayed report of the same member ID that is no newer than this one.
     pub overtakes: u8,
 }
 
@@ -111,8 +111,8 @@ struct Peer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Process {
-    pub seat: usize,
-    /// Unique within its seat.
+    pub member: usize,
+    /// Unique within its member ID.
     pub incarnation: u8,
     pub phase: Phase,
     pub epoch: u8,
@@ -120,7 +120,7 @@ pub struct Process {
     pub disk: Contents,
     /// What it has sealed in its present epoch.
     pub sealed: Frames,
-    peers: [Peer; MAX_SEATS],
+    peers: [Peer; MAX_MEMBERS],
     machine: u8,
     is_proven: bool,
     is_verified: bool,
@@ -129,15 +129,21 @@ pub struct Process {
 }
 
 /// The first machines have the configured addresses, and each replacement has a new one.
-pub fn sender(machine: usize, seat: usize) -> ReportSource {
-    ReportSource { address: ([127, 0, 0, 1], machine as u16).into(), is_configured: machine == seat }
+pub fn sender(machine: usize, member: usize) -> ReportSource {
+    ReportSource { address: ([127, 0, 0, 1], machine as u16).into(), is_configured: machine == member }
 }
 
 impl Process {
     /// `record` is the last process's [`Self::proof`], if that has been kept.
-    pub fn start(seat: usize, incarnation: u8, disk: Contents, machine: usize, record: Option<bool>) -> Self {
+    pub fn start(
+        member: usize,
+        incarnation: u8,
+        disk: Contents,
+        machine: usize,
+        record: Option<bool>,
+    ) -> Self {
         let mut process = Self {
-            seat,
+            member,
             incarnation,
             phase: Phase::Outbid,
             epoch: 0,
@@ -160,18 +166,18 @@ impl Process {
     }
 
     fn own_claim(&self) -> Fence {
-        Fence { epoch: self.epoch, claimant: Some(self.incarnation), ..self.memory.fences[self.seat] }
+        Fence { epoch: self.epoch, claimant: Some(self.incarnation), ..self.memory.fences[self.member] }
     }
 
     pub fn claim(&mut self) {
-        self.claim_epoch(self.memory.fences[self.seat].epoch + 1, false);
+        self.claim_epoch(self.memory.fences[self.member].epoch + 1, false);
     }
 
     /// It goes no further than any claim, as if its clock had gone back with its disk.
     pub fn skip(&mut self, bounds: &Bounds) {
         self.claim_epoch(self.epoch + 1, true);
         if bounds.has(Rule::Branches) {
-            let branch = &mut self.memory.fences[self.seat].branch;
+            let branch = &mut self.memory.fences[self.member].branch;
             *branch = branch.skip(self.epoch.into(), self.incarnation.into());
         }
     }
@@ -188,7 +194,7 @@ impl Process {
 
     fn claim_epoch(&mut self, epoch: u8, is_skip: bool) {
         (self.phase, self.epoch, self.sealed, self.has_skipped) = (Phase::Recovering, epoch, 0, is_skip);
-        self.memory.fences[self.seat] = self.own_claim();
+        self.memory.fences[self.member] = self.own_claim();
         self.forget_answers();
     }
 
@@ -212,16 +218,16 @@ impl Process {
         self.forget_answers();
     }
 
-    fn is_doubted(&self, seat: usize) -> bool {
-        self.memory.homes[seat] == Home::IN_DOUBT
+    fn is_doubted(&self, member: usize) -> bool {
+        self.memory.last_addresses[member] == LastAddress::IN_DOUBT
     }
 
-    fn is_doubt_synced(&self, seat: usize) -> bool {
-        !self.is_doubted(seat) || self.disk.homes[seat] == Home::IN_DOUBT
+    fn is_doubt_synced(&self, member: usize) -> bool {
+        !self.is_doubted(member) || self.disk.last_addresses[member] == LastAddress::IN_DOUBT
     }
 
     pub fn give_way(&mut self, bounds: &Bounds) {
-        self.memory.fences[self.seat].claimant = None;
+        self.memory.fences[self.member].claimant = None;
         self.be_outbid(bounds);
     }
 
@@ -243,7 +249,7 @@ impl Process {
 
     pub fn report(&self, to: usize, now: Moment, stream: &Stream, bounds: &Bounds) -> Report {
         Report {
-            seat: self.seat,
+            member: self.member,
             to,
             epoch: self.epoch,
             recovered: self.is_voting(),
@@ -255,7 +261,7 @@ impl Process {
             fences: self.disk.fences,
             synced: self.synced(stream, bounds),
             from: self.machine,
-            homes: std::array::from_fn(|seat| self.memory.homes[seat]),
+            last_addresses: std::array::from_fn(|member| self.memory.last_addresses[member]),
             disk: DiskStanding {
                 is_outdated: !self.memory.is_sound,
                 is_proven: self.is_proven,
@@ -267,7 +273,7 @@ impl Process {
     }
 
     fn is_confirmer(&self, bounds: &Bounds) -> bool {
-        bounds.confirmers.contains(&self.seat)
+        bounds.confirmers.contains(&self.member)
     }
 
     pub fn hear(
@@ -279,32 +285,34 @@ impl Process {
         bounds: &Bounds,
     ) {
         self.merge_fences(report, bounds);
-        let fence = self.memory.fences[report.seat];
-        let holds_seat = report.epoch == fence.epoch
+        let fence = self.memory.fences[report.member];
+        let holds_member = report.epoch == fence.epoch
             && (report.recovered || fence.claimant == Some(report.nonce.incarnation));
         let has_same_past = self.memory.fences.iter().zip(report.fences).all(|(own, it)| own.continues(it));
-        if !has_same_past || !holds_seat && (bounds.has(Rule::CrashVectors) || report.epoch >= fence.epoch) {
+        if !has_same_past || !holds_member && (bounds.has(Rule::CrashVectors) || report.epoch >= fence.epoch)
+        {
             return;
         }
         let is_fenced_for_me = match self.phase {
-            Phase::Recovered => self.is_verified || report.fences[self.seat].epoch == self.epoch,
-            _ => report.fences[self.seat] == self.own_claim() || !bounds.has(Rule::ClaimSyncedFirst),
+            Phase::Recovered => self.is_verified || report.fences[self.member].epoch == self.epoch,
+            _ => report.fences[self.member] == self.own_claim() || !bounds.has(Rule::ClaimSyncedFirst),
         };
         let is_verified = self.is_verified();
         let (synced, is_confirmer) = (self.synced(stream, bounds), self.is_confirmer(bounds));
-        let peer = &mut self.peers[report.seat];
+        let peer = &mut self.peers[report.member];
         match peer.latest {
             Some(latest) if latest.nonce.incarnation != report.nonce.incarnation => *peer = Peer::default(),
             Some(latest) if slot.is_some_and(|slot| latest.overtakes >> slot & 1 == 1) => return,
             _ => {}
         }
         // What can affect no checked decision is not remembered, which merges many states.
-        let vote = if report.recovered && self.seat == 0 { report.synced[0] } else { 0 };
-        let has_sweep = self.is_sweeping && report.synced[self.seat] >= opening_of(self.epoch);
+        let vote = if report.recovered && self.member == 0 { report.synced[0] } else { 0 };
+        let has_sweep = self.is_sweeping && report.synced[self.member] >= opening_of(self.epoch);
         let is_recovered = report.recovered;
         peer.latest =
             Some(Latest { nonce: report.nonce, vote, is_recovered, has_sweep, overtakes: report.overtakes });
-        self.memory.homes[report.seat].hear(sender(report.from.into(), report.seat), report.recovered);
+        self.memory.last_addresses[report.member]
+            .hear(sender(report.from.into(), report.member), report.recovered);
         let wants_answers = self.phase != Phase::Outbid && !is_verified || is_confirmer;
         if let Some(echo) = report.echo
             && echo.incarnation == self.incarnation
@@ -326,23 +334,23 @@ impl Process {
     }
 
     fn adopt_doubts(&mut self, report: &Report, bounds: &Bounds) {
-        for seat in (0..bounds.seats).filter(|&seat| seat != report.seat) {
-            let (theirs, mine) = (report.homes[seat], &mut self.memory.homes[seat]);
-            let differs = match seat == self.seat {
-                true => theirs == Home::IN_DOUBT,
+        for member in (0..bounds.members).filter(|&member| member != report.member) {
+            let (theirs, mine) = (report.last_addresses[member], &mut self.memory.last_addresses[member]);
+            let differs = match member == self.member {
+                true => theirs == LastAddress::IN_DOUBT,
                 false => theirs != *mine && bounds.has(Rule::SharedDoubts),
             };
-            if differs && !self.peers[seat].latest.is_some_and(|latest| latest.is_recovered) {
-                *mine = Home::IN_DOUBT;
+            if differs && !self.peers[member].latest.is_some_and(|latest| latest.is_recovered) {
+                *mine = LastAddress::IN_DOUBT;
             }
         }
     }
 
     fn merge_fences(&mut self, report: &Report, bounds: &Bounds) {
         let mut has_other_past = false;
-        for (seat, theirs) in report.fences.into_iter().enumerate() {
-            let mine = &mut self.memory.fences[seat];
-            if !bounds.has(Rule::RelayedFences) && seat != report.seat && seat != self.seat {
+        for (member, theirs) in report.fences.into_iter().enumerate() {
+            let mine = &mut self.memory.fences[member];
+            if !bounds.has(Rule::RelayedFences) && member != report.member && member != self.member {
                 continue;
             }
             let merged = mine.merged(theirs);
@@ -350,17 +358,17 @@ impl Process {
             if merged.epoch > mine.epoch {
                 *mine = merged;
                 if bounds.has(Rule::CrashVectors) {
-                    self.peers[seat] = Peer::default();
+                    self.peers[member] = Peer::default();
                 }
             } else if theirs.epoch == mine.epoch && theirs.claimant != mine.claimant {
                 if bounds.has(Rule::OneClaimant) {
                     mine.claimant = None;
-                } else if seat == report.seat {
+                } else if member == report.member {
                     *mine = theirs;
                 }
             }
         }
-        let own = self.memory.fences[self.seat];
+        let own = self.memory.fences[self.member];
         let is_outbid = match self.phase {
             Phase::Recovering => own != self.own_claim(),
             Phase::Recovered => own.epoch > self.epoch && bounds.has(Rule::Fencing),
@@ -383,19 +391,20 @@ impl Process {
     }
 
     fn are_marks_synced(&self, bounds: &Bounds) -> bool {
-        self.disk.fences == self.memory.fences && (0..bounds.seats).all(|seat| self.is_doubt_synced(seat))
+        self.disk.fences == self.memory.fences
+            && (0..bounds.members).all(|member| self.is_doubt_synced(member))
     }
 
     fn basis(&self, bounds: &Bounds) -> Option<Basis> {
-        let is_at_home = |seat: usize| !self.is_doubted(seat) || !bounds.has(Rule::MovedIntakes);
+        let is_at_last_address = |member: usize| !self.is_doubted(member) || !bounds.has(Rule::MovedIntakes);
         let those = |counts: fn(Answer) -> bool| {
-            (0..bounds.seats).filter(move |&seat| self.peers[seat].met.is_some_and(counts))
+            (0..bounds.members).filter(move |&member| self.peers[member].met.is_some_and(counts))
         };
         let make_majority = |counts| {
-            is_at_home(self.seat)
-                && those(counts).filter(|&it| is_at_home(it)).count() + 1 >= bounds.majority()
+            is_at_last_address(self.member)
+                && those(counts).filter(|&it| is_at_last_address(it)).count() + 1 >= bounds.majority()
         };
-        let everyone = if bounds.has(Rule::RecoveryQuorum) { bounds.seats } else { bounds.majority() };
+        let everyone = if bounds.has(Rule::RecoveryQuorum) { bounds.members } else { bounds.majority() };
         if those(|it| it.recovered && it.disk.is_verified).count() >= bounds.majority() {
             Some(Basis::Verified)
         } else if those(|_| true).count() + 1 >= everyone {
@@ -413,7 +422,7 @@ impl Process {
     pub fn review_standing(&mut self, stream: &Stream, bounds: &Bounds) -> Option<Basis> {
         if self.phase == Phase::Recovered && self.is_sweeping {
             let holders = self.peers.iter().filter(|peer| peer.latest.is_some_and(|latest| latest.has_sweep));
-            let is_saved = self.synced(stream, bounds)[self.seat] >= opening_of(self.epoch)
+            let is_saved = self.synced(stream, bounds)[self.member] >= opening_of(self.epoch)
                 && holders.count() + 1 >= bounds.majority();
             self.is_sweeping = !is_saved && bounds.has(Rule::SweepSavedFirst);
             self.memory.owes_sweep &= self.is_sweeping;
@@ -440,9 +449,11 @@ impl Process {
         (self.phase, self.is_proven, self.has_skipped, self.memory.is_sound) =
             (Phase::Recovered, false, false, true);
         self.peers.iter_mut().filter_map(|peer| peer.latest.as_mut()).for_each(|it| it.has_sweep = false);
-        for (seat, home) in self.memory.homes.iter_mut().enumerate() {
-            if seat == self.seat || *home == Home::IN_DOUBT && !bounds.has(Rule::KeptDoubts) {
-                *home = Home::default();
+        for (member, last_address) in self.memory.last_addresses.iter_mut().enumerate() {
+            if member == self.member
+                || *last_address == LastAddress::IN_DOUBT && !bounds.has(Rule::KeptDoubts)
+            {
+                *last_address = LastAddress::default();
             }
         }
         if self.is_verified && !self.is_confirmer(bounds) {
@@ -461,9 +472,9 @@ impl Process {
             return T::default();
         }
         let mut values = self.peers.each_ref().map(|peer| theirs(peer).unwrap_or_default());
-        values[self.seat] = own;
+        values[self.member] = own;
         values.sort_unstable();
-        values[MAX_SEATS - bounds.majority()]
+        values[MAX_MEMBERS - bounds.majority()]
     }
 
     pub fn saved(&self, stream: &Stream, bounds: &Bounds) -> Position {

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use larkspur_protocol::{Member, Roster, RosterChange, Standing};
-use larkspur_types::VERSIONS_IN_A_LEAP;
+use larkspur_types::VERSIONS_IN_A_JUMP;
 use stateright::{Model, Property};
 
 pub const YIELDS_ONLY_TO_DESCENDANTS: &str =
@@ -27,7 +27,7 @@ pub enum Step {
     Add,
     Promote,
     Demote,
-    /// The next version leaps.
+    /// The next version jumps.
     GiveUp,
     Supersede,
 }
@@ -64,7 +64,7 @@ fn replay(history: &History) -> Option<[Vec<Chosen>; 2]> {
             // Each side begins with another intake, or both would choose the very same voters.
             Step::Demote => own.roster.after(&RosterChange::Remove { city: side.to_string() }).ok()?,
             Step::GiveUp => {
-                versions[side] += VERSIONS_IN_A_LEAP;
+                versions[side] += VERSIONS_IN_A_JUMP;
                 continue;
             }
             Step::Supersede if own.roster.is_rival_of(&other.roster) => own.roster.superseding(&other.roster),

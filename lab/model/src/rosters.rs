@@ -1,6 +1,6 @@
 //! Saving, confirmation, leases and receipts while the voters change.
 //!
-//! There is one purge, and one confirmation that never learns of it, on which an edge may hold a lease. The other models
+//! There is one purge, and one confirmation that never learns of it, on which a server may hold a lease. The other models
 //! show that these are safe wherever majorities meet, so this one asks only whether they do. A report may arrive at any
 //! later time, so whatever an intake has once said under a roster counts for good, unless its disk is wiped.
 //! A change to the table behaves as the purge does, and a bare majority's recovery as the confirmation.

@@ -83,7 +83,7 @@ pub fn sample(bounds: &Bounds, seed: u64) -> Result<State, Violation> {
         if random.usize(..steps_between_draws) == 0 {
             odds = Odds::draw(&mut random);
         } else if random.usize(..100) == 0 {
-            odds.receives[random.usize(..bounds.seats)] = RECEIVE;
+            odds.receives[random.usize(..bounds.members)] = RECEIVE;
         }
         actions.clear();
         bounds.actions(&run.state, &mut actions);

@@ -32,7 +32,7 @@ pub enum Action {
     Restart,
     /// The intake goes back to this frame, and skips so many epochs.
     Restore(usize, u32),
-    /// The edge proves a frame that follows its last. Any that was ever sealed may still be vouched for.
+    /// The server proves a frame that follows its last. Any that was ever sealed may still be vouched for.
     Prove(usize, usize),
     Lease(usize),
 }
@@ -48,7 +48,7 @@ struct Sealed {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct World {
     frames: Vec<Sealed>,
-    /// Each edge's last frame, and the one that its lease demanded.
+    /// Each server's last frame, and the one that its lease demanded.
     proven: [usize; 2],
     leased: [usize; 2],
 }
@@ -77,10 +77,10 @@ impl Model for Bounds {
             actions.extend([Action::Seal, Action::Restart]);
             actions.extend(frames.clone().flat_map(|frame| [1, 2].map(|skip| Action::Restore(frame, skip))));
         }
-        for edge in [CHILD, SHIELD] {
+        for server in [CHILD, SHIELD] {
             let next =
-                frames.clone().filter(|&frame| world.frames[frame].follows == Some(world.proven[edge]));
-            actions.extend(next.map(|frame| Action::Prove(edge, frame)).chain([Action::Lease(edge)]));
+                frames.clone().filter(|&frame| world.frames[frame].follows == Some(world.proven[server]));
+            actions.extend(next.map(|frame| Action::Prove(server, frame)).chain([Action::Lease(server)]));
         }
     }
 
@@ -94,8 +94,8 @@ impl Model for Bounds {
             Action::Seal => seal(position.next(), last, branch),
             Action::Restart => seal(opening(last, 1), last, branch),
             Action::Restore(frame, skip) => seal(opening(frame, skip), frame, last + 1),
-            Action::Prove(edge, frame) => next.proven[edge] = frame,
-            Action::Lease(edge) => next.leased[edge] = world.proven[edge],
+            Action::Prove(server, frame) => next.proven[server] = frame,
+            Action::Lease(server) => next.leased[server] = world.proven[server],
         }
         Some(next)
     }

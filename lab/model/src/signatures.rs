@@ -1,4 +1,4 @@
-//! One edge takes the frames of one stream from a thief, who has every true frame and signature, and makes up others.
+//! One server takes the frames of one stream from a thief, who has every true frame and signature, and makes up others.
 //!
 //! A frame stands for its own hash, since no two are taken to share one.
 
@@ -92,7 +92,7 @@ pub enum Action {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
-pub struct Edge {
+pub struct Server {
     applied: BTreeSet<Frame>,
     /// The hashes that it takes for true.
     known: BTreeSet<Frame>,
@@ -115,33 +115,33 @@ impl Bounds {
         }
     }
 
-    fn has_evidence(&self, edge: &Edge, frame: Frame) -> bool {
-        edge.known.contains(&frame)
+    fn has_evidence(&self, server: &Server, frame: Frame) -> bool {
+        server.known.contains(&frame)
             || self.lacks(Rule::Quarantine)
-            || self.lacks(Rule::NamedHash) && edge.known.iter().any(|it| it.position == frame.position)
-            || self.lacks(Rule::LinksLeadBack) && frame.named().is_some_and(|it| edge.known.contains(&it))
+            || self.lacks(Rule::NamedHash) && server.known.iter().any(|it| it.position == frame.position)
+            || self.lacks(Rule::LinksLeadBack) && frame.named().is_some_and(|it| server.known.contains(&it))
             || self.lacks(Rule::OnlyTrueFramesName)
-                && edge.quarantine.iter().any(|it| it.named() == Some(frame))
+                && server.quarantine.iter().any(|it| it.named() == Some(frame))
     }
 
-    fn follow_links(&self, edge: &mut Edge) {
-        while let Some(&frame) = edge.quarantine.iter().find(|&&it| self.has_evidence(edge, it)) {
-            edge.quarantine.remove(&frame);
-            edge.applied.insert(frame);
-            edge.known.extend(frame.named());
+    fn follow_links(&self, server: &mut Server) {
+        while let Some(&frame) = server.quarantine.iter().find(|&&it| self.has_evidence(server, it)) {
+            server.quarantine.remove(&frame);
+            server.applied.insert(frame);
+            server.known.extend(frame.named());
         }
     }
 }
 
 impl Model for Bounds {
-    type State = Edge;
+    type State = Server;
     type Action = Action;
 
-    fn init_states(&self) -> Vec<Edge> {
-        vec![Edge::default()]
+    fn init_states(&self) -> Vec<Server> {
+        vec![Server::default()]
     }
 
-    fn actions(&self, _: &Edge, actions: &mut Vec<Action>) {
+    fn actions(&self, _: &Server, actions: &mut Vec<Action>) {
         use Signature::{OfTrueFrame, OtherKey, OtherNetwork};
         actions.push(Action::Expire);
         for position in 0..self.frames {
@@ -156,8 +156,8 @@ impl Model for Bounds {
         }
     }
 
-    fn next_state(&self, edge: &Edge, action: Action) -> Option<Edge> {
-        let mut next = edge.clone();
+    fn next_state(&self, server: &Server, action: Action) -> Option<Server> {
+        let mut next = server.clone();
         let proven = match action {
             Action::Push(frame, signature) | Action::Chunk(frame, signature) => {
                 self.verifies(frame, signature).then_some(frame)
@@ -177,17 +177,17 @@ impl Model for Bounds {
         Some(next)
     }
 
-    fn within_boundary(&self, edge: &Edge) -> bool {
-        edge.quarantine.len() <= self.waiting
+    fn within_boundary(&self, server: &Server) -> bool {
+        server.quarantine.len() <= self.waiting
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(NO_FORGERY_APPLIES, |_, edge| {
-                edge.applied.iter().all(|frame| frame.making == Making::True)
+            Property::<Self>::always(NO_FORGERY_APPLIES, |_, server| {
+                server.applied.iter().all(|frame| frame.making == Making::True)
             }),
-            Property::<Self>::sometimes(ONE_PROOF_SERVES_A_RUN, |bounds, edge| {
-                edge.proofs == 1 && edge.applied.len() == usize::from(bounds.frames)
+            Property::<Self>::sometimes(ONE_PROOF_SERVES_A_RUN, |bounds, server| {
+                server.proofs == 1 && server.applied.len() == usize::from(bounds.frames)
             }),
         ]
     }

@@ -8,10 +8,10 @@ use crate::invariants;
 use crate::process::{Basis, Contents, Fence, Phase, Process, Report};
 use crate::stream::{Frame, Frames, Stream, opening_of};
 
-/// Machines are numbered by seat, and replacements follow.
+/// Machines are numbered by member ID, and replacements follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Seat 0 takes purges.
+    /// Member 0 takes purges.
     Seal {
         machine: usize,
     },
@@ -27,10 +27,10 @@ pub enum Action {
         from: usize,
         to: usize,
     },
-    /// A report that is still on its way, to whichever machine has the seat.
+    /// A report that is still on its way, to whichever machine has the member ID.
     Delay {
         from: usize,
-        seat: usize,
+        member: usize,
         slot: usize,
     },
     Deliver {
@@ -62,12 +62,12 @@ pub enum Action {
 pub(crate) struct Machine {
     pub process: Process,
     backup: Contents,
-    /// Its disk may lack something that its seat has voted for. A sweep does not mend that.
+    /// Its disk may lack something that its member ID has voted for. A sweep does not mend that.
     pub is_stale: bool,
     /// And it is trying to recover with that disk.
     is_bad: bool,
-    /// The seats that have had a bad disk during its present recovery.
-    bad_seats_seen: u8,
+    /// The members that have had a bad disk during its present recovery.
+    bad_members_seen: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -84,18 +84,19 @@ pub struct State {
 
 impl Machine {
     fn new(process: Process, is_stale: bool) -> Self {
-        Self { process, backup: process.disk, is_stale, is_bad: is_stale, bad_seats_seen: 0 }
+        Self { process, backup: process.disk, is_stale, is_bad: is_stale, bad_members_seen: 0 }
     }
 
     fn has_seen_too_many_bad_disks(&self, bounds: &Bounds) -> bool {
-        self.bad_seats_seen.count_ones() as usize >= bounds.majority()
+        self.bad_members_seen.count_ones() as usize >= bounds.majority()
     }
 }
 
 impl State {
     pub(crate) fn first_boot(bounds: &Bounds) -> Self {
-        let machine = |seat| Machine::new(Process::start(seat, 0, Contents::default(), seat, None), false);
-        let machines = (0..bounds.seats).map(machine).collect();
+        let machine =
+            |member| Machine::new(Process::start(member, 0, Contents::default(), member, None), false);
+        let machines = (0..bounds.members).map(machine).collect();
         Self {
             machines,
             stream: Stream::default(),
@@ -128,7 +129,7 @@ impl State {
         if let Some(basis) = verified_on.or(opened_on) {
             self.is_beyond_assumptions |=
                 basis == Basis::Everyone && self.machines[actor].has_seen_too_many_bad_disks(bounds);
-            self.take_seat(actor, matches!(basis, Basis::Everyone | Basis::Verified));
+            self.take_member(actor, matches!(basis, Basis::Everyone | Basis::Verified));
         }
 
         let process = &self.machines[actor].process;
@@ -148,7 +149,7 @@ impl State {
                 let sealed = self.stream.among(self.machines[machine].process.sealed);
                 let after = sealed.map(|(_, frame)| frame.position).max().expect("the opening came first");
                 let branch = self.machines[machine].process.memory.fences[0].branch.name;
-                self.seal(machine, Frame { seat: 0, branch, after, position: after + 1, sweeps: 0 });
+                self.seal(machine, Frame { member: 0, branch, after, position: after + 1, sweeps: 0 });
                 machine
             }
             Action::Receive { machine, frame } => {
@@ -160,14 +161,14 @@ impl State {
                 machine
             }
             Action::Report { from, to } => {
-                let report = self.report(from, self.machines[to].process.seat, bounds);
+                let report = self.report(from, self.machines[to].process.member, bounds);
                 self.machines[to].process.hear(&report, None, self.acknowledged, &self.stream, bounds);
                 to
             }
-            Action::Delay { from, seat, slot } => {
+            Action::Delay { from, member, slot } => {
                 self.machines.iter_mut().for_each(|machine| machine.process.reuse_slot(slot));
                 self.delayed.iter_mut().flatten().for_each(|report| report.overtakes &= !(1 << slot));
-                let mut report = self.report(from, seat, bounds);
+                let mut report = self.report(from, member, bounds);
                 report.overtakes |= 1 << slot;
                 self.delayed[slot] = Some(report);
                 from
@@ -202,8 +203,9 @@ impl State {
 
     /// Whether the frame is no duplicate, and passes by its tag or can come in a chunk from a peer that it has heard.
     fn would_take(&self, process: &Process, bit: Frames, frame: Frame, bounds: &Bounds) -> bool {
-        let is_held = |at| self.stream.among(process.memory.frames).any(|(_, it)| it.covers(frame.seat, at));
-        let Fence { epoch, branch, .. } = process.memory.fences[frame.seat];
+        let is_held =
+            |at| self.stream.among(process.memory.frames).any(|(_, it)| it.covers(frame.member, at));
+        let Fence { epoch, branch, .. } = process.memory.fences[frame.member];
         let name = if frame.position < opening_of(branch.since as u8) { branch.parent } else { branch.name };
         // No skip leaves the first epoch.
         let has_tag = frame.position < opening_of(epoch.max(1) + 1) && frame.branch == name;
@@ -215,7 +217,7 @@ impl State {
     fn report(&self, from: usize, to: usize, bounds: &Bounds) -> Report {
         let mut report = self.machines[from].process.report(to, self.acknowledged, &self.stream, bounds);
         for (slot, delayed) in self.delayed.iter().enumerate() {
-            if delayed.is_some_and(|delayed| (delayed.seat, delayed.to) == (report.seat, to)) {
+            if delayed.is_some_and(|delayed| (delayed.member, delayed.to) == (report.member, to)) {
                 report.overtakes |= 1 << slot;
             }
         }
@@ -228,10 +230,10 @@ impl State {
         process.sealed |= bit;
     }
 
-    fn take_seat(&mut self, actor: usize, is_filled: bool) {
-        let seat = self.machines[actor].process.seat;
+    fn take_member(&mut self, actor: usize, is_filled: bool) {
+        let member = self.machines[actor].process.member;
         for (index, machine) in
-            self.machines.iter_mut().enumerate().filter(|(_, other)| other.process.seat == seat)
+            self.machines.iter_mut().enumerate().filter(|(_, other)| other.process.member == member)
         {
             machine.is_stale = index != actor || machine.is_stale && !is_filled;
             machine.is_bad = machine.is_stale && (machine.is_bad || machine.process.is_recovering());
@@ -239,30 +241,32 @@ impl State {
     }
 
     fn open_epoch(&mut self, actor: usize) {
-        let Process { seat, epoch, memory, is_sweeping, .. } = self.machines[actor].process;
-        if seat == 0 || is_sweeping || self.stream.iter().any(|(_, frame)| frame.seat == seat) {
+        let Process { member, epoch, memory, is_sweeping, .. } = self.machines[actor].process;
+        if member == 0 || is_sweeping || self.stream.iter().any(|(_, frame)| frame.member == member) {
             let sealed = self.stream.iter().fold(0, |frames, (bit, _)| frames | bit);
-            let (position, held) = (opening_of(epoch), self.stream.prefixes(memory.frames)[seat]);
+            let (position, held) = (opening_of(epoch), self.stream.prefixes(memory.frames)[member]);
             let sweeps = if is_sweeping { sealed } else { 0 };
-            let branch = memory.fences[seat].branch.name;
-            self.seal(actor, Frame { seat, branch, after: held.min(position - 1), position, sweeps });
+            let branch = memory.fences[member].branch.name;
+            self.seal(actor, Frame { member, branch, after: held.min(position - 1), position, sweeps });
         }
     }
 
     fn restart(&mut self, index: usize, disk: Disk, bounds: &Bounds) -> usize {
         self.restarts += 1;
         let old = self.machines[index];
-        let seat = old.process.seat;
-        let in_seat = self.processes().filter(|process| process.seat == seat);
-        let incarnation = in_seat.map(|process| process.incarnation + 1).max().unwrap_or(0);
+        let member = old.process.member;
+        let in_member = self.processes().filter(|process| process.member == member);
+        let incarnation = in_member.map(|process| process.incarnation + 1).max().unwrap_or(0);
         let contents = match disk {
             Disk::Proven | Disk::Kept => old.process.disk,
             Disk::Wiped | Disk::Replaced => Contents::default(),
             Disk::RolledBack | Disk::RolledBackWithRecord => old.backup,
             Disk::Corrupted => Contents { frames: 0, ..old.process.disk },
         };
-        let forgets = |other: usize| other != seat && old.process.disk.homes[other] != contents.homes[other];
-        let forgets_a_move = disk != Disk::Replaced && (0..bounds.seats).any(forgets);
+        let forgets = |other: usize| {
+            other != member && old.process.disk.last_addresses[other] != contents.last_addresses[other]
+        };
+        let forgets_a_move = disk != Disk::Replaced && (0..bounds.members).any(forgets);
         self.is_beyond_assumptions |= forgets_a_move && bounds.skips > 0;
         let machine = if disk == Disk::Replaced { self.machines.len() } else { index };
         let record = match disk {
@@ -272,7 +276,7 @@ impl State {
             _ => None,
         };
         let new = Machine::new(
-            Process::start(seat, incarnation, contents, machine, record),
+            Process::start(member, incarnation, contents, machine, record),
             old.is_stale || !matches!(disk, Disk::Proven | Disk::Kept),
         );
         if disk == Disk::Replaced {
@@ -285,11 +289,11 @@ impl State {
 
     fn count_bad_disks(&mut self, bounds: &Bounds) {
         let bad = self.machines.iter().filter(|machine| machine.is_bad);
-        let bad_seats = bad.fold(0, |seats, machine| seats | 1 << machine.process.seat);
+        let bad_members = bad.fold(0, |members, machine| members | 1 << machine.process.member);
         for machine in &mut self.machines {
             let waits = machine.process.phase != Phase::Outbid && !machine.process.is_verified();
             let adds_up = waits && bounds.has(Rule::BadDisksAddUp);
-            machine.bad_seats_seen = bad_seats | if adds_up { machine.bad_seats_seen } else { 0 };
+            machine.bad_members_seen = bad_members | if adds_up { machine.bad_members_seen } else { 0 };
         }
     }
 }
@@ -309,7 +313,8 @@ impl Model for Bounds {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let frames_sealed = state.stream.iter().filter(|(_, frame)| !frame.is_opening()).count();
         for (machine, process) in state.processes().enumerate() {
-            if process.seat == 0 && process.phase == Phase::Recovered && frames_sealed < self.frames.into() {
+            if process.member == 0 && process.phase == Phase::Recovered && frames_sealed < self.frames.into()
+            {
                 actions.push(Action::Seal { machine });
             }
             let lacking = state.stream.among(!process.memory.frames);
@@ -325,12 +330,12 @@ impl Model for Bounds {
             if process.is_recovering() && !process.has_skipped && state.skips < self.skips {
                 actions.push(Action::Skip { machine });
             }
-            let others = state.processes().enumerate().filter(|(_, other)| other.seat != process.seat);
+            let others = state.processes().enumerate().filter(|(_, other)| other.member != process.member);
             actions.extend(others.map(|(to, _)| Action::Report { from: machine, to }));
             for (slot, delayed) in state.delayed.iter().enumerate().take(self.delayed_reports) {
-                let seats = (0..self.seats).filter(|&seat| seat != process.seat);
-                actions.extend(seats.map(|seat| Action::Delay { from: machine, seat, slot }));
-                if delayed.is_some_and(|report| report.to == process.seat) {
+                let members = (0..self.members).filter(|&member| member != process.member);
+                actions.extend(members.map(|member| Action::Delay { from: machine, member, slot }));
+                if delayed.is_some_and(|report| report.to == process.member) {
                     actions.push(Action::Deliver { slot, to: machine });
                 }
             }
@@ -340,7 +345,7 @@ impl Model for Bounds {
             if self.takes_backups {
                 actions.push(Action::BackUp { machine });
             }
-            if state.restarts < self.restarts && self.victims.contains(&process.seat) {
+            if state.restarts < self.restarts && self.victims.contains(&process.member) {
                 let disks =
                     self.disks.iter().filter(|&&disk| disk != Disk::Replaced || !state.machines.is_full());
                 actions.extend(disks.map(|&disk| Action::Restart { machine, disk }));
@@ -354,7 +359,7 @@ impl Model for Bounds {
         (next != *state).then_some(next)
     }
 
-    /// The protocol assumes that during a recovery from everyone fewer than half of the seats have a bad disk.
+    /// The protocol assumes that during a recovery from everyone fewer than half of the members have a bad disk.
     /// Without skips, nothing else could end a recovery with so many.
     fn within_boundary(&self, state: &State) -> bool {
         let is_within = |machine: &Machine| {
@@ -375,14 +380,14 @@ impl Model for Bounds {
 impl Bounds {
     /// A calm first boot, after which everyone has recovered, heard everyone, and taken a backup.
     pub(crate) fn boot(&self) -> Vec<Action> {
-        let seats = || 0..self.seats;
-        let syncs = seats().map(|machine| Action::Sync { machine });
-        let reports = seats().flat_map(|from| {
-            seats().filter(move |&to| to != from).map(move |to| Action::Report { from, to })
+        let members = || 0..self.members;
+        let syncs = members().map(|machine| Action::Sync { machine });
+        let reports = members().flat_map(|from| {
+            members().filter(move |&to| to != from).map(move |to| Action::Report { from, to })
         });
         let round: Vec<Action> = syncs.chain(reports).collect();
-        let opening = seats().map(|machine| Action::Receive { machine, frame: 1 });
-        let backups = seats().map(|machine| Action::BackUp { machine });
+        let opening = members().map(|machine| Action::Receive { machine, frame: 1 });
+        let backups = members().map(|machine| Action::BackUp { machine });
         round.repeat(3).into_iter().chain(opening).chain(round).chain(backups).collect()
     }
 }

@@ -1,13 +1,13 @@
-//! Seat 0's stream. The others obey the same rules independently, so they have frames only from their first sweep on.
+//! Member 0's stream. The others obey the same rules independently, so they have frames only from their first sweep on.
 
 use arrayvec::ArrayVec;
 
-use crate::bounds::MAX_SEATS;
+use crate::bounds::MAX_MEMBERS;
 
 /// The epoch, and then four bits of sequence number.
 pub type Position = u16;
 
-pub type Prefixes = [Position; MAX_SEATS];
+pub type Prefixes = [Position; MAX_MEMBERS];
 
 /// A bit for each frame of a [`Stream`].
 pub type Frames = u16;
@@ -22,7 +22,7 @@ pub fn covers(own: Prefixes, theirs: Prefixes) -> bool {
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Frame {
-    pub seat: usize,
+    pub member: usize,
     /// The name of its branch.
     pub branch: u64,
     pub after: Position,
@@ -36,8 +36,8 @@ impl Frame {
         self.position.is_multiple_of(opening_of(1))
     }
 
-    pub fn covers(self, seat: usize, position: Position) -> bool {
-        self.seat == seat && self.after < position && position <= self.position
+    pub fn covers(self, member: usize, position: Position) -> bool {
+        self.member == member && self.after < position && position <= self.position
     }
 }
 
@@ -64,9 +64,10 @@ impl Stream {
     }
 
     pub fn prefixes(&self, held: Frames) -> Prefixes {
-        std::array::from_fn(|seat| {
+        std::array::from_fn(|member| {
             let mut prefix = 0;
-            while let Some((_, frame)) = self.among(held).find(|(_, frame)| frame.covers(seat, prefix + 1)) {
+            while let Some((_, frame)) = self.among(held).find(|(_, frame)| frame.covers(member, prefix + 1))
+            {
                 prefix = frame.position;
             }
             prefix

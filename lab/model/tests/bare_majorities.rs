@@ -3,8 +3,8 @@
 use larkspur_model::*;
 use stateright::{Checker, HasDiscoveries, Model};
 
-fn sample_runs(seats: usize, runs: u64) {
-    let bounds = Bounds::with_skips(seats);
+fn sample_runs(members: usize, runs: u64) {
+    let bounds = Bounds::with_skips(members);
     let relies = |&seed: &u64| {
         let end = sample(&bounds, seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
         relies_on_a_sweep(&bounds, &end)

@@ -1,4 +1,4 @@
-//! Every order of events within small bounds. Seats above 0 are alike, so one victim stands for them all.
+//! Every order of events within small bounds. Members above 0 are alike, so one victim stands for them all.
 
 use larkspur_model::{Bounds, Disk};
 use stateright::{Checker, HasDiscoveries, Model};

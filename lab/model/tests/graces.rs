@@ -28,8 +28,9 @@ fn a_sweep_may_stand_in_for_the_purge_only_if_it_ends_the_grace_and_the_validato
 #[test]
 fn each_rule_is_needed() {
     use Rule::*;
-    let at_edges = [DatedByLapse, RiseAwaitsConfirmation, SkipEndsGrace, RebootEndsGrace, DatedByOriginLease];
-    for rule in at_edges.into_iter().chain([SoftWaits, FormerSettingsCount, FormerNeedsVersion]) {
+    let at_servers =
+        [DatedByLapse, RiseAwaitsConfirmation, SkipEndsGrace, RebootEndsGrace, DatedByOriginLease];
+    for rule in at_servers.into_iter().chain([SoftWaits, FormerSettingsCount, FormerNeedsVersion]) {
         let checker = Bounds { without: Some(rule), ..BOUNDS }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
         println!("without {rule:?}: {:?}", checker.assert_any_discovery(DONE_IS_TRUE).into_actions());

@@ -3,12 +3,12 @@
 use larkspur_model::leases::*;
 use stateright::{Checker, HasDiscoveries, Model};
 
-/// The only intake, and edge 1.
+/// The only intake, and server 1.
 fn lone_intake() -> Bounds {
     Bounds::new(1, 1, &[(1, 0)])
 }
 
-/// Edge 3 holds its lease from intake 0, which reaches intake 2 only as far as intake 1 answers for it.
+/// Server 3 holds its lease from intake 0, which reaches intake 2 only as far as intake 1 answers for it.
 fn line_of_intakes() -> Bounds {
     Bounds::new(3, 1, &[(0, 1), (1, 0), (1, 2), (2, 1), (3, 0)])
 }
@@ -54,25 +54,25 @@ fn delaying(bounds: Bounds) -> Bounds {
     Bounds { lingering: 1, ..bounds }
 }
 
-/// As `pair_of_intakes`, and the edge may turn to intake 1.
+/// As `pair_of_intakes`, and the server may turn to intake 1.
 fn change_of_intake() -> Bounds {
     Bounds { links: vec![(0, 1), (1, 0), (3, 0), (3, 1)], ..pair_of_intakes() }
 }
 
-/// The edge has asked both intakes all along.
+/// The server has asked both intakes all along.
 fn two_intakes_at_once() -> Bounds {
     Bounds::new(3, 1, &change_of_intake().links)
 }
 
-fn between_edges_and_intakes() -> Vec<Bounds> {
+fn between_servers_and_intakes() -> Vec<Bounds> {
     vec![
         lone_intake(),
         Bounds::new(1, 2, &[(1, 0), (2, 0)]),
         within(5, delaying(lone_intake())),
         within(4, delaying(restarting(&[0, 1], lone_intake()))),
         with_clock(Clock::Stops(0), lone_intake()),
-        with_clock(Clock::Leaps(0), lone_intake()),
-        with_clock(Clock::Leaps(1), lone_intake()),
+        with_clock(Clock::Jumps(0), lone_intake()),
+        with_clock(Clock::Jumps(1), lone_intake()),
         within(3, change_of_intake()),
         within(6, brief(change_of_intake())),
         within(6, brief(two_intakes_at_once())),
@@ -85,7 +85,7 @@ fn among_intakes() -> Vec<Bounds> {
     vec![
         within(4, pair_of_intakes()),
         within(3, restarting(&[1], pair_of_intakes())),
-        within(4, with_clock(Clock::Leaps(1), pair_of_intakes())),
+        within(4, with_clock(Clock::Jumps(1), pair_of_intakes())),
         within(4, with_clock(Clock::Stops(0), pair_of_intakes())),
         late_intake(),
         within(6, abstaining_intake()),
@@ -106,8 +106,8 @@ fn search(all: Vec<Bounds>, more_messages: u8) {
 }
 
 #[test]
-fn every_order_between_edges_and_intakes_is_safe() {
-    search(between_edges_and_intakes(), 0);
+fn every_order_between_servers_and_intakes_is_safe() {
+    search(between_servers_and_intakes(), 0);
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn every_order_among_intakes_is_safe() {
 #[test]
 #[ignore = "takes minutes"]
 fn every_order_is_safe_with_one_more_message() {
-    search([between_edges_and_intakes(), among_intakes()].concat(), 1);
+    search([between_servers_and_intakes(), among_intakes()].concat(), 1);
 }
 
 fn everything(intakes: u8, seed: u64) -> Bounds {
@@ -133,7 +133,7 @@ fn everything(intakes: u8, seed: u64) -> Bounds {
         lingering: 4,
         restarts: 4,
         victims: (0..nodes).collect(),
-        clock: [Clock::Sound, Clock::Stops(node), Clock::Leaps(node)][seed as usize % 3],
+        clock: [Clock::Sound, Clock::Stops(node), Clock::Jumps(node)][seed as usize % 3],
         slow_disks: true,
         abstainers: (0..intakes).filter(|_| seed % 2 == 1).collect(),
         ..Bounds::new(intakes, 3, &links)
@@ -213,7 +213,7 @@ fn each_rule_among_the_intakes_is_needed() {
     assert_needed(Rule::SameCircle, DONE_IS_TRUE, line_of_intakes());
     assert_needed(Rule::MajoritySettles, DONE_IS_TRUE, line_of_intakes());
     assert_needed(Rule::RecoveryGuard, DONE_IS_TRUE, restarting(&[1], line_of_intakes()));
-    assert_needed(Rule::Witness, DONE_IS_TRUE, Bounds { clock: Clock::Leaps(1), ..line_of_intakes() });
+    assert_needed(Rule::Witness, DONE_IS_TRUE, Bounds { clock: Clock::Jumps(1), ..line_of_intakes() });
     assert_needed(Rule::SettledIsSynced, DONE_IS_TRUE, late_intake());
 }
 

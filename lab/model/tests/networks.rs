@@ -22,7 +22,7 @@ fn needs(bounds: Bounds, rules: &[(Rule, &'static str)]) {
 }
 
 #[test]
-fn a_restore_before_or_after_a_leap() {
+fn a_restore_before_or_after_a_jump() {
     let rules = [(Rule::Identity, VERSION_NAMES_TABLE), (Rule::SkipsShow, LOSS_IS_REPORTED)];
     needs(bounds(&[Restore, Reboot(1), GiveUp], 3, 3), &rules);
 }
@@ -41,7 +41,7 @@ fn a_disk_is_put_back_among_crashes_and_reboots() {
 #[test]
 fn an_operator_gives_up_an_intake_that_returns() {
     let rules = [
-        (Rule::Leaps, LATER_CHANGE_WINS),
+        (Rule::Jumps, LATER_CHANGE_WINS),
         (Rule::ReturnersReport, LOSS_IS_REPORTED),
         (Rule::LateClaimsReport, LOSS_IS_REPORTED),
     ];

@@ -88,8 +88,8 @@ mod exhaustive {
 mod sampled {
     use super::*;
 
-    fn sample_many(seats: usize, runs: u64) {
-        let (bounds, mut eventful) = (Bounds::wide(seats), 0);
+    fn sample_many(members: usize, runs: u64) {
+        let (bounds, mut eventful) = (Bounds::wide(members), 0);
         for seed in 0..runs {
             let outcome = sample(&bounds, seed);
             assert_eq!(outcome.broken, None, "seed {seed}: {:?}", outcome.actions);
@@ -112,7 +112,7 @@ mod sampled {
     #[test]
     #[ignore = "slow"]
     fn many_more() {
-        [3, 5].into_iter().for_each(|seats| sample_many(seats, 20_000));
+        [3, 5].into_iter().for_each(|members| sample_many(members, 20_000));
     }
 }
 

@@ -18,8 +18,8 @@ fn assert_search_breaks(invariant: &'static str, rule: Rule, bounds: Bounds) -> 
     actions
 }
 
-fn wiping(victims: &'static [usize], seats: usize) -> Bounds {
-    Bounds { victims, disks: &[Disk::Wiped], max_epoch: 2, ..Bounds::new(seats) }
+fn wiping(victims: &'static [usize], members: usize) -> Bounds {
+    Bounds { victims, disks: &[Disk::Wiped], max_epoch: 2, ..Bounds::new(members) }
 }
 
 /// With one fault it takes five. Of three, the one that recovers must ask the frame's owner.
@@ -104,7 +104,7 @@ fn save(owner: usize, frame: u16, voters: &[usize]) -> Vec<Action> {
 }
 
 /// This run and the next are too deep for a quick search, so they are written out. In this one a replaced
-/// machine takes its seat back, and the replacement goes on.
+/// machine takes its member ID back, and the replacement goes on.
 #[test]
 fn a_claim_that_peers_have_not_synced_fences_nobody() {
     // The peers do not hear it recovered, or their doubt of the old machine would have to be synced first too.
@@ -127,8 +127,8 @@ fn a_claim_that_peers_have_not_synced_fences_nobody() {
     assert_breaks(NEVER_SKIPPED, Rule::ClaimSyncedFirst, Bounds::wide(3), actions.concat());
 }
 
-/// The edge of the guarantee, on which the real code agrees. Never more than two of five disks are bad
-/// at once, but three are during seat 0's recovery, and it hears from two just while they are empty.
+/// The server of the guarantee, on which the real code agrees. Never more than two of five disks are bad
+/// at once, but three are during member 0's recovery, and it hears from two just while they are empty.
 #[test]
 fn bad_disks_add_up_over_one_recovery() {
     let wipe = |machine| vec![Action::Restart { machine, disk: Disk::Wiped }];
@@ -162,7 +162,7 @@ fn a_record_of_an_empty_disk_proves_it_at_the_next_start() {
     assert_search_breaks(NEVER_SKIPPED, Rule::RecordOnlyVotes, bounds);
 }
 
-/// Seat 2 has seen seat 0's second epoch, and not its frame. Seat 0 then goes back to its first, record and all.
+/// Member 2 has seen member 0's second epoch, and not its frame. Member 0 then goes back to its first, record and all.
 #[test]
 fn a_snapshot_with_its_record_is_believed_unless_a_peer_voids_it() {
     let actions = [
@@ -191,14 +191,14 @@ fn a_confirmation_before_the_sweep_is_saved_misses_a_frame() {
     assert_breaks(IN_EVERY_MAJORITY, Rule::SweepSavedFirst, Bounds::with_skips(3), actions.concat());
 }
 
-/// Seat 0 goes back to its first backup, and goes on with one peer, which saves its sweep and one frame.
+/// Member 0 goes back to its first backup, and goes on with one peer, which saves its sweep and one frame.
 fn go_on_beside(peer: usize, sweep: u16) -> Vec<Action> {
     let take_sweep = vec![Action::Receive { machine: peer, frame: sweep }];
     let recovery = [restart(0, Disk::RolledBack), skip(0), talk(0, &[peer], true), take_sweep];
     [recovery.concat(), talk(0, &[peer], true), save(0, sweep << 1, &[peer])].concat()
 }
 
-/// Seats 1 and 2 have each saved another frame in the same place.
+/// Members 1 and 2 have each saved another frame in the same place.
 fn fork() -> Vec<Action> {
     [go_on_beside(1, SECOND_FRAME), go_on_beside(2, FOURTH_FRAME)].concat()
 }
@@ -222,7 +222,7 @@ fn without_the_branch_in_its_tag_a_forgotten_frame_is_voted_for() {
     assert_breaks(CONFIRMATIONS_TRUE, Rule::BranchInTags, Bounds::with_skips(3), actions);
 }
 
-/// Seat 1's successor acknowledges with seat 0, while the old machine goes on with seat 2.
+/// Member 1's successor acknowledges with member 0, while the old machine goes on with member 2.
 #[test]
 fn a_replaced_machine_in_a_bare_majority_runs_beside_its_successor() {
     let actions = [
@@ -254,7 +254,7 @@ fn replace(machine: usize, number: usize, peers: &[usize]) -> Vec<Action> {
     [restart(machine, Disk::Replaced), copy, talk(number, peers, true), talk(number, peers, true)].concat()
 }
 
-/// The old machine of seat 1 goes on with these two. Then seat 1's successor acknowledges a frame with seat 0.
+/// The old machine of member 1 goes on with these two. Then member 1's successor acknowledges a frame with member 0.
 fn go_on_beside_successor(others: [usize; 2], voters: &[usize]) -> Vec<Action> {
     let group = [others[0], others[1], 1];
     let sweep = [
@@ -273,7 +273,7 @@ fn go_on_beside_successor(others: [usize; 2], voters: &[usize]) -> Vec<Action> {
     .concat()
 }
 
-/// Seat 4 misses the replacement of seat 1. Seat 2 saw it, but is replaced by a machine that never hears seat 1's.
+/// Member 4 misses the replacement of member 1. Member 2 saw it, but is replaced by a machine that never hears member 1's.
 #[test]
 fn a_replacement_forgets_that_its_predecessor_saw_another() {
     let actions =

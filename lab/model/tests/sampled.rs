@@ -2,10 +2,10 @@
 
 use larkspur_model::{Bounds, Rule, has_recovered_from_every_restart, sample};
 
-fn sample_runs(seats: usize, runs: u64) {
+fn sample_runs(members: usize, runs: u64) {
     let mut recovered = 0;
     for seed in 0..runs {
-        let bounds = Bounds { from_first_boot: seed % 4 == 0, ..Bounds::wide(seats) };
+        let bounds = Bounds { from_first_boot: seed % 4 == 0, ..Bounds::wide(members) };
         let end = sample(&bounds, seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
         recovered += u64::from(has_recovered_from_every_restart(&bounds, &end));
     }

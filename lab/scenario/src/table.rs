@@ -72,14 +72,14 @@ impl Owner {
 
 /// Who owns a site, under which bound, and where its pages come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tenure {
+pub struct Ownership {
     pub owner: Owner,
     pub bound_s: u32,
     /// The change that gave the owner its origin, unless that is still the first.
     pub origin: Option<u16>,
 }
 
-impl Tenure {
+impl Ownership {
     fn first(owner: Owner, bound_s: u32) -> Self {
         Self { owner, bound_s, origin: None }
     }
@@ -94,17 +94,17 @@ pub struct Change {
     pub wish: Wish,
     pub at_us: Micros,
     pub intake: usize,
-    /// It waits until this earlier change is acknowledged, so that a site's tenures come in a known order.
+    /// It waits until this earlier change is acknowledged, so that a site's ownerships come in a known order.
     pub follows: Option<usize>,
     /// What it leads to, unless it is a revocation.
-    pub tenure: Option<Tenure>,
+    pub ownership: Option<Ownership>,
 }
 
 /// What one node's table says of the things that a plan changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Content {
     /// For each changed site, with its generation.
-    pub sites: Vec<Option<(Tenure, u64)>>,
+    pub sites: Vec<Option<(Ownership, u64)>>,
     /// The revocations whose tokens it still holds.
     pub live_tokens: Vec<usize>,
 }
@@ -137,24 +137,27 @@ impl Table {
             check_range("a change's `at_ms`", Some(wish.at_ms), 0.0, MAX_SECONDS * 1e3)?;
             check_range("a change's `publisher`", Some(wish.publisher.into()), 0.0, (PUBLISHERS - 1).into())?;
             let site = wish.publisher;
-            let earlier = || [table.first_tenure(site)].into_iter().chain(table.tenures(site).map(|it| it.1));
-            let last @ Tenure { owner, .. } = earlier().last().expect("there is a first tenure");
-            let tenure = match (wish.change, wish.seconds) {
+            let earlier =
+                || [table.first_ownership(site)].into_iter().chain(table.ownerships(site).map(|it| it.1));
+            let last @ Ownership { owner, .. } = earlier().last().expect("there is a first tenure");
+            let ownership = match (wish.change, wish.seconds) {
                 (Edit::RevokeToken, None) => None,
                 (Edit::SetBound, Some(bound_s)) => {
-                    check_bound(bound_s).map(|()| Some(Tenure { bound_s, ..last }))?
+                    check_bound(bound_s).map(|()| Some(Ownership { bound_s, ..last }))?
                 }
-                (Edit::SetOrigin, None) => Some(Tenure { origin: Some(table.changes.len() as u16), ..last }),
+                (Edit::SetOrigin, None) => {
+                    Some(Ownership { origin: Some(table.changes.len() as u16), ..last })
+                }
                 (Edit::MoveHost, None) => {
                     let owner = Owner { is_heir: !owner.is_heir, site };
-                    let last = earlier().filter(|tenure| tenure.owner == owner).last();
-                    Some(last.unwrap_or(Tenure::first(owner, USUAL_BOUND_S)))
+                    let last = earlier().filter(|ownership| ownership.owner == owner).last();
+                    Some(last.unwrap_or(Ownership::first(owner, USUAL_BOUND_S)))
                 }
                 _ => bail!("`set_bound` needs `seconds`, and no other change takes it"),
             };
-            let follows = tenure.and(table.tenures(site).last()).map(|(change, _)| change);
+            let follows = ownership.and(table.ownerships(site).last()).map(|(change, _)| change);
             table.sites.push(site);
-            table.changes.push(Change { at_us: ms_to_us(wish.at_ms), wish, intake, follows, tenure });
+            table.changes.push(Change { at_us: ms_to_us(wish.at_ms), wish, intake, follows, ownership });
         }
         table.sites.sort_unstable();
         table.sites.dedup();
@@ -171,33 +174,34 @@ impl Table {
         (0..self.size).chain(self.sites.iter().copied().filter(|&site| site >= self.size))
     }
 
-    pub fn first_tenure(&self, site: u32) -> Tenure {
+    pub fn first_ownership(&self, site: u32) -> Ownership {
         let bound_s = self.bounds_s.get(site as usize).copied().unwrap_or(USUAL_BOUND_S);
-        Tenure::first(Owner { site, is_heir: false }, bound_s)
+        Ownership::first(Owner { site, is_heir: false }, bound_s)
     }
 
-    /// The site's later tenures in order, each with the change that starts it.
-    pub fn tenures(&self, site: u32) -> impl Iterator<Item = (usize, Tenure)> {
-        let tenures = self.changes.iter().enumerate().filter_map(|(number, it)| Some((number, it.tenure?)));
-        tenures.filter(move |(_, tenure)| tenure.owner.site == site)
+    /// The site's later ownerships in order, each with the change that starts it.
+    pub fn ownerships(&self, site: u32) -> impl Iterator<Item = (usize, Ownership)> {
+        let ownerships =
+            self.changes.iter().enumerate().filter_map(|(number, it)| Some((number, it.ownership?)));
+        ownerships.filter(move |(_, ownership)| ownership.owner.site == site)
     }
 
-    /// What the plan means a site's tenure to be, whether or not the change has been made yet.
-    pub fn tenure_at(&self, site: u32, at_us: Micros) -> Tenure {
-        let due = self.tenures(site).take_while(|&(change, _)| self.changes[change].at_us <= at_us);
-        due.last().map_or(self.first_tenure(site), |(_, tenure)| tenure)
+    /// What the plan means a site's ownership to be, whether or not the change has been made yet.
+    pub fn ownership_at(&self, site: u32, at_us: Micros) -> Ownership {
+        let due = self.ownerships(site).take_while(|&(change, _)| self.changes[change].at_us <= at_us);
+        due.last().map_or(self.first_ownership(site), |(_, ownership)| ownership)
     }
 
     /// The changes that send a site's readers to another origin. A move does if its two owners' origins differ.
     pub fn reroutes(&self, site: u32) -> impl Iterator<Item = usize> {
         let mut origin = None;
-        self.tenures(site)
+        self.ownerships(site)
             .filter(move |(_, it)| std::mem::replace(&mut origin, it.origin) != it.origin)
             .map(|it| it.0)
     }
 
     pub fn revocations(&self) -> impl Iterator<Item = usize> {
-        (0..self.changes.len()).filter(|&change| self.changes[change].tenure.is_none())
+        (0..self.changes.len()).filter(|&change| self.changes[change].ownership.is_none())
     }
 
     /// The token that a revocation takes away.
@@ -211,7 +215,7 @@ impl Table {
 
     /// What readies a table that already has its members, before the load.
     pub fn preparation(&self, origin: &Url, tokens: Tokens) -> Vec<Operation> {
-        let bounds = (0..self.bounds_s.len() as u32).map(|site| set_bound(self.first_tenure(site)));
+        let bounds = (0..self.bounds_s.len() as u32).map(|site| set_bound(self.first_ownership(site)));
         let heirs = self.sites.iter().map(|&site| {
             let heir = Owner { site, is_heir: true };
             Operation::Add(Publisher {
@@ -231,16 +235,16 @@ impl Table {
             id: owner.id(),
             fields: Fields { hosts: Some(vec![host]), ..Fields::default() },
         };
-        match (self.changes[change].tenure, self.changes[change].wish.change) {
+        match (self.changes[change].ownership, self.changes[change].wish.change) {
             (None, _) => {
                 vec![Operation::RevokeToken { id: None, token_id: Self::spare_hash(change, tokens).id() }]
             }
-            (Some(tenure), Edit::SetBound) => vec![set_bound(tenure)],
-            (Some(Tenure { owner, .. }), Edit::SetOrigin) => {
+            (Some(ownership), Edit::SetBound) => vec![set_bound(ownership)],
+            (Some(Ownership { owner, .. }), Edit::SetOrigin) => {
                 let origin = format!("http://{NEW_ORIGIN}{change}.example").parse().ok();
                 vec![Operation::Set { id: owner.id(), fields: Fields { origin, ..Fields::default() } }]
             }
-            (Some(Tenure { owner, .. }), _) => {
+            (Some(Ownership { owner, .. }), _) => {
                 let former = Owner { is_heir: !owner.is_heir, ..owner };
                 vec![set_host(former, former.parked_host()), set_host(owner, owner.host())]
             }
@@ -255,7 +259,7 @@ impl Table {
             let name = held.publisher.origin.host_str().and_then(|it| it.strip_prefix(NEW_ORIGIN));
             let origin = name.and_then(|it| it.strip_suffix(".example")?.parse().ok());
             let bound_s = held.publisher.staleness_bound().as_secs() as u32;
-            Some((Tenure { owner, bound_s, origin }, held.generation))
+            Some((Ownership { owner, bound_s, origin }, held.generation))
         };
         let is_live = |&change: &usize| table.by_token_hash(&Self::spare_hash(change, tokens)).is_some();
         Content {
@@ -265,7 +269,7 @@ impl Table {
     }
 }
 
-fn set_bound(Tenure { owner, bound_s, .. }: Tenure) -> Operation {
+fn set_bound(Ownership { owner, bound_s, .. }: Ownership) -> Operation {
     Operation::Set {
         id: owner.id(),
         fields: Fields { staleness_bound_s: Some(bound_s), ..Fields::default() },

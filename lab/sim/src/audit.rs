@@ -1,4 +1,4 @@
-//! Checks what an edge tells its cache against true time.
+//! Checks what a server tells its cache against true time.
 //!
 //! The checker sees only the purges that readers watch, at the moments when they read. This sees every
 //! acknowledged purge, and finds a broken promise even if no reader happened to come by.
@@ -75,7 +75,7 @@ pub struct CacheAudit {
     pub emptied_ns: u64,
     /// Its latest confirmation, on its own clock.
     pub confirmed_as_of: Time,
-    /// For each stream. An edge that has been lied to may apply a frame again, and so may a chunk worker that has yet
+    /// For each stream. A server that has been lied to may apply a frame again, and so may a chunk worker that has yet
     /// to hear that repair has brought it.
     pub applied: [SpanSet; MAX_INTAKES],
 }

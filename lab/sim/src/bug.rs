@@ -7,13 +7,13 @@ pub enum Bug {
     AcknowledgeBeforeSync,
     /// Frames are told apart by sequence number alone, so those of a restarted intake look like duplicates.
     ReuseFrameNumbers,
-    /// An edge counts a confirmation's age from when it arrived.
+    /// A server counts a confirmation's age from when it arrived.
     TrustDelayedConfirmation,
     /// A cache dates a copy by the origin's reply, and so keeps one that a purge overtook on its way.
     IgnoreFetchInFlight,
     /// A cache believes a clock that dates each late purge 5 s early, and keeps what it fetched in that time.
     DatePurgesEarly,
-    /// An edge puts only `drop_by` of each late purge 500 ms early, so a hard purge acts as a soft one for that time.
+    /// A server puts only `drop_by` of each late purge 500 ms early, so a hard purge acts as a soft one for that time.
     DropBodiesEarly,
     /// A cache is emptied when it is confirmed again after a lapse.
     FlushOnHeal,
@@ -23,6 +23,6 @@ pub enum Bug {
     BookmarkAhead,
     /// An agent has no bookmark when it restarts.
     ForgetBookmark,
-    /// An edge goes on asking origins after its lease for that has run out.
+    /// A server goes on asking origins after its lease for that has run out.
     OutstayOriginLease,
 }

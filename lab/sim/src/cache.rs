@@ -1,4 +1,4 @@
-//! An edge's cache in miniature: the production gate, with a version number for a body.
+//! A server's cache in miniature: the production gate, with a version number for a body.
 
 use std::time::Duration;
 

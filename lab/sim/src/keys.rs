@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use larkspur_protocol::{Credentials, EdgeId, Fence, FrameRef, IntakeKeys, MacKey};
+use larkspur_protocol::{Credentials, Fence, FrameRef, IntakeKeys, MacKey, ServerId};
 use larkspur_world::Role;
 use parking_lot::RwLock;
 
@@ -12,7 +12,7 @@ static INTAKE_KEYS: LazyLock<IntakeKeys> = LazyLock::new(|| IntakeKeys::new(&[7;
 pub fn credentials(node: usize, role: Role) -> Credentials {
     match role {
         Role::Intake => Credentials::Intake(INTAKE_KEYS.clone()),
-        Role::Edge => Credentials::Edge(INTAKE_KEYS.enrol(EdgeId(node as u64))),
+        Role::Edge => Credentials::Server(INTAKE_KEYS.enrol(ServerId(node as u64))),
     }
 }
 

@@ -34,13 +34,13 @@ const RESTART_NS: u64 = 2_000_000_000;
 pub struct Machine {
     platform: Platform,
     process: Option<Process>,
-    /// Whether an edge's cache outlives its process.
+    /// Whether a server's cache outlives its process.
     is_agent: bool,
     kept: Option<Kept>,
     /// Of the last process since the machine booted.
     incarnation: Option<u64>,
     /// All its processes so far, newest first. It keeps its address and folder, so even a reboot proves their end.
-    lineage: Vec<u64>,
+    predecessors: Vec<u64>,
     backlog: Backlog,
     /// When the protocol thread's next turn is due.
     due_ns: u64,
@@ -81,7 +81,7 @@ impl Machine {
             is_agent,
             kept: None,
             incarnation: None,
-            lineage: Vec::new(),
+            predecessors: Vec::new(),
             platform: Platform {
                 nic: Nic::new(node),
                 bulk_cpu: Cpu::new(costs.bulk, slowness),
@@ -288,8 +288,8 @@ impl Machine {
             }
         }
         let deadline = process.poll(now, &self.disk, host);
-        if let Process::Edge(edge) = process
-            && let Some(until) = edge.core.rests_until()
+        if let Process::Server(server) = process
+            && let Some(until) = server.core.rests_until()
         {
             self.rest.rest_until(Time::from_nanos(now_ns), now, until);
         }
@@ -372,11 +372,11 @@ impl Machine {
                 let new = || Kept { cache: is_read.then(|| Cache::new(env.now_ns)), bookmark: None };
                 let kept = self.kept.take().unwrap_or_else(new);
                 let ended = self.incarnation.replace(config.incarnation);
-                self.lineage.insert(0, config.incarnation);
-                let mut process = Process::edge(config, now, kept, self.is_agent, &self.platform.host(env));
-                if let Process::Edge(edge) = &mut process {
-                    ended.into_iter().for_each(|ended| edge.core.succeed(ended));
-                    edge.core.outlive(&self.lineage[1..]);
+                self.predecessors.insert(0, config.incarnation);
+                let mut process = Process::server(config, now, kept, self.is_agent, &self.platform.host(env));
+                if let Process::Server(server) = &mut process {
+                    ended.into_iter().for_each(|ended| server.core.succeed(ended));
+                    server.core.outlive(&self.predecessors[1..]);
                 }
                 Some(process)
             }

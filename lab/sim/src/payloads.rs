@@ -1,4 +1,4 @@
-//! One copy of each recent frame's purges, and of each chunk, for all the edges of a shard, and one of each page of
+//! One copy of each recent frame's purges, and of each chunk, for all the servers of a shard, and one of each page of
 //! history for the whole world. They would otherwise fill memory. Each signature is checked once for the whole world too.
 
 use std::any::Any;
@@ -10,7 +10,7 @@ use larkspur_types::work::Work;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
-/// A city's edges get a frame within moments of each other.
+/// A city's servers get a frame within moments of each other.
 const SLOTS: usize = 4096;
 
 type Page = dyn Any + Send + Sync;

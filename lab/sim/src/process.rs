@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use larkspur_protocol::{
-    Bookmark, Brief, Config, Dates, Edge, EdgeHost, Events, FrameRef, Liar, Network, NodeStatus, Skip,
+    Bookmark, Brief, Config, Dates, Events, FrameRef, Liar, Network, NodeStatus, Server, ServerHost, Skip,
     TableHost, TableUpdate,
 };
 use larkspur_scenario::Micros;
@@ -21,13 +21,13 @@ use crate::intake::IntakeProcess;
 use crate::table::{self, SharedTable};
 
 pub enum Process {
-    Edge(Box<EdgeProcess>),
+    Server(Box<ServerProcess>),
     Intake(Box<IntakeProcess>),
 }
 
-pub struct EdgeProcess {
-    pub core: Edge,
-    server: Server,
+pub struct ServerProcess {
+    pub core: Server,
+    effects: Effects,
     table: Arc<SharedTable>,
     /// Whether it has yet to be handed the first table.
     awaits_table: bool,
@@ -36,17 +36,17 @@ pub struct EdgeProcess {
 }
 
 /// What the protocol's calls act on.
-struct Server {
+struct Effects {
     /// Only where there are readers.
     cache: Option<Cache>,
     /// The one that this process was given, until the cache is emptied.
     bookmark: Option<Bookmark>,
-    /// A new edge may skip ahead several times. The last skip before it is confirmed counts as its start.
+    /// A new server may skip ahead several times. The last skip before it is confirmed counts as its start.
     skipped_us: Option<Micros>,
     liar: Option<Liar>,
 }
 
-/// What an edge's process starts with, and what an agent leaves to the next.
+/// What a server's process starts with, and what an agent leaves to the next.
 pub struct Kept {
     /// Only where there are readers.
     pub cache: Option<Cache>,
@@ -54,7 +54,7 @@ pub struct Kept {
 }
 
 impl Process {
-    pub fn edge(
+    pub fn server(
         config: Config,
         now: Time,
         Kept { mut cache, bookmark }: Kept,
@@ -62,14 +62,14 @@ impl Process {
         host: &Host,
     ) -> Self {
         let mut core =
-            Edge::resume(config, now, bookmark.clone()).sharing_payloads(host.env.payloads.clone());
+            Server::resume(config, now, bookmark.clone()).sharing_payloads(host.env.payloads.clone());
         if !is_agent {
             core.use_origins();
             cache.iter_mut().for_each(|cache| cache.origins_until = Some(Time::ZERO));
         }
-        Self::Edge(Box::new(EdgeProcess {
+        Self::Server(Box::new(ServerProcess {
             core,
-            server: Server { cache, bookmark, skipped_us: None, liar: None },
+            effects: Effects { cache, bookmark, skipped_us: None, liar: None },
             table: host.env.shared.tables.empty.clone(),
             awaits_table: host.process_number == 0 && host.env.shared.tables.first.get().is_some(),
             wall_offset_ns: None,
@@ -79,7 +79,7 @@ impl Process {
     #[inline]
     pub fn handle(&mut self, now: Time, input: Input, disk: &Disk, host: &mut Host) {
         match self {
-            Self::Edge(edge) => edge.handle(now, input, host),
+            Self::Server(server) => server.handle(now, input, host),
             Self::Intake(intake) => intake.handle(now, input, disk, host),
         }
     }
@@ -87,43 +87,43 @@ impl Process {
     #[inline]
     pub fn poll(&mut self, now: Time, disk: &Disk, host: &mut Host) -> Time {
         match self {
-            Self::Edge(edge) => edge.poll(now, host),
+            Self::Server(server) => server.poll(now, host),
             Self::Intake(intake) => intake.poll(now, disk, host),
         }
     }
 
     pub fn take_brief(&mut self) -> Option<Brief> {
         match self {
-            Self::Edge(edge) => edge.core.take_brief(),
+            Self::Server(server) => server.core.take_brief(),
             Self::Intake(intake) => intake.core.take_brief(),
         }
     }
 
     /// For the bulk thread, as is [`Self::send`].
     pub fn apply_late(&mut self, frames: &[FrameRef<'_>], dates: Dates, host: &mut Host) {
-        let Self::Edge(edge) = self else { unreachable!("an intake's worker applies nothing") };
-        CacheHost { host, server: &mut edge.server }.apply_all(frames, dates);
+        let Self::Server(server) = self else { unreachable!("an intake's worker applies nothing") };
+        CacheHost { host, effects: &mut server.effects }.apply_all(frames, dates);
     }
 
     pub fn send(&mut self, to: &[SocketAddr], message: &[u8], host: &mut Host) {
         match self {
-            Self::Edge(edge) => CacheHost { host, server: &mut edge.server }.send(to, message),
+            Self::Server(server) => CacheHost { host, effects: &mut server.effects }.send(to, message),
             Self::Intake(_) => host.send(to, message),
         }
     }
 
     pub fn set_liar(&mut self, liar: Option<Liar>) {
-        if let Self::Edge(edge) = self {
-            edge.server.liar = liar;
+        if let Self::Server(server) = self {
+            server.effects.liar = liar;
         }
     }
 
     /// Begins a graceful end or goes on with it, and returns whether the process is ready to stop.
     pub fn hand_over(&mut self, now: Time) -> bool {
         match self {
-            Self::Edge(edge) => {
-                edge.core.hand_over(now);
-                edge.core.has_handed_over(now)
+            Self::Server(server) => {
+                server.core.hand_over(now);
+                server.core.has_handed_over(now)
             }
             Self::Intake(intake) => intake.hand_over(now),
         }
@@ -132,21 +132,22 @@ impl Process {
     /// Ends the process. A graceful end gives up the lease.
     pub fn stop(self, graceful: bool, host: &mut Host) -> Option<Kept> {
         match self {
-            Self::Edge(edge) => {
-                edge.server
+            Self::Server(server) => {
+                server
+                    .effects
                     .cache
                     .iter()
                     .flat_map(Cache::open_reads)
                     .for_each(|read| host.env.end_read(read, None));
-                let mut bookmark = edge.core.bookmark().or(edge.server.bookmark);
+                let mut bookmark = server.core.bookmark().or(server.effects.bookmark);
                 if host.has_bug(Bug::BookmarkAhead) {
                     bookmark.iter_mut().flat_map(|it| it.positions.iter_mut()).for_each(|it| it.0 += 100);
                 }
                 bookmark.take_if(|_| host.has_bug(Bug::ForgetBookmark));
                 if graceful {
-                    edge.core.leave(host);
+                    server.core.leave(host);
                 }
-                Some(Kept { cache: edge.server.cache.map(Cache::outlive_process), bookmark })
+                Some(Kept { cache: server.effects.cache.map(Cache::outlive_process), bookmark })
             }
             Self::Intake(intake) => {
                 if graceful {
@@ -159,24 +160,24 @@ impl Process {
 
     pub fn events(&self) -> &Events {
         match self {
-            Self::Edge(edge) => edge.core.events(),
+            Self::Server(server) => server.core.events(),
             Self::Intake(intake) => intake.core.events(),
         }
     }
 
     pub fn status(&self, now: Time) -> NodeStatus {
         match self {
-            Self::Edge(edge) => edge.core.status(now),
+            Self::Server(server) => server.core.status(now),
             Self::Intake(intake) => intake.core.status(now).node,
         }
     }
 }
 
-impl EdgeProcess {
+impl ServerProcess {
     fn share_first_table(&mut self, host: &mut Host) {
         self.awaits_table = false;
         if let Some(entries) = host.env.shared.tables.first.get() {
-            self.core.share_table(entries, &mut CacheHost { host, server: &mut self.server });
+            self.core.share_table(entries, &mut CacheHost { host, effects: &mut self.effects });
         }
     }
 
@@ -184,7 +185,7 @@ impl EdgeProcess {
     #[inline]
     fn watch_for_freeze(&mut self, now: Time, host: &mut Host) {
         if host.clock.shows_freeze(&mut self.wall_offset_ns) {
-            self.core.handle_lost_time(now, &mut CacheHost { host, server: &mut self.server });
+            self.core.handle_lost_time(now, &mut CacheHost { host, effects: &mut self.effects });
         }
     }
 
@@ -194,10 +195,10 @@ impl EdgeProcess {
         if self.awaits_table && self.core.network().is_named() {
             self.share_first_table(host);
         }
-        let due = self.core.poll(now, &mut CacheHost { host, server: &mut self.server });
-        // As in an agent's gate, the last bookmark stays while the edge has no newer one.
-        if let Some(bookmark) = self.server.cache.as_ref().and_then(|_| self.core.bookmark()) {
-            self.server.bookmark = Some(bookmark);
+        let due = self.core.poll(now, &mut CacheHost { host, effects: &mut self.effects });
+        // As in an agent's gate, the last bookmark stays while the server has no newer one.
+        if let Some(bookmark) = self.effects.cache.as_ref().and_then(|_| self.core.bookmark()) {
+            self.effects.bookmark = Some(bookmark);
         }
         due
     }
@@ -205,21 +206,21 @@ impl EdgeProcess {
     #[inline]
     fn handle(&mut self, now: Time, input: Input, host: &mut Host) {
         self.watch_for_freeze(now, host);
-        match (input, &mut self.server.cache) {
+        match (input, &mut self.effects.cache) {
             (Input::Message(message, _, came_ns), _) => {
                 let came = host.clock.read(came_ns);
                 self.core.handle_message(
                     now,
                     came,
                     &message,
-                    &mut CacheHost { host, server: &mut self.server },
+                    &mut CacheHost { host, effects: &mut self.effects },
                 );
             }
             (Input::Read(read), Some(cache)) => cache.read(now, read, &self.table, host),
             (Input::OriginReply { fetch }, Some(cache)) => cache.handle_reply(now, fetch, host),
             (Input::Gathered { read }, Some(cache)) => cache.handle_gathered(now, read, host),
             (Input::Note(note), _) => {
-                self.core.handle_note(now, *note, &mut CacheHost { host, server: &mut self.server });
+                self.core.handle_note(now, *note, &mut CacheHost { host, effects: &mut self.effects });
             }
             (Input::Install(update), cache) => {
                 let old = self.table.clone();
@@ -228,7 +229,7 @@ impl EdgeProcess {
                 self.core.handle_table_installed(
                     now,
                     snapshot,
-                    &mut CacheHost { host, server: &mut self.server },
+                    &mut CacheHost { host, effects: &mut self.effects },
                 );
                 if table::is_handed_to_edges(&host.env.shared.plan.table) {
                     host.env.shared.tables.first.get_or_init(|| update.entries);
@@ -242,12 +243,12 @@ impl EdgeProcess {
 
 struct CacheHost<'a, 'host, 'run> {
     host: &'a mut Host<'host, 'run>,
-    server: &'a mut Server,
+    effects: &'a mut Effects,
 }
 
 impl Network for CacheHost<'_, '_, '_> {
     fn send(&mut self, to: &[SocketAddr], message: &[u8]) {
-        match &mut self.server.liar {
+        match &mut self.effects.liar {
             Some(liar) => liar.send(to, message, self.host),
             None => self.host.send(to, message),
         }
@@ -260,7 +261,7 @@ impl TableHost for CacheHost<'_, '_, '_> {
     }
 }
 
-impl EdgeHost for CacheHost<'_, '_, '_> {
+impl ServerHost for CacheHost<'_, '_, '_> {
     fn apply_all(&mut self, frames: &[FrameRef<'_>], dates: Dates) {
         Work::AppliedFrame.count(1);
         frames.iter().for_each(|&frame| self.apply(frame, dates));
@@ -270,12 +271,12 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
         Work::AppliedPurge.count(frame.purges().len());
         self.host.charge_counts();
-        // An edge makes a sweep of its own at position zero.
+        // A server makes a sweep of its own at position zero.
         let is_own = frame.position.0 == 0 && frame.is_sweep();
         let is_true =
             !self.host.env.shared.has_liars || is_own || self.host.env.shared.tag_keys.is_true(frame);
         assert!(is_true, "an edge has applied a frame that no intake made");
-        if let Some(cache) = &mut self.server.cache {
+        if let Some(cache) = &mut self.effects.cache {
             cache.apply(&frame, dates, self.host);
         }
         forget_counts();
@@ -290,30 +291,30 @@ impl EdgeHost for CacheHost<'_, '_, '_> {
     }
 
     fn invalidate_all(&mut self, cause: Skip) {
-        if let Some(cache) = &mut self.server.cache {
+        if let Some(cache) = &mut self.effects.cache {
             cache.invalidate_all(self.host);
         }
-        self.server.bookmark = None;
+        self.effects.bookmark = None;
         if cause == Skip::FreshStart {
-            self.server.skipped_us = Some(self.host.env.timebase.harness_us(self.host.env.now_ns));
+            self.effects.skipped_us = Some(self.host.env.timebase.harness_us(self.host.env.now_ns));
         }
     }
 
     fn lease_origins(&mut self, until: Time) {
-        self.server.cache.iter_mut().for_each(|cache| cache.lease_origins(self.host.now(), until));
+        self.effects.cache.iter_mut().for_each(|cache| cache.lease_origins(self.host.now(), until));
     }
 
     fn withdraw_confirmation(&mut self) {
-        if let Some(cache) = &mut self.server.cache {
+        if let Some(cache) = &mut self.effects.cache {
             cache.withdraw_confirmation();
         }
     }
 
     fn confirm(&mut self, as_of: Time) {
-        if let Some(cache) = &mut self.server.cache {
+        if let Some(cache) = &mut self.effects.cache {
             cache.confirm(as_of, self.host);
         }
-        if let Some(skipped_us) = self.server.skipped_us.take() {
+        if let Some(skipped_us) = self.effects.skipped_us.take() {
             self.host.env.meter.fresh_start(self.host.nic.node, skipped_us);
         }
     }

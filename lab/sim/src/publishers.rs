@@ -107,7 +107,7 @@ impl<'run> Publishers<'run> {
         let intake = plan.intakes_by_distance(city)[pending.attempts_made];
         // A retry may have been decided a part of a round too late to arrive on time.
         let arrived_us = (sent_us + one_way_us(self.shared, city, intake)).max(now_us);
-        let owner = plan.table.tenure_at(pending.request.publisher, sent_us).owner;
+        let owner = plan.table.ownership_at(pending.request.publisher, sent_us).owner;
         let purges = self.fingerprint(&pending.request, owner);
         let claims_host = !pending.request.urls.is_empty() && plan.table.sites.contains(&owner.site);
         let open = OpenAttempt { pending, owner, intake, sent_us, arrived_us };

@@ -45,7 +45,7 @@ pub struct Options {
 pub struct Outcome {
     pub record: Record,
     pub summary: Summary,
-    /// Whether edges' dates and confirmations were true, judged on frames applied after their acknowledgement.
+    /// Whether servers' dates and confirmations were true, judged on frames applied after their acknowledgement.
     pub audit: Verdict,
     /// What each intake said of itself at the end, if it was running.
     pub intake_states: Vec<Option<IntakeState>>,

@@ -104,7 +104,7 @@ impl<'run> Simulation<'run> {
         }
     }
 
-    /// Keep steps well under a second: what the edges applied is counted only at the end of one.
+    /// Keep steps well under a second: what the servers applied is counted only at the end of one.
     pub fn step_to(&mut self, end_ns: u64) -> Result<()> {
         let since_load = |true_ns: u64| true_ns.saturating_sub(self.timebase.load_start_ns);
         let links = self.shared.plan.schedule.links.during(since_load(self.now_ns)..since_load(end_ns));

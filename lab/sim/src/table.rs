@@ -62,8 +62,8 @@ impl SharedTable {
 #[derive(Default)]
 pub struct Tables {
     pub empty: Arc<SharedTable>,
-    /// A large first table, as an intake has signed it. The edges that boot with the world are handed it, and those
-    /// that start later fetch it. No other edge runs until the first has set it.
+    /// A large first table, as an intake has signed it. The servers that boot with the world are handed it, and those
+    /// that start later fetch it. No other server runs until the first has set it.
     pub first: OnceLock<Vec<TableEntry>>,
 }
 

@@ -6,7 +6,7 @@ use super::units::{Cadence, fits, ms, secs};
 
 /// How a member asks its head and its parents.
 pub const ASK_IN_CITY: Cadence = Cadence { interval: ms(250), retry: ms(60) };
-/// Beyond the first squad, a member waits this long for each of the city's edges before it asks the head again. So
+/// Beyond the first squad, a member waits this long for each of the city's servers before it asks the head again. So
 /// they ask 250 times a second in all, until the wait reaches its limit.
 pub const HEAD_ASKED_PER_MEMBER: Duration = ms(4);
 pub const HEAD_ASKED_WITHIN: Duration = secs(8);
@@ -16,11 +16,11 @@ pub const ASK_AS_FEEDER: Cadence = Cadence { interval: ms(100), retry: ms(100) }
 pub const ASK_AS_STANDBY: Cadence = Cadence { interval: ms(100), retry: ms(20) };
 /// A head drops a member, and a parent its child, that has not asked for this long.
 pub const MEMBER_SILENT_AFTER: Duration = secs(1);
-/// An edge's lag is an average over about this long, which holds several stalls of a busy machine.
+/// A server's lag is an average over about this long, which holds several stalls of a busy machine.
 pub const LAG_AVERAGED_OVER: Duration = secs(8);
-/// An edge is unfit to feed others when it lags by this much more than thrice what the best third of its city's machines do.
+/// A server is unfit to feed others when it lags by this much more than thrice what the best third of its city's machines do.
 pub const LAG_ALLOWANCE: Duration = ms(4);
-/// An edge that lags more than the first relieves nobody, and one that lags more than the second is unfit in any city.
+/// A server that lags more than the first relieves nobody, and one that lags more than the second is unfit in any city.
 pub const LAG_LIMITS: [Duration; 2] = [ms(20), ms(60)];
 /// One who has taken a duty over is not found unfit for lagging within this time.
 pub const SUCCESSOR_KEPT_FOR: Duration = secs(60);

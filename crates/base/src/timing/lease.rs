@@ -12,15 +12,15 @@ use super::units::{fits, ms, secs};
 
 /// The longest time between a courier's rounds.
 pub const LEASE_RENEWAL_INTERVAL: Duration = ms(100);
-/// When a grant is this late an edge asks unbidden, and a courier turns to another intake. It is longer than a stall
+/// When a grant is this late a server asks unbidden, and a courier turns to another intake. It is longer than a stall
 /// on a busy machine.
 pub const LEASE_OVERDUE_AFTER: Duration = ms(240);
-/// A round and a stall. An edge and its intake are out of touch once they have not heard each other for this long.
+/// A round and a stall. A server and its intake are out of touch once they have not heard each other for this long.
 pub const OUT_OF_TOUCH_AFTER: Duration = LEASE_RENEWAL_INTERVAL.saturating_add(LEASE_OVERDUE_AFTER);
 pub const LEASE_RETRY: Duration = ms(40);
-/// An edge waits this long for a grant while its courier still polls it.
+/// A server waits this long for a grant while its courier still polls it.
 pub const COURIER_TRUSTED_FOR: Duration = ms(600);
-/// An edge that has not reached its courier's mark by then answers with its own.
+/// A server that has not reached its courier's mark by then answers with its own.
 pub const MARK_AWAITED_FOR: Duration = ms(60);
 /// A question and its answer may each wait for a beat. So a courier repeats itself after this, and takes round trips
 /// that differ by less as equal.
@@ -32,11 +32,11 @@ pub const INTAKE_LAGS_AFTER: Duration = ms(500);
 /// How often a courier tries the intake that it would use next, and the others.
 pub const PROBE_INTERVAL: Duration = secs(1);
 pub const FAR_PROBE_INTERVAL: Duration = secs(4);
-/// An edge that has turned to its second courier tries the first again, at gaps that double up to this.
+/// A server that has turned to its second courier tries the first again, at gaps that double up to this.
 pub const COURIER_RETRIED_WITHIN: Duration = secs(4);
-/// A new edge that has had no grant for this long keeps its copies, and reads the purges since its first word.
+/// A new server that has had no grant for this long keeps its copies, and reads the purges since its first word.
 pub const START_SETTLES_AFTER: Duration = ms(1000);
-/// A restarted edge drops its bookmark when the goals that it is given have fallen short of it for this long.
+/// A restarted server drops its bookmark when the goals that it is given have fallen short of it for this long.
 pub const BOOKMARK_DOUBTED_FOR: Duration = secs(5);
 /// A version that an intake cannot get for this long makes way for a newer demand, in case it was lost.
 pub const TOKEN_DEMAND_KEPT_FOR: Duration = secs(2);
@@ -57,7 +57,7 @@ fits!(COURIER_TRUSTED_FOR, INTAKE_LAGS_AFTER => LEASE_HURRIED_FOR);
 
 /// The unit in which intakes wait for origin leases. Each step takes a round trip longer, since a peer must witness it.
 pub const ORIGIN_STEP: Duration = secs(8);
-/// An intake gives up on getting a lease noted and granted after this, and the edge's next ask begins again.
+/// An intake gives up on getting a lease noted and granted after this, and the server's next ask begins again.
 pub const ORIGIN_ROUND_TIMEOUT: Duration = secs(5);
 pub const ORIGIN_RETRY: Duration = ms(100);
 pub const ORIGIN_FETCH_RETRY: Duration = ms(400);
@@ -65,7 +65,7 @@ pub const ORIGIN_FETCH_RETRY: Duration = ms(400);
 pub const ORIGIN_PROGRESS_INTERVAL: Duration = ms(200);
 /// The rest between two writes of the file, for each holder in it. So it takes under half a megabyte a second.
 pub const ORIGIN_WRITE_SPACING: Duration = Duration::from_micros(100);
-/// An edge that stops waits this long for a majority to hear its goodbye. One that runs on then repeats it slowly.
+/// A server that stops waits this long for a majority to hear its goodbye. One that runs on then repeats it slowly.
 pub const GOODBYE_TIMEOUT: Duration = secs(5);
 pub const GOODBYE_RETRY: Duration = ms(200);
 pub const SLOW_GOODBYE_RETRY: Duration = secs(2);
@@ -76,7 +76,7 @@ pub const RETIRE_WAIT: Duration = secs(10);
 /// How long every intake must have been in touch before the others forget that a server was retired.
 pub const RETIREMENT_KEPT_FOR: Duration = secs(3600);
 
-// The edge's clock may be a tenth slow, and the intake's a tenth fast.
+// The server's clock may be a tenth slow, and the intake's a tenth fast.
 fits!(LEASE_BORROWED_WITHIN.saturating_mul(11) => RETIRE_WAIT.saturating_mul(9));
 
 // Peers' clocks are remembered for no longer.
@@ -86,7 +86,7 @@ fits!(ORIGIN_STEP => STALENESS_BOUND);
 
 /// How often every intake hears of each server.
 pub const ABOUT_INTERVAL: Duration = ms(400);
-/// How often an edge with no news says again who it is. A feeder also has its link's loss to tell.
+/// How often a server with no news says again who it is. A feeder also has its link's loss to tell.
 pub const QUIET_ABOUT_INTERVAL: Duration = secs(16);
 pub const FEEDER_ABOUT_INTERVAL: Duration = secs(2);
 /// A server counts as live until it has been silent for this long.

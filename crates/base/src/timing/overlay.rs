@@ -11,7 +11,7 @@ pub const WIDE_RETRY: Duration = ms(40);
 pub const ASK_CALMLY: Cadence = Cadence { interval: secs(1), retry: ms(200) };
 /// Nothing is pulled from a peer that has not been heard for this long.
 pub const PEER_STALE_AFTER: Duration = secs(3);
-/// An edge stays subscribed to a parent in its city that it has dropped, so that the change leaves no gap.
+/// A server stays subscribed to a parent in its city that it has dropped, so that the change leaves no gap.
 pub const PARENT_LINGERS_FOR: Duration = ms(400);
 /// A parent is taken only on an answer that came within this time.
 pub const OFFER_STANDS_FOR: Duration = ms(300);

@@ -5,11 +5,11 @@ use super::lease::PEER_CLOCK_RESOLUTION;
 use super::node::{BEAT, TICK};
 use super::overlay::LATE_AFTER;
 use super::replication::{PENDING_TIMEOUT, REPORT_INTERVAL, SAVE_TIMEOUT};
-use super::streams::{FRAME_FRESH_FOR, SHORT_HISTORY};
+use super::streams::{FRAME_FRESH_FOR, FRAMES_KEPT_BRIEFLY};
 use super::units::{fits, secs};
 
 // Whatever was pushed can be repaired, until catch-up takes over.
-fits!(FRAME_FRESH_FOR, GAP_NEEDS_CATCH_UP_AFTER => SHORT_HISTORY);
+fits!(FRAME_FRESH_FOR, GAP_NEEDS_CATCH_UP_AFTER => FRAMES_KEPT_BRIEFLY);
 // Under load every report holds a new vote.
 fits!(BEAT, BEAT => REPORT_INTERVAL);
 // Every request is settled within three seconds, and before its frames are written off.

@@ -38,10 +38,10 @@ fits!(INTAKE_UNHEARD_AFTER.saturating_mul(2) => INTAKE_DOWN_AFTER);
 // ---- Epochs and recovery ----
 
 /// Intakes with blank logs listen before they begin a network, since others may have been added to theirs.
-pub const BIRTH_WAIT: Duration = ms(500);
+pub const BOOTSTRAP_WAIT: Duration = ms(500);
 /// Damaged logs that have copied nothing from each other for this long never will.
 pub const MENDING_ENDS_AFTER: Duration = secs(2);
-/// How long a bare majority waits for the missing intakes, before it goes on and has every edge check its copies.
+/// How long a bare majority waits for the missing intakes, before it goes on and has every server check its copies.
 pub const MISSING_INTAKES_WAIT: Duration = secs(3);
 /// The same for one that is heard, and has yet to answer. It may be slow, or it may hear nothing.
 pub const SLOW_INTAKES_WAIT: Duration = secs(10);

@@ -19,5 +19,5 @@ pub const SEALED_PART_KEPT_FOR: Duration = secs(10);
 // A proposal has time to sit out a rival's turn, and to finish what the rival left.
 fits!(LEADER_TURN.saturating_mul(2), CHANGE_DUE_AFTER => PROPOSAL_TIMEOUT);
 
-/// How long intakes that have all rebooted give the edges in reach to show a later table.
-pub const EDGES_HEARD_WITHIN: Duration = secs(1);
+/// How long intakes that have all rebooted give the servers in reach to show a later table.
+pub const SERVERS_HEARD_WITHIN: Duration = secs(1);

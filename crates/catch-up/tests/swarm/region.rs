@@ -28,7 +28,7 @@ pub struct Node {
     pub turn_ms: usize,
     /// When it had everything.
     pub done: Option<Duration>,
-    /// An edge offers none of what it holds from the start.
+    /// A server offers none of what it holds from the start.
     pub held: SpanSet,
     swarm: Swarm,
     spool: BTreeMap<u64, Bytes>,

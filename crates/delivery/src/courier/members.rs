@@ -1,4 +1,4 @@
-//! The edges that one courier works for. A grant rides on the next poll, so a round costs each of them one exchange.
+//! The servers that one courier works for. A grant rides on the next poll, so a round costs each of them one exchange.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use larkspur_base::timing::{LEASE_HURRIED_FOR, LEASE_OVERDUE_AFTER, LEASE_RENEWAL_INTERVAL, TICK};
 use larkspur_types::Time;
-use larkspur_wire::{Alias, CarriedGrant, Confirmation, Consignment, Handout, Poll, RollCall};
+use larkspur_wire::{Alias, CarriedGrant, Confirmation, CourierReply, CourierRequest, Poll, RollCall};
 
-/// Of members, and of asks that wait. Further ones are dropped, and their edges turn elsewhere.
+/// Of members, and of asks that wait. Further ones are dropped, and their servers turn elsewhere.
 pub(super) const MAX_CARRIED: usize = 1 << 12;
 
 struct SquadMember {
@@ -27,12 +27,12 @@ struct SquadMember {
 }
 
 impl SquadMember {
-    fn handout(&self, now: Time, poll: Poll) -> (SocketAddr, Handout) {
+    fn reply(&self, now: Time, poll: Poll) -> (SocketAddr, CourierReply) {
         let grant = self.grant.as_ref().map(|(it, grant)| (Confirmation::clone(it), grant.clone()));
         let was_heard = now - self.heard <= LEASE_RENEWAL_INTERVAL + TICK;
         (
             self.address,
-            Handout { grant, poll: Some(Poll { was_heard, is_stranger: self.is_stranger, ..poll }) },
+            CourierReply { grant, poll: Some(Poll { was_heard, is_stranger: self.is_stranger, ..poll }) },
         )
     }
 }
@@ -51,7 +51,7 @@ impl Members {
         self.all.values().any(|member| member.is_awaited)
     }
 
-    /// Whether an edge at another address has lately asked through this one.
+    /// Whether a server at another address has lately asked through this one.
     pub fn has_others(&self, now: Time, own: SocketAddr) -> bool {
         self.all.values().any(|member| member.address != own && now - member.heard < LEASE_OVERDUE_AFTER)
     }
@@ -61,7 +61,7 @@ impl Members {
         &mut self,
         now: Time,
         address: SocketAddr,
-        Consignment { ask, is_polled }: &Consignment,
+        CourierRequest { ask, is_polled }: &CourierRequest,
         is_current: bool,
     ) {
         if ask.is_goodbye() {
@@ -86,7 +86,7 @@ impl Members {
         }
     }
 
-    pub fn begin_round(&mut self, now: Time, call: &RollCall, moves: u8) -> Vec<(SocketAddr, Handout)> {
+    pub fn begin_round(&mut self, now: Time, call: &RollCall, moves: u8) -> Vec<(SocketAddr, CourierReply)> {
         // A grant may still be on its way to one that is no longer polled.
         self.all.retain(|_, member| now - member.heard < LEASE_HURRIED_FOR);
         let mut polls = Vec::new();
@@ -94,15 +94,15 @@ impl Members {
             member.is_awaited = now - member.heard < LEASE_OVERDUE_AFTER;
             member.grant = member.next_grant.take().or(member.grant.take());
             if member.is_awaited {
-                polls.push(member.handout(now, Poll::new(call, moves, false)));
+                polls.push(member.reply(now, Poll::new(call, moves, false)));
             }
         }
         polls
     }
 
-    pub fn poll_again(&self, now: Time, call: &RollCall, moves: u8) -> Vec<(SocketAddr, Handout)> {
+    pub fn poll_again(&self, now: Time, call: &RollCall, moves: u8) -> Vec<(SocketAddr, CourierReply)> {
         let awaited = self.all.values().filter(|member| member.is_awaited);
-        awaited.map(|member| member.handout(now, Poll::new(call, moves, true))).collect()
+        awaited.map(|member| member.reply(now, Poll::new(call, moves, true))).collect()
     }
 
     /// Returns the grants that are too late to wait for a poll, and the courier's `own`, which costs no datagram.
@@ -112,7 +112,7 @@ impl Members {
         own: SocketAddr,
         confirmation: Confirmation,
         grants: Vec<CarriedGrant>,
-    ) -> Vec<(SocketAddr, Handout)> {
+    ) -> Vec<(SocketAddr, CourierReply)> {
         let (confirmation, mut hurried) = (Arc::new(confirmation), Vec::new());
         for grant in grants {
             let Some(member) = self.all.get_mut(&grant.alias()) else { continue };
@@ -121,7 +121,7 @@ impl Members {
                 // Only this grant may make it answer polls, however long that has taken.
                 member.heard = now;
                 let grant = Some((Confirmation::clone(&confirmation), grant.clone()));
-                hurried.push((member.address, Handout { grant, poll: None }));
+                hurried.push((member.address, CourierReply { grant, poll: None }));
             }
             member.next_grant = Some((confirmation.clone(), grant));
         }

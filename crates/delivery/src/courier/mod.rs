@@ -1,7 +1,7 @@
-//! Carries edges' asks to an intake in batches, and hands the grants back. No promise of safety rests on it.
+//! Carries servers' asks to an intake in batches, and hands the grants back. No promise of safety rests on it.
 //!
-//! Every edge has a [`Courier`], which works for whoever sends it asks. A city's head appoints two for each *squad*,
-//! which is as many edges as one datagram has asks for. So no courier's work grows with its city.
+//! Every server has a [`Courier`], which works for whoever sends it asks. A city's head appoints two for each *squad*,
+//! which is as many servers as one datagram has asks for. So no courier's work grows with its city.
 //!
 //! A receipt waits for the unluckiest of thousands of servers. Asking often enough to outlast its losses would cost
 //! them all, so a courier works in *rounds* and mends each loss where it happens. It polls its members together, polls
@@ -21,7 +21,7 @@ use larkspur_base::{Event, Network};
 use larkspur_types::Time;
 use larkspur_types::position::MAX_INTAKES;
 use larkspur_wire::{
-    AppliedMark, AskBatch, Body, CarriedAsk, Consignment, Context, CourierProbe, GrantBatch, Handout,
+    AppliedMark, AskBatch, Body, CarriedAsk, Context, CourierProbe, CourierReply, CourierRequest, GrantBatch,
     PackedAsks, RollCall, Trail,
 };
 
@@ -46,13 +46,13 @@ const ROUNDS_KEPT: usize = 8;
 /// An ask that the intake has yet to answer.
 struct UnansweredAsk {
     ask: CarriedAsk,
-    /// An edge that asks unbidden repeats itself.
+    /// A server that asks unbidden repeats itself.
     is_repeated: bool,
     /// The numbers of the datagrams that have carried it.
     datagrams: ArrayVec<u32, MAX_SENDS>,
 }
 
-/// How far the courier's own edge has come.
+/// How far the courier's own server has come.
 pub struct OwnProgress {
     pub mark: AppliedMark,
     pub branches: u32,
@@ -71,7 +71,7 @@ pub struct Courier {
     datagrams_sent: u32,
     /// Of the last rounds, the newest last.
     calls: Vec<RollCall>,
-    /// Whether the last round found this edge no further than the one before.
+    /// Whether the last round found this server no further than the one before.
     is_quiet: bool,
     /// When a round last asked for grants.
     renewed: Time,
@@ -104,13 +104,13 @@ impl Default for Courier {
 }
 
 impl Courier {
-    pub fn take(&mut self, now: Time, from: SocketAddr, consignment: Consignment) {
-        let is_current = match consignment.ask {
+    pub fn take(&mut self, now: Time, from: SocketAddr, request: CourierRequest) {
+        let is_current = match request.ask {
             CarriedAsk::Short { round, .. } => self.calls.last().is_some_and(|call| call.round == round),
-            CarriedAsk::Full(_) => consignment.is_polled,
+            CarriedAsk::Full(_) => request.is_polled,
         };
-        self.members.hear(now, from, &consignment, is_current);
-        let Consignment { ask, is_polled } = consignment;
+        self.members.hear(now, from, &request, is_current);
+        let CourierRequest { ask, is_polled } = request;
         let carried =
             UnansweredAsk { is_repeated: is_polled || ask.is_goodbye(), ask, datagrams: ArrayVec::new() };
         let is_copy = self.gathered.iter().chain(&self.unanswered).any(|it| it.ask.is_copy_of(&carried.ask));
@@ -137,7 +137,7 @@ impl Courier {
         self.next_repeat = Time::NEVER;
     }
 
-    /// Whether other edges still ask through this one.
+    /// Whether other servers still ask through this one.
     pub fn is_needed(&self, now: Time, cx: &Context) -> bool {
         self.members.has_others(now, cx.address())
     }
@@ -181,7 +181,7 @@ impl Courier {
         city: &Membership,
         cx: &mut Context,
         network: &mut impl Network,
-    ) -> Vec<(SocketAddr, Handout)> {
+    ) -> Vec<(SocketAddr, CourierReply)> {
         // Repeats and early rounds only speed up receipts, and give way to the purges and to catch-up.
         let has_room = city.is_courier() && !self.paths.is_crowded() && !is_far_behind;
         let begins = self.next_round <= now && !self.members.is_empty();
@@ -196,7 +196,7 @@ impl Courier {
             let interval =
                 if has_room && !self.is_quiet { self.interval(cx) } else { LEASE_RENEWAL_INTERVAL };
             self.next_round = nearest_beat(now + interval);
-            // Members answer once the next push has brought them as far as this edge.
+            // Members answer once the next push has brought them as far as this server.
             self.next_repeat = nearest_beat(now + EXCHANGE_WAIT + city.push_spacing().min(interval / 4));
             self.repeats_left = MAX_POLL_REPEATS;
             return self.begin_round(now, mark, branches, table);
@@ -212,7 +212,7 @@ impl Courier {
         mark: AppliedMark,
         branches: u32,
         table: u64,
-    ) -> Vec<(SocketAddr, Handout)> {
+    ) -> Vec<(SocketAddr, CourierReply)> {
         // Early rounds are for receipts alone.
         let wants_grants = now - self.renewed + 2 * TICK > LEASE_RENEWAL_INTERVAL;
         if wants_grants {
@@ -265,7 +265,7 @@ impl Courier {
         self.unanswered = unanswered;
     }
 
-    /// For an edge that is stopping, and will hear no answer.
+    /// For a server that is stopping, and will hear no answer.
     pub fn flush(&mut self, now: Time, city: &Membership, cx: &mut Context, network: &mut impl Network) {
         self.end_gathering(now);
         while !self.unanswered.is_empty() {
@@ -284,7 +284,12 @@ impl Courier {
     }
 
     /// Returns the grants that cannot wait for the next round.
-    pub fn hear_answer(&mut self, now: Time, batch: GrantBatch, cx: &Context) -> Vec<(SocketAddr, Handout)> {
+    pub fn hear_answer(
+        &mut self,
+        now: Time,
+        batch: GrantBatch,
+        cx: &Context,
+    ) -> Vec<(SocketAddr, CourierReply)> {
         if !cx.has_sent(now, batch.probe.nonce) {
             return Vec::new();
         }

@@ -43,7 +43,7 @@ pub(super) struct IntakePaths {
     chosen_at: Time,
     /// When a queue last stood on the chosen path, unless that is long ago.
     crowded: Option<Time>,
-    /// How long answers wait for this edge to read them.
+    /// How long answers wait for this server to read them.
     queue: Duration,
 }
 

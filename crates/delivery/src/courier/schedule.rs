@@ -1,4 +1,4 @@
-//! When an edge asks, through whom, and when it says who it is.
+//! When a server asks, through whom, and when it says who it is.
 //!
 //! While a courier brings it grants, it only answers that one's polls. When those are overdue it also asks unbidden,
 //! through each of its couriers in turn and then without them too, and it stays with the one that brings a grant.
@@ -16,7 +16,7 @@ use larkspur_wire::Poll;
 /// That takes a third of a second. At 10% loss, so many in a row go unanswered less than once in a million.
 const TRIES_BEFORE_ALONE: u32 = 16;
 
-/// A poll that waits until the edge has reached its mark.
+/// A poll that waits until the server has reached its mark.
 pub struct OpenPoll {
     pub courier: SocketAddr,
     pub poll: Poll,
@@ -29,7 +29,7 @@ pub struct Schedule {
     courier: Option<SocketAddr>,
     granted: Time,
     served_until: Time,
-    /// When that one last showed that it hears this edge.
+    /// When that one last showed that it hears this server.
     polled: Time,
     pub open_poll: Option<OpenPoll>,
     /// When it last asked unbidden, and how often it has done so since it was served.
@@ -51,7 +51,7 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// A new edge is in a hurry.
+    /// A new server is in a hurry.
     pub fn new(now: Time) -> Self {
         Self {
             courier: None,
@@ -85,7 +85,7 @@ impl Schedule {
 
     /// An intake has given what was wanted, through `courier`.
     pub fn hear_grant(&mut self, now: Time, intake: u8, courier: SocketAddr, appointed: &[SocketAddr]) {
-        // The last intake waits for this edge until it hears the date of the new lease.
+        // The last intake waits for this server until it hears the date of the new lease.
         if self.intake.replace(intake).is_some_and(|last| last != intake) {
             self.announce();
         }
@@ -110,13 +110,13 @@ impl Schedule {
         if self.courier != Some(courier) {
             return;
         }
-        // A courier that is at work gets time to find another intake. Thousands of edges would otherwise ask at once.
+        // A courier that is at work gets time to find another intake. Thousands of servers would otherwise ask at once.
         if poll.was_heard {
             self.polled = now;
             self.served_until =
                 self.served_until.max((now + OUT_OF_TOUCH_AFTER).min(self.granted + COURIER_TRUSTED_FOR));
         }
-        // An intake whose grant was lost waits for this edge all the same.
+        // An intake whose grant was lost waits for this server all the same.
         if std::mem::replace(&mut self.moves, poll.moves) != poll.moves {
             self.announce();
         }
@@ -127,7 +127,7 @@ impl Schedule {
         self.open_poll = Some(OpenPoll { courier, poll, deadline });
     }
 
-    /// Through whom to ask unbidden at this tick. The `appointed` couriers may include this edge itself.
+    /// Through whom to ask unbidden at this tick. The `appointed` couriers may include this server itself.
     pub fn take_turn(
         &mut self,
         now: Time,
@@ -156,7 +156,7 @@ impl Schedule {
             return None;
         }
         let is_alone = self.unanswered >= TRIES_BEFORE_ALONE && !appointed.contains(&own);
-        // A courier costs the intake much the same for one edge as for twenty, so all try the same one first.
+        // A courier costs the intake much the same for one server as for twenty, so all try the same one first.
         let courier = appointed.iter().copied().chain(is_alone.then_some(own)).cycle().nth(self.turns % 6);
         self.note_unbidden(now);
         self.turns += 1;
@@ -166,22 +166,22 @@ impl Schedule {
 
     fn note_unbidden(&mut self, now: Time) {
         self.asked = now;
-        // Any intake may answer this ask, and then wait for the edge.
+        // Any intake may answer this ask, and then wait for the server.
         self.about_gap = self.about_gap.min(ABOUT_INTERVAL);
         self.about_due = self.about_due.min(self.about_sent + ABOUT_INTERVAL);
     }
 
-    /// Every intake should hear of this edge at once. Nothing says that they have, so the news is repeated at gaps
+    /// Every intake should hear of this server at once. Nothing says that they have, so the news is repeated at gaps
     /// that double, as in Trickle (RFC 6206).
     fn announce(&mut self) {
         (self.about_due, self.about_gap) = (Time::ZERO, LEASE_RENEWAL_INTERVAL);
     }
 
-    /// Whether this ask is to say who the edge is. That reaches every intake, also one to which no courier goes now.
+    /// Whether this ask is to say who the server is. That reaches every intake, also one to which no courier goes now.
     pub fn take_about(&mut self, now: Time, longest_gap: Duration) -> bool {
         if self.about_due.min(self.about_sent + longest_gap) <= now {
             let gap = self.about_gap.min(longest_gap);
-            // Edges that had news together drift apart.
+            // Servers that had news together drift apart.
             let mut rng = fastrand::Rng::with_seed(now.as_nanos());
             (self.about_sent, self.about_due) = (now, now + gap.mul_f32(0.9 - rng.f32() / 4.0));
             self.about_gap = 2 * gap;

@@ -333,6 +333,6 @@ impl FrameStock for HeldFrames<'_> {
     }
 
     fn mean_frame_bytes(&self, stream: u8) -> usize {
-        self.0.get(stream).history.mean_frame_bytes()
+        self.0.get(stream).buffer.mean_frame_bytes()
     }
 }

@@ -1,4 +1,4 @@
-//! Answers pulls from the history, within a budget, so that repair can never crowd out the push.
+//! Answers pulls from the frame buffer, within a budget, so that repair can never crowd out the push.
 //!
 //! A node that is behind does less for each pull. It leaves out backlogs, and sends an asker nothing twice for pulls that
 //! waited in its socket together.

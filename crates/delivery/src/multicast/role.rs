@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 pub enum Role {
     Joining,
     Leaf,
-    /// Feeds other edges in its city.
+    /// Feeds other servers in its city.
     Relay,
     /// Takes frames from other cities.
     Feeder,

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use crate::keys::{KeyKind, KeyList, as_requested, show};
-use crate::purview::Purview;
+use crate::scope::ReadScope;
 
 /// Under the names that a request has for them.
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -17,11 +17,11 @@ pub struct FeedKeys {
 
 impl FeedKeys {
     /// A request that was too long to keep whole is widened to everything.
-    pub fn of(list: &KeyList, purview: Option<&Purview>) -> Self {
+    pub fn of(list: &KeyList, scope: Option<&ReadScope>) -> Self {
         let mut keys = Self { all: list.is_abridged(), ..Self::default() };
         for ((kind, text), spelling) in list.with_spellings() {
             match kind {
-                _ if purview.is_some_and(|purview| !purview.is_reached_by((kind, text))) => {}
+                _ if scope.is_some_and(|scope| !scope.is_reached_by((kind, text))) => {}
                 KeyKind::Url => {
                     let url = ["https://", &as_requested(text)].concat();
                     let spelt = spelling.map(|it| ["https://", &String::from_utf8_lossy(it)].concat());

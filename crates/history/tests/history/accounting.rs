@@ -37,7 +37,7 @@ async fn a_run_that_left_no_trace_is_shown_by_its_epoch() {
     assert_eq!(search(&[&fourth], &Query { since_ms: last + 1, ..query(None) }).await.doubts, []);
 }
 
-/// Intakes compare holdings once a second, so the keeper's last look can come before a claim, or before the run.
+/// Intakes compare inventories once a second, so the keeper's last look can come before a claim, or before the run.
 #[tokio::test]
 async fn a_copy_accounts_for_a_runs_epochs_whenever_its_keeper_last_looked() {
     for claims_seen in [None, Some(0), Some(1)] {
@@ -47,7 +47,7 @@ async fn a_copy_accounts_for_a_runs_epochs_whenever_its_keeper_last_looked() {
                 (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
             for claims in 0..2 {
                 if claims_seen == Some(claims) {
-                    keeper.learn(&owner.holdings());
+                    keeper.learn(&owner.inventory());
                 }
                 owner.note_claim(claim(claims + 1));
             }
@@ -134,10 +134,10 @@ async fn a_removal_ends_the_doubt_about_a_dead_intake_and_its_purges_keep_their_
     let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let (dead, keeper) = (run(options(folders[0].path(), 0), 1).await, start(options(folders[1].path(), 1)));
     copy(&dead, &keeper, &BOTH).await;
-    keeper.learn(&dead.holdings());
+    keeper.learn(&dead.inventory());
     keeper.note_removal(0, "lima", claim(1));
     let heir = run(HistoryOptions { city: "oslo".into(), ..options(folders[2].path(), 0) }, 2).await;
-    keeper.learn(&heir.holdings());
+    keeper.learn(&heir.inventory());
     // An intake whose roster is a moment old.
     keeper.note_removal(0, "lima", claim(1));
     assert!(!keeper.knows_of_removal(0));
@@ -203,11 +203,11 @@ async fn a_run_that_outlives_its_removal_is_doubted_until_its_next() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (owner, keeper) = (run(options(folders[0].path(), 0), 1).await, start(options(folders[1].path(), 1)));
     copy(&owner, &keeper, &BOTH).await;
-    keeper.learn(&owner.holdings());
+    keeper.learn(&owner.inventory());
     keeper.note_removal(0, "lima", claim(1));
-    owner.learn(&keeper.holdings());
+    owner.learn(&keeper.inventory());
     owner.outlive_removal();
-    keeper.learn(&owner.holdings());
+    keeper.learn(&owner.inventory());
     assert!(!keeper.knows_of_removal(0));
 
     tokio::time::sleep(Duration::from_millis(5)).await;

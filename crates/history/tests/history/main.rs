@@ -69,7 +69,7 @@ fn query(publisher: Option<&str>) -> Query {
         before: None,
         limit: 1000,
         key_bytes: 100,
-        tenure: 0,
+        ownership: 0,
         ..Query::default()
     }
 }
@@ -306,22 +306,22 @@ async fn a_file_that_is_begun_again_is_not_read_through_an_old_connection() {
 }
 
 #[tokio::test]
-async fn a_reused_id_sees_the_purges_of_its_own_tenure_whatever_their_dates() {
+async fn a_reused_id_sees_the_purges_of_its_own_ownership_whatever_their_dates() {
     let folder = tempfile::tempdir().unwrap();
     let recorder = start(options(folder.path(), 0));
     // By the clocks, the ID first passed on before any of these purges, and again long after.
-    let tenures = [0, 5, u64::MAX];
-    for (position, tenure) in (1..).zip(tenures) {
-        let keys = request("p0", KeyList::push_everything).keys.in_tenure(tenure);
+    let ownerships = [0, 5, u64::MAX];
+    for (position, ownership) in (1..).zip(ownerships) {
+        let keys = request("p0", KeyList::push_everything).keys.in_ownership(ownership);
         recorder.take([(id(position), &RecordedRequest { keys, ..noise("p0", 0) })]);
     }
-    for (first, tenure) in (1..).zip(tenures) {
-        let query = Query { tenure, ..query(Some("p0")) };
+    for (first, ownership) in (1..).zip(ownerships) {
+        let query = Query { ownership, ..query(Some("p0")) };
         assert_eq!(positions(&[&recorder], query).await, Vec::from_iter(first..=3));
     }
 
-    // The tenure is no key, so it does not show among them.
-    let query = Query { tenure: u64::MAX, ..query(Some("p0")) };
+    // The ownership is no key, so it does not show among them.
+    let query = Query { ownership: u64::MAX, ..query(Some("p0")) };
     let found = MergedResults::merge(&query, vec![recorder.search(query.clone()).await.ok()], false).found;
     let shown = found.iter().map(|found| found.record.request.keys.understood(false, 100));
     assert_eq!(Vec::from_iter(shown), [Understood { all: true, ..Understood::default() }]);
@@ -469,8 +469,8 @@ async fn one_answer_copies_a_second_of_a_burst() {
     let (owner, next) = (start(options(folders[0].path(), 0)), start(options(folders[1].path(), 1)));
     (1..=40).for_each(|position| owner.take([(id(position), &noise("p0", 40_000))]));
     owner.search(query(Some("nobody"))).await.unwrap();
-    let (held, wanted) = (owner.holdings(), next.wanted(0, CopyLane::Bulk).await.unwrap());
+    let (held, wanted) = (owner.inventory(), next.wanted(0, CopyLane::Bulk).await.unwrap());
     assert!(held.rows_beyond(&[], 0, CopyLane::Bulk) > 4);
     next.keep(&wanted, owner.rows_for(wanted.clone()).await.unwrap()).await.unwrap();
-    assert_eq!(held.rows_beyond(&[&next.holdings()], 0, CopyLane::Bulk), 0);
+    assert_eq!(held.rows_beyond(&[&next.inventory()], 0, CopyLane::Bulk), 0);
 }

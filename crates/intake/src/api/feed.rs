@@ -77,11 +77,11 @@ fn identify(
         if named.is_some_and(|id| table.by_id(id).is_none()) {
             return Err(ApiError::NotFound("there is no such publisher"));
         }
-        let publisher = named.map(|id| (id.into(), table.tenure_began_ms(id)));
-        return Ok((FeedAudience { publisher, purview: None }, None));
+        let publisher = named.map(|id| (id.into(), table.ownership_began_ms(id)));
+        return Ok((FeedAudience { publisher, scope: None }, None));
     }
     let caller = service.authenticate(head, token, BEARER_HEADER)?;
     named.map_or(Ok(()), |named| require_own_id(&caller, "publisher", named.as_bytes()))?;
-    let publisher = Some((caller.id.clone(), caller.tenure));
-    Ok((FeedAudience { publisher, purview: caller.purview() }, Some(caller)))
+    let publisher = Some((caller.id.clone(), caller.ownership));
+    Ok((FeedAudience { publisher, scope: caller.scope() }, Some(caller)))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use http::header::{AUTHORIZATION, HOST};
 use larkspur_keys::{Host, SENDER_HEADER, SenderKey, Url};
-use larkspur_protocol::EdgeId;
+use larkspur_protocol::ServerId;
 use larkspur_publishers::{Publisher, Publishers};
 use larkspur_service::sender_key;
 use percent_encoding::percent_decode;
@@ -103,8 +103,8 @@ fn trusting_publisher(service: &Service, head: &RequestHead, host: &Host) -> Res
 fn sender(service: &Service, head: &RequestHead, owner: Option<&Arc<Publisher>>) -> Result<IpAddr, ApiError> {
     let Some(voucher) = head.header(SENDER_HEADER) else { return Ok(head.peer) };
     let key_of = |edge, nth| {
-        let is_revoked = service.publishers.current().revoked_edges().contains(EdgeId(edge));
-        let mut keys = service.keys.enrol(EdgeId(edge));
+        let is_revoked = service.publishers.current().revoked_edges().contains(ServerId(edge));
+        let mut keys = service.keys.enrol(ServerId(edge));
         let key = keys.key.accepted().nth(nth)?.clone();
         keys.key = key;
         (!is_revoked).then(|| sender_key(&keys))

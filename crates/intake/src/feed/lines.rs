@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use jiff::Timestamp;
 use larkspur_history::feed::{FeedCursor, FeedItem, FeedKeys, FlushCause, StreamPlace};
-use larkspur_history::{PurgeRecord, Purview};
+use larkspur_history::{PurgeRecord, ReadScope};
 use larkspur_protocol::{Position, Positions};
 use serde::{Deserialize, Serialize};
 
@@ -63,9 +63,9 @@ impl HeartbeatLine {
 /// Whose purges a follower gets.
 #[derive(Clone, Default, PartialEq)]
 pub struct FeedAudience {
-    /// With its tenure. `None` is every publisher.
+    /// With its ownership. `None` is every publisher.
     pub publisher: Option<(String, u64)>,
-    pub purview: Option<Purview>,
+    pub scope: Option<ReadScope>,
 }
 
 /// What some consecutive frames of one stream come to.
@@ -126,9 +126,10 @@ impl FeedBatch {
                     }
                     FeedItem::Purge { record, is_repeat } => {
                         let PurgeRecord { spot, request } = &**record;
-                        let (publisher, tenure) = (&request.publisher, request.keys.tenure_in_id());
-                        let id =
-                            parts.ids.issue(IdHolder { network: spot.network, publisher, tenure }, spot.id());
+                        let (publisher, ownership) = (&request.publisher, request.keys.ownership_in_id());
+                        let id = parts
+                            .ids
+                            .issue(IdHolder { network: spot.network, publisher, ownership }, spot.id());
                         write_purge(
                             &mut text,
                             [cursor, &id],
@@ -163,16 +164,16 @@ impl FeedBatch {
         let mut text = Vec::new();
         for line in self.lines.iter().filter(|line| line.position > sent[line.stream.into()]) {
             let whole = &self.text[line.text.clone()];
-            match (&line.item, &audience.publisher, &audience.purview) {
+            match (&line.item, &audience.publisher, &audience.scope) {
                 (FeedItem::Flush(_), ..) if line.position <= flushed[line.stream.into()] => {}
                 (FeedItem::Flush(_), ..) => {
                     flushed.clone_from(saved);
                     text.extend_from_slice(whole);
                 }
-                (FeedItem::Purge { record, .. }, Some((id, tenure)), _)
-                    if record.request.publisher != *id || record.request.keys.tenure() < *tenure => {}
-                (FeedItem::Purge { record, is_repeat }, _, Some(purview)) => {
-                    let keys = FeedKeys::of(&record.request.keys, Some(purview));
+                (FeedItem::Purge { record, .. }, Some((id, ownership)), _)
+                    if record.request.publisher != *id || record.request.keys.ownership() < *ownership => {}
+                (FeedItem::Purge { record, is_repeat }, _, Some(scope)) => {
+                    let keys = FeedKeys::of(&record.request.keys, Some(scope));
                     if keys != FeedKeys::default() {
                         let LineNames { cursor, id } =
                             serde_json::from_slice(whole).expect("it was written here");

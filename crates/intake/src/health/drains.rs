@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_history::agreed_ms;
-use larkspur_protocol::{EdgeId, IDS_IN_A_MESSAGE, ServerName};
+use larkspur_protocol::{IDS_IN_A_MESSAGE, ServerId, ServerName};
 use larkspur_publishers::{Author, ChangeRequest, Credential, Operation};
 use larkspur_runtime::Protocol;
 use larkspur_service::random_u64;
@@ -47,7 +47,7 @@ async fn find_gone(desk: &OperatorDesk, protocol: &Protocol<IntakeMachine>) -> O
     for mut names in drained.chunks(IDS_IN_A_MESSAGE).map(Vec::from) {
         let some = protocol.call(move |machine, now| {
             let traces =
-                |name: &str| machine.core().traces_of(now, ServerName::Enrolled(EdgeId::named(name)));
+                |name: &str| machine.core().traces_of(now, ServerName::Enrolled(ServerId::named(name)));
             names.retain(|name| traces(name).is_none_or(|it| it.is_gone));
             machine.core().hears_all_servers(now).then_some(names)
         });

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Purview, Query, Relation, SearchSubject};
+use larkspur_history::{BRIEF_KEY_BYTES, KeyList, Query, ReadScope, Relation, SearchSubject};
 use larkspur_keys::{MAX_URL_BYTES, Tag, Url};
 use larkspur_service::inquiry::{CopyView, EdgeView, Inquiry, PageState, RequestedPage};
 use larkspur_service::servers::ServerQuery;
@@ -85,8 +85,8 @@ impl History {
         }
 
         // The search and the verdicts are made from the views, so what is hidden here is in no part of the reply.
-        let purview = asker.and_then(Caller::purview);
-        let sees_tags = purview.as_ref().is_none_or(Purview::has_tags);
+        let scope = asker.and_then(Caller::scope);
+        let sees_tags = scope.as_ref().is_none_or(ReadScope::has_tags);
         if !sees_tags {
             views.iter_mut().for_each(|(.., view)| hide_tags(view));
         }
@@ -97,8 +97,8 @@ impl History {
             publisher: Some(publisher.clone()),
             limit: MAX_PURGES,
             key_bytes: BRIEF_KEY_BYTES,
-            tenure: asker.map_or(0, |asker| asker.tenure),
-            purview,
+            ownership: asker.map_or(0, |asker| asker.ownership),
+            scope,
             ..Query::default()
         };
         let mut history = self.search_for_covers(query, subject, &copies, &progress).await?;

@@ -31,7 +31,7 @@ impl History {
         limit: usize,
     ) -> Result<PurgeListing, ApiError> {
         let holder =
-            IdHolder { network: self.recorder.network(), publisher: &caller.id, tenure: caller.tenure };
+            IdHolder { network: self.recorder.network(), publisher: &caller.id, ownership: caller.ownership };
         let before = match self.ids.verify(holder, marker) {
             Some(id) => Some(self.record(caller, id).await?.ok_or(ApiError::NO_SUCH_PURGE)?.spot),
             None => (!marker.is_empty()).then(|| parse_cursor(marker)).transpose()?,
@@ -41,8 +41,8 @@ impl History {
             since_ms: reference.map_or(0, |_| self.recorder.now_ms().saturating_sub(REFERENCE_LIFE_MS)),
             before,
             limit,
-            tenure: caller.tenure,
-            purview: caller.purview(),
+            ownership: caller.ownership,
+            scope: caller.scope(),
             api: Some(Api::CloudFront),
             reason: reference.map(Into::into),
             ..Query::default()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use larkspur_history::witness::Series;
-use larkspur_history::{Claim, CopyLane, HistoryHoldings, Recorder, RowParcel};
+use larkspur_history::{Claim, CopyLane, HistoryInventory, Recorder, RowParcel};
 use larkspur_protocol::{IntakeState, MAX_INTAKES, PeerStatus, Roster, Standing};
 use larkspur_service::CancellationToken;
 use parking_lot::Mutex;
@@ -35,12 +35,12 @@ pub struct HistoryKeeper {
     recorder: Recorder,
     peers: OtherIntakes,
     started: Instant,
-    view: Mutex<PeerHoldings>,
+    view: Mutex<PeerInventories>,
 }
 
 /// What this intake knows of the others.
 #[derive(Default)]
-struct PeerHoldings {
+struct PeerInventories {
     roster: Roster,
     others: HashMap<u8, Other>,
     /// Since when each has been silent to the protocol, while this one had a majority.
@@ -48,16 +48,16 @@ struct PeerHoldings {
 }
 
 struct Other {
-    holdings: HistoryHoldings,
+    inventory: HistoryInventory,
     heard: Instant,
     /// When it last said that it can write.
     worked: Instant,
     /// This intake's run of the history and the roster's version. A change of either begins a backlog.
     duty: [u64; 2],
     /// What the other intake held, and when. It is kept until this intake has copied that much.
-    backlog: Option<(HistoryHoldings, Instant)>,
+    backlog: Option<(HistoryInventory, Instant)>,
     /// While there is no backlog: what it held lately, and when.
-    sample: Option<(HistoryHoldings, Instant)>,
+    sample: Option<(HistoryInventory, Instant)>,
     /// The backlog is copied, but the other intake has not been heard since, as when the copying fills the link.
     is_overdue: bool,
     /// The streams that this intake kept when it last heard the other.
@@ -73,7 +73,7 @@ enum SecondCopy {
     #[default]
     Unknown,
     /// Of what it held then.
-    Awaited(Box<HistoryHoldings>),
+    Awaited(Box<HistoryInventory>),
     Made,
 }
 
@@ -100,7 +100,7 @@ fn kept_by(roster: &Roster, intake: u8) -> Vec<u8> {
     STREAMS.filter(|&stream| keepers(roster, stream).contains(&intake)).collect()
 }
 
-impl PeerHoldings {
+impl PeerInventories {
     /// Without a majority, silence says nothing of the others.
     fn note_silence(&mut self, intakes: &[PeerStatus], has_majority: bool) {
         for (index, intake) in (0..).zip(intakes) {
@@ -130,11 +130,11 @@ impl PeerHoldings {
     }
 
     /// Counts the rows that await a [`SecondCopy`], whoever is to make it. `None` while that is unknown.
-    fn await_second_copies(&mut self, held: &HistoryHoldings) -> Option<u64> {
+    fn await_second_copies(&mut self, held: &HistoryInventory) -> Option<u64> {
         let mut total = Some(0);
         for index in STREAMS {
             let has_keeper = keepers(&self.roster, index).iter().any(|&keeper| keeper != index);
-            let Some(last) = self.holdings(index).filter(|_| has_keeper) else { continue };
+            let Some(last) = self.inventory(index).filter(|_| has_keeper) else { continue };
             let then = match &self.others[&index].second_copy {
                 SecondCopy::Unknown if last.is_adopting_before(held.released.0) => {
                     total = None;
@@ -144,7 +144,7 @@ impl PeerHoldings {
                 SecondCopy::Awaited(then) => then,
                 SecondCopy::Made => continue,
             };
-            let rest = STREAMS.filter(|&it| it != index).filter_map(|it| self.holdings(it));
+            let rest = STREAMS.filter(|&it| it != index).filter_map(|it| self.inventory(it));
             let rest = Vec::from_iter(rest.chain([held]));
             // It may have lost some since, or they may have expired.
             let lacked =
@@ -158,8 +158,8 @@ impl PeerHoldings {
     }
 
     /// Whether each keeper has all of its streams that a leaver holds, unless it is down or cannot write.
-    fn has_handed_over(&self, held: &HistoryHoldings) -> bool {
-        let has_all = |keeper, stream| match self.holdings(keeper) {
+    fn has_handed_over(&self, held: &HistoryInventory) -> bool {
+        let has_all = |keeper, stream| match self.inventory(keeper) {
             Some(theirs) => {
                 let other = &self.others[&keeper];
                 other.heard - other.worked >= OUT_OF_REACH_AFTER
@@ -172,32 +172,32 @@ impl PeerHoldings {
             .all(|stream| keepers(&self.roster, stream).into_iter().all(|keeper| has_all(keeper, stream)))
     }
 
-    fn holdings(&self, intake: u8) -> Option<&HistoryHoldings> {
+    fn inventory(&self, intake: u8) -> Option<&HistoryInventory> {
         let other = self.others.get(&intake).filter(|_| self.roster.has(intake))?;
-        (other.heard.elapsed() < OUT_OF_REACH_AFTER).then_some(&other.holdings)
+        (other.heard.elapsed() < OUT_OF_REACH_AFTER).then_some(&other.inventory)
     }
 
     /// A stream's keepers copy it from each other, which also brings back what a disk has lost. A leaver waits to be
     /// asked. Anyone else is asked only for what the keepers lack.
-    fn jobs(&self, own: u8, held: &HistoryHoldings) -> HashSet<KeepingJob> {
+    fn jobs(&self, own: u8, held: &HistoryInventory) -> HashSet<KeepingJob> {
         let others = self.roster.with_indexes().filter(|&(index, _)| index != own && self.roster.has(index));
         let mut jobs: HashSet<_> = others.clone().map(|(index, _)| KeepingJob::Survey(index)).collect();
         for stream in STREAMS {
             let keepers = keepers(&self.roster, stream);
-            if !keepers.contains(&own) && self.holdings(stream).is_none_or(|it| it.stand_in != Some(own)) {
+            if !keepers.contains(&own) && self.inventory(stream).is_none_or(|it| it.stand_in != Some(own)) {
                 continue;
             }
-            let at_hand = Vec::from_iter(keepers.iter().filter_map(|&it| self.holdings(it)).chain([held]));
+            let at_hand = Vec::from_iter(keepers.iter().filter_map(|&it| self.inventory(it)).chain([held]));
             for (lane, (holder, member)) in
                 LANES.into_iter().flat_map(|lane| others.clone().map(move |it| (lane, it)))
             {
                 // A stream beyond the roster gets no new rows, so there are none to wait for.
-                let has_rows = self.holdings(holder).is_some_and(|it| it.has_rows(stream, lane));
+                let has_rows = self.inventory(holder).is_some_and(|it| it.has_rows(stream, lane));
                 if usize::from(stream) >= self.roster.members.len() && !has_rows {
                     continue;
                 }
                 let has_more =
-                    self.holdings(holder).is_some_and(|it| it.rows_beyond(&at_hand, stream, lane) > 0);
+                    self.inventory(holder).is_some_and(|it| it.rows_beyond(&at_hand, stream, lane) > 0);
                 if keepers.contains(&holder) || member.standing == Standing::Leaving || has_more {
                     jobs.insert(KeepingJob::Copy { stream, lane, holder });
                 }
@@ -208,23 +208,23 @@ impl PeerHoldings {
 
     /// Counts the rows that remain to be copied. Rows that came while a long backlog was copied become the next
     /// backlog.
-    fn refill(&mut self, now: Instant, own: u8, held: &HistoryHoldings) -> u64 {
+    fn refill(&mut self, now: Instant, own: u8, held: &HistoryInventory) -> u64 {
         let kept = kept_by(&self.roster, own).into_iter();
         let mut lanes = Vec::from_iter(kept.flat_map(|stream| LANES.map(|lane| (stream, lane, 0))));
         for (_, other) in self.others.iter_mut().filter(|(index, _)| self.roster.has(**index)) {
             if other.backlog.is_none() {
-                let is_lacked = |(sample, _): &(HistoryHoldings, Instant)| {
+                let is_lacked = |(sample, _): &(HistoryInventory, Instant)| {
                     let lacks =
-                        |it: &HistoryHoldings, stream, lane| it.rows_beyond(&[held], stream, lane) > 0;
+                        |it: &HistoryInventory, stream, lane| it.rows_beyond(&[held], stream, lane) > 0;
                     lanes.iter().any(|&(stream, lane, _)| {
-                        lacks(sample, stream, lane) && lacks(&other.holdings, stream, lane)
+                        lacks(sample, stream, lane) && lacks(&other.inventory, stream, lane)
                     })
                 };
                 // It must have been heard that much later, since nothing can be copied from an intake that is down.
                 let due = other.sample.take_if(|(_, taken)| other.heard - *taken >= FALLEN_BEHIND_AFTER);
                 other.backlog = due.filter(is_lacked);
                 if other.backlog.is_none() {
-                    other.sample.get_or_insert_with(|| (other.holdings.clone(), other.heard));
+                    other.sample.get_or_insert_with(|| (other.inventory.clone(), other.heard));
                 }
             }
             while let Some((backlog, taken)) = &other.backlog {
@@ -232,7 +232,7 @@ impl PeerHoldings {
                 for (stream, lane, most) in &mut lanes {
                     // It may have lost some since, or they may have expired.
                     let [then, last] =
-                        [backlog, &other.holdings].map(|it| it.rows_beyond(&[held], *stream, *lane));
+                        [backlog, &other.inventory].map(|it| it.rows_beyond(&[held], *stream, *lane));
                     is_copied &= then.min(last) == 0;
                     *most = then.min(last).max(*most);
                 }
@@ -241,7 +241,7 @@ impl PeerHoldings {
                 if !is_copied || other.is_overdue {
                     break;
                 }
-                other.backlog = is_behind.then(|| (other.holdings.clone(), other.heard));
+                other.backlog = is_behind.then(|| (other.inventory.clone(), other.heard));
             }
         }
         lanes.iter().map(|(.., rows)| rows).sum()
@@ -282,7 +282,7 @@ impl HistoryKeeper {
                 };
                 view.note_silence(&status.intakes, has_majority);
                 self.recorder.name_stand_in(self.stand_in(&view));
-                let held = self.recorder.holdings();
+                let held = self.recorder.inventory();
                 self.recorder.note_hand_over(&held, view.has_handed_over(&held));
                 view.refill(Instant::now(), self.peers.own, &held);
                 view.await_second_copies(&held);
@@ -334,19 +334,19 @@ impl HistoryKeeper {
     }
 
     /// Whether another voter has all the rows of this intake's stream that are in `held`.
-    pub fn has_copy(&self, held: &HistoryHoldings) -> bool {
+    pub fn has_copy(&self, held: &HistoryInventory) -> bool {
         let (view, own) = (self.view.lock(), self.peers.own);
-        let mut others = candidates(&view.roster, own).filter_map(|index| view.holdings(index));
+        let mut others = candidates(&view.roster, own).filter_map(|index| view.inventory(index));
         others.any(|theirs| LANES.iter().all(|&lane| held.rows_beyond(&[theirs], own, lane) == 0))
     }
 
-    /// As each other intake last gave it in [`HistoryHoldings::released`].
+    /// As each other intake last gave it in [`HistoryInventory::released`].
     pub fn releases(&self) -> Vec<(Series, u64)> {
-        self.view.lock().others.values().map(|other| other.holdings.released).collect()
+        self.view.lock().others.values().map(|other| other.inventory.released).collect()
     }
 
     /// The first voter after this intake that it can reach, and that can write.
-    fn stand_in(&self, view: &PeerHoldings) -> Option<u8> {
+    fn stand_in(&self, view: &PeerInventories) -> Option<u8> {
         let worked = |index| view.others.get(&index).map_or(self.started, |other| other.worked);
         let own = self.peers.own;
         candidates(&view.roster, own)
@@ -363,7 +363,7 @@ impl HistoryKeeper {
         {
             return None;
         }
-        let held = self.recorder.holdings();
+        let held = self.recorder.inventory();
         let rows = view.refill(Instant::now(), self.peers.own, &held).max(view.await_second_copies(&held)?);
         (!view.is_asking(self.peers.own)).then_some(rows)
     }
@@ -371,11 +371,11 @@ impl HistoryKeeper {
     async fn survey(self: Arc<Self>, index: u8) {
         let step = async || {
             let address = self.peers.address(index).await.ok()?;
-            let question = postcard::to_stdvec(&PeerQuestion::Holdings).ok()?;
+            let question = postcard::to_stdvec(&PeerQuestion::AppliedSet).ok()?;
             let answer = self.peers.questions.ask_intake(address, &question, PATIENCE).await?;
-            let holdings: HistoryHoldings = postcard::from_bytes(&answer).ok()?;
-            self.recorder.learn(&holdings);
-            if holdings.is_opening {
+            let inventory: HistoryInventory = postcard::from_bytes(&answer).ok()?;
+            self.recorder.learn(&inventory);
+            if inventory.is_opening {
                 return Some(OPENING_INTERVAL);
             }
             let (now, mut view) = (Instant::now(), self.view.lock());
@@ -385,18 +385,18 @@ impl HistoryKeeper {
             let mut known = known.filter(|known| known.duty == duty);
             let second_copy =
                 known.as_mut().map(|it| std::mem::take(&mut it.second_copy)).unwrap_or_default();
-            let is_adopting = holdings.is_adopting_before(self.recorder.series());
+            let is_adopting = inventory.is_adopting_before(self.recorder.series());
             let (backlog, sample) = known.map(|known| (known.backlog, known.sample)).unzip();
             let other = Other {
                 kept: kept_by(&view.roster, self.peers.own),
                 heard: now,
-                worked: if holdings.is_writable { now } else { worked },
+                worked: if inventory.is_writable { now } else { worked },
                 duty,
                 is_overdue: false,
                 sample: sample.flatten(),
                 second_copy,
-                backlog: backlog.unwrap_or_else(|| Some((holdings.clone(), now))),
-                holdings,
+                backlog: backlog.unwrap_or_else(|| Some((inventory.clone(), now))),
+                inventory,
             };
             view.others.insert(index, other);
             is_adopting.then_some(OPENING_INTERVAL)
@@ -462,11 +462,11 @@ mod tests {
             source.record([(source.spot(id), &request)]);
             // That has it written.
             source.find("p0".into(), id, None).await.unwrap();
-            source.holdings()
+            source.inventory()
         };
         let copy = async || {
             for lane in LANES {
-                while source.holdings().rows_beyond(&[&keeper.holdings()], 0, lane) > 0 {
+                while source.inventory().rows_beyond(&[&keeper.inventory()], 0, lane) > 0 {
                     let wanted = keeper.wanted(0, lane).await.unwrap();
                     keeper.keep(&wanted, source.rows_for(wanted.clone()).await.unwrap()).await.unwrap();
                 }
@@ -474,10 +474,10 @@ mod tests {
         };
         let roster =
             Roster::founding((0..3).map(|n| (format!("city-{n}"), ([127, 0, 0, 1], 7400 + n).into())));
-        let (now, holdings) = (Instant::now(), take(1).await);
-        let backlog = Some((holdings.clone(), now));
+        let (now, inventory) = (Instant::now(), take(1).await);
+        let backlog = Some((inventory.clone(), now));
         let other = Other {
-            holdings,
+            inventory,
             heard: now,
             worked: now,
             duty: [0; 2],
@@ -487,20 +487,20 @@ mod tests {
             kept: STREAMS.collect(),
             second_copy: SecondCopy::Made,
         };
-        let mut view = PeerHoldings { roster, others: [(0, other)].into(), ..PeerHoldings::default() };
+        let mut view = PeerInventories { roster, others: [(0, other)].into(), ..PeerInventories::default() };
         view.silent_since.insert(2, now - OUT_OF_REACH_AFTER);
         copy().await;
-        assert_eq!(view.refill(now + CAUGHT_UP_WITHIN, 1, &keeper.holdings()), 0);
+        assert_eq!(view.refill(now + CAUGHT_UP_WITHIN, 1, &keeper.inventory()), 0);
         assert!(view.is_asking(1), "no survey got through while it copied");
         for (position, copy_took_s, is_refilled) in
             [(2, 60, false), (3, 10, false), (4, 1, true), (5, 60, true)]
         {
             copy().await;
             let other = view.others.get_mut(&0).unwrap();
-            other.holdings = take(position).await;
+            other.inventory = take(position).await;
             other.heard += Duration::from_secs(copy_took_s);
             let now = other.heard;
-            assert_eq!(view.refill(now, 1, &keeper.holdings()) == 0, is_refilled, "at purge {position}");
+            assert_eq!(view.refill(now, 1, &keeper.inventory()) == 0, is_refilled, "at purge {position}");
             assert!(!view.is_asking(1));
         }
 
@@ -508,23 +508,23 @@ mod tests {
         let other = view.others.get_mut(&0).unwrap();
         other.heard += FALLEN_BEHIND_AFTER;
         let now = other.heard;
-        assert!(view.refill(now, 1, &keeper.holdings()) > 0);
+        assert!(view.refill(now, 1, &keeper.inventory()) > 0);
         copy().await;
-        assert_eq!((view.refill(now, 1, &keeper.holdings()), view.is_asking(1)), (0, false));
+        assert_eq!((view.refill(now, 1, &keeper.inventory()), view.is_asking(1)), (0, false));
     }
 
     #[test]
     fn an_intake_that_is_given_a_stream_to_keep_waits_for_those_that_it_hears_to_answer_again() {
         let roster =
             Roster::founding((0..4).map(|n| (format!("city-{n}"), ([127, 0, 0, 1], 7400 + n).into())));
-        let mut view = PeerHoldings { roster, ..PeerHoldings::default() };
-        let survey = |view: &mut PeerHoldings, index| {
-            let (now, kept, (holdings, duty, backlog)) =
+        let mut view = PeerInventories { roster, ..PeerInventories::default() };
+        let survey = |view: &mut PeerInventories, index| {
+            let (now, kept, (inventory, duty, backlog)) =
                 (Instant::now(), kept_by(&view.roster, 0), Default::default());
             view.others.insert(
                 index,
                 Other {
-                    holdings,
+                    inventory,
                     heard: now,
                     worked: now,
                     duty,
@@ -563,7 +563,7 @@ mod tests {
             disk_failed: false,
         };
         let intakes = Vec::from_iter(roster.members.iter().map(silent));
-        let mut view = PeerHoldings { roster, ..PeerHoldings::default() };
+        let mut view = PeerInventories { roster, ..PeerInventories::default() };
         for has_majority in [false, true] {
             view.note_silence(&intakes, has_majority);
             sleep(OUT_OF_REACH_AFTER).await;

@@ -51,8 +51,8 @@ impl History {
             before: search.cursor.as_deref().map(parse_cursor).transpose()?,
             limit,
             key_bytes: BRIEF_KEY_BYTES,
-            tenure: asker.map_or(0, |asker| asker.tenure),
-            purview: asker.and_then(Caller::purview),
+            ownership: asker.map_or(0, |asker| asker.ownership),
+            scope: asker.and_then(Caller::scope),
             ..Query::default()
         };
         if let Some(text) = &search.id {
@@ -115,17 +115,18 @@ impl History {
         text: &str,
     ) -> Result<PurgeListing, ApiError> {
         let id = parse_id(text).ok_or(ApiError::NO_SUCH_PURGE)?;
-        let is_issued = |network, publisher: &str, tenure| {
-            self.ids.verify(IdHolder { network, publisher, tenure }, text).is_some()
+        let is_issued = |network, publisher: &str, ownership| {
+            self.ids.verify(IdHolder { network, publisher, ownership }, text).is_some()
         };
-        let is_listed = |network, publisher: &str, tenure| {
-            is_issued(network, publisher, tenure) || is_issued(network, &when_refused(publisher), tenure)
+        let is_listed = |network, publisher: &str, ownership| {
+            is_issued(network, publisher, ownership)
+                || is_issued(network, &when_refused(publisher), ownership)
         };
         let (network, table) = (self.recorder.network(), Arc::clone(&self.publishers.current()));
         let publisher = publisher.or_else(|| {
             let mut known = table.iter().map(|one| &one.id).chain(table.former_ids());
             known
-                .find(|id| [table.tenure_began_ms(id), 0].iter().any(|&it| is_listed(network, id, it)))
+                .find(|id| [table.ownership_began_ms(id), 0].iter().any(|&it| is_listed(network, id, it)))
                 .cloned()
         });
         let publisher = publisher.ok_or(ApiError::NotFound(
@@ -133,10 +134,11 @@ impl History {
         ))?;
         // Only its record can show that an ID is from before a restore.
         let is_named = |record: &PurgeRecord| {
-            is_listed(record.spot.network, &publisher, record.request.keys.tenure_in_id())
+            is_listed(record.spot.network, &publisher, record.request.keys.ownership_in_id())
         };
         let found = self.find(&publisher, id, is_named).await?;
-        let holder = IdHolder { network, publisher: &publisher, tenure: table.tenure_began_ms(&publisher) };
+        let holder =
+            IdHolder { network, publisher: &publisher, ownership: table.ownership_began_ms(&publisher) };
         if found.is_none() && self.ids.verify(holder, text).is_none() {
             return Err(ApiError::NO_SUCH_PURGE);
         }
@@ -147,7 +149,7 @@ impl History {
         if is_issued(
             found.record.spot.network,
             &when_refused(&publisher),
-            found.record.request.keys.tenure_in_id(),
+            found.record.request.keys.ownership_in_id(),
         ) {
             found.record.request.keys = found.record.request.keys.unacknowledged();
         }
@@ -195,9 +197,10 @@ impl History {
             let holder =
                 if acknowledged { request.publisher.clone() } else { when_refused(&request.publisher) };
             ListedPurge {
-                id: self
-                    .ids
-                    .issue(IdHolder { network, publisher: &holder, tenure: request.keys.tenure_in_id() }, id),
+                id: self.ids.issue(
+                    IdHolder { network, publisher: &holder, ownership: request.keys.ownership_in_id() },
+                    id,
+                ),
                 at: timestamp(record.spot.at_ms),
                 acknowledged,
                 done: acknowledged && (done_ms.is_some() || is_done),

@@ -132,7 +132,7 @@ impl Witnessing {
             if released == (series, through) || self.recorder.flush().await.is_err() {
                 continue;
             }
-            let held = self.recorder.holdings();
+            let held = self.recorder.inventory();
             // A release of a series that has ended is not passed on.
             while !self.keeping.has_copy(&held) && self.recorder.series() == series {
                 sleep(INTERVAL / 2).await;

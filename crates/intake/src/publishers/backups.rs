@@ -17,8 +17,8 @@ const LEAST_PAUSE: Duration = Duration::from_secs(5);
 /// The pause after a write is this many times as long as the write, so any table takes at most 1% of a core.
 const PAUSE_PER_WRITE: u32 = 100;
 
-/// `seat` is the intake's index.
-pub async fn keep(folder: PathBuf, publishers: LivePublishers, seat: u8) {
+/// `index` is this intake's place in the roster.
+pub async fn keep(folder: PathBuf, publishers: LivePublishers, index: u8) {
     let (mut written, mut took) = (0, Duration::ZERO);
     loop {
         sleep(LEAST_PAUSE).await;
@@ -29,7 +29,7 @@ pub async fn keep(folder: PathBuf, publishers: LivePublishers, seat: u8) {
             continue;
         }
         // Intakes take turns, so that a large write slows no majority of the disks that save purges.
-        sleep(took * seat.into()).await;
+        sleep(took * index.into()).await;
         let (table, folder, began) = (publishers.current().clone(), folder.clone(), Instant::now());
         if is_due(&table) {
             match spawn_blocking(move || write(&folder, &table).map(|()| table.version())).await {

@@ -21,10 +21,10 @@ use crate::IntakeSettings;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// All intakes may get the same edit at once. Each waits this long for every lower index, so that only one proposes it.
-const WAIT_PER_SEAT: Duration = Duration::from_millis(40);
+const WAIT_PER_INTAKE: Duration = Duration::from_millis(40);
 /// A change to many publishers takes longer to save, and costs more to propose in vain.
-const WAIT_PER_SEAT_AND_UPDATE: Duration = Duration::from_micros(25);
-const LONGEST_WAIT_PER_SEAT: Duration = Duration::from_secs(2);
+const WAIT_PER_INTAKE_AND_UPDATE: Duration = Duration::from_micros(25);
+const LONGEST_WAIT_PER_INTAKE: Duration = Duration::from_secs(2);
 /// In a network with no table, an empty file gives another intake's file this long to come first.
 const WAIT_IF_EMPTY: Duration = Duration::from_secs(1);
 /// A disk that hangs must hold up no edit and no command.
@@ -34,7 +34,7 @@ const ADVICE: &str = "`larkspur publisher pull` replaces the file with the table
 
 pub struct Watcher {
     editor: Arc<TableEditor>,
-    seat: u8,
+    index: u8,
     city: String,
     note_folder: Arc<Path>,
     /// Held by the write of a note, which may outlast the wait for it.
@@ -73,13 +73,13 @@ enum Task {
 impl Watcher {
     pub fn new(
         editor: Arc<TableEditor>,
-        seat: u8,
+        index: u8,
         config: &NodeConfig<IntakeSettings>,
         note_folder: PathBuf,
     ) -> Self {
         Self {
             editor,
-            seat,
+            index,
             city: config.city.clone(),
             note_folder: note_folder.into(),
             writing: Arc::default(),
@@ -113,7 +113,7 @@ impl Watcher {
                 tracing::error!(after_version, "{APPROVAL_ADVICE}");
             }
             // Without a majority, the task stays for the next round.
-            _ = self.look(self.seat).await;
+            _ = self.look(self.index).await;
             sleep(INTERVAL).await;
         }
     }
@@ -126,7 +126,7 @@ impl Watcher {
         Ok(self.state.lock().await.note.map(|note| note.stamp.fingerprint))
     }
 
-    async fn look(&self, seats_ahead: u8) -> Result<(), EditError> {
+    async fn look(&self, intakes_ahead: u8) -> Result<(), EditError> {
         let state = &mut *self.state.lock().await;
         let path = state.watch.path.clone();
         let before = std::mem::replace(&mut state.unchanged_at, self.editor.table().version());
@@ -139,7 +139,7 @@ impl Watcher {
             Task::Refused(found, at) if *at != version => Arc::clone(found),
             Task::Missing => {
                 self.report(None);
-                self.start_table(seats_ahead).await?;
+                self.start_table(intakes_ahead).await?;
                 state.task = Task::None;
                 return Ok(());
             }
@@ -148,7 +148,7 @@ impl Watcher {
                 return Ok(());
             }
         };
-        let refusal = match self.take(&mut state.note, &found, seats_ahead).await {
+        let refusal = match self.take(&mut state.note, &found, intakes_ahead).await {
             Err(EditError::Refused(cause)) => {
                 Some(format!("{} is not in force: {cause:#}. {ADVICE}", path.display()))
             }
@@ -179,12 +179,12 @@ impl Watcher {
     }
 
     /// Nodes wait for a first version, so a network with no publishers in any file gets an empty one.
-    async fn start_table(&self, seats_ahead: u8) -> Result<(), EditError> {
+    async fn start_table(&self, intakes_ahead: u8) -> Result<(), EditError> {
         let has_table = || self.editor.table().version() > 0;
         if !has_table() {
             self.editor.latest().await?;
         }
-        if !wait_until(WAIT_IF_EMPTY + WAIT_PER_SEAT * seats_ahead.into(), has_table).await {
+        if !wait_until(WAIT_IF_EMPTY + WAIT_PER_INTAKE * intakes_ahead.into(), has_table).await {
             let request = random_u64();
             let plan = move |table: &Publishers| match table.version() {
                 0 => table.plan_file(request, &PublishersFile::default(), false),
@@ -199,10 +199,10 @@ impl Watcher {
         &self,
         note: &mut Option<LastFileNote>,
         found: &Arc<FoundFile>,
-        seats_ahead: u8,
+        intakes_ahead: u8,
     ) -> Result<(), EditError> {
         if found.file.publishers.is_empty() {
-            self.start_table(seats_ahead).await?;
+            self.start_table(intakes_ahead).await?;
         }
         let mut table = self.editor.table();
         if table.version() == 0 || !self.editor.confirmation.holds(self.editor.clock.now()) {
@@ -211,7 +211,7 @@ impl Watcher {
         self.load_note(note, &table).await;
         let version = match self.version_having(found, &table, *note) {
             Some(version) => version,
-            None => match self.save(found, table, seats_ahead).await {
+            None => match self.save(found, table, intakes_ahead).await {
                 Ok(version) => version,
                 // Another intake may have taken the same file meanwhile, and the table have moved on.
                 Err(error) => self.version_having(found, &self.editor.table(), *note).ok_or(error)?,
@@ -251,14 +251,14 @@ impl Watcher {
         &self,
         found: &Arc<FoundFile>,
         table: Arc<Publishers>,
-        seats_ahead: u8,
+        intakes_ahead: u8,
     ) -> Result<u64, EditError> {
         let (request, found) = (random_u64(), Arc::clone(found));
         let plan = move |table: &Publishers| table.plan_file(request, &found.file, false);
         let (trial, base) = (plan.clone(), Arc::clone(&table));
         match spawn_blocking(move || trial(&base)).await.map_err(|_| EditError::Unavailable)? {
             Ok(change) if change.is_empty() && table.version() > 0 => return Ok(table.version()),
-            Ok(change) => self.give_way(&table, change.updates().len(), seats_ahead).await,
+            Ok(change) => self.give_way(&table, change.updates().len(), intakes_ahead).await,
             Err(_) => {}
         }
         let table = self.editor.commit(self.author(), self.editor.clock.now(), request, plan).await?;
@@ -308,10 +308,10 @@ impl Watcher {
     }
 
     /// Ends early once another intake has saved a change, which is most likely this one.
-    async fn give_way(&self, table: &Publishers, updates: usize, seats_ahead: u8) {
-        let per_seat = WAIT_PER_SEAT + WAIT_PER_SEAT_AND_UPDATE * updates as u32;
+    async fn give_way(&self, table: &Publishers, updates: usize, intakes_ahead: u8) {
+        let per_intake = WAIT_PER_INTAKE + WAIT_PER_INTAKE_AND_UPDATE * updates as u32;
         let has_changed = || self.editor.table().version() != table.version();
-        wait_until(per_seat.min(LONGEST_WAIT_PER_SEAT) * seats_ahead.into(), has_changed).await;
+        wait_until(per_intake.min(LONGEST_WAIT_PER_INTAKE) * intakes_ahead.into(), has_changed).await;
     }
 
     /// Logs each failure that differs from the last.

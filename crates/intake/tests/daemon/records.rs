@@ -33,7 +33,7 @@ fn a_refused_change_of_intakes_is_not_in_the_audit_record() {
     assert!(!audit.contains("atlantis"), "the refusal is in the audit record: {audit}");
 }
 
-/// Release 0.5.1 wrote the tenure of a reused publisher ID into the record, and left it out of the purge's ID.
+/// Release 0.5.1 wrote the ownership of a reused publisher ID into the record, and left it out of the purge's ID.
 #[test]
 fn a_purge_that_an_earlier_release_took_under_a_reused_publisher_id_is_listed_under_its_own_id() {
     let mut intake = Fixture::start();
@@ -52,11 +52,11 @@ fn a_purge_that_an_earlier_release_took_under_a_reused_publisher_id_is_listed_un
         let (recorder, place) =
             (Recorder::start(options).unwrap(), larkspur_intake::parse_id(id.as_str().unwrap()));
         let mut record = recorder.find("p0".into(), place.unwrap(), None).await.unwrap().unwrap().record;
-        let mut stored = postcard::to_stdvec(&record.request.keys.in_tenure(77)).unwrap();
+        let mut stored = postcard::to_stdvec(&record.request.keys.in_ownership(77)).unwrap();
         let sign = memchr::memmem::find(&stored, b"+77").unwrap();
         stored[sign] = b'0';
         record.request.keys = postcard::from_bytes::<KeyList>(&stored).unwrap();
-        assert_eq!(record.request.keys.tenure(), 77);
+        assert_eq!(record.request.keys.ownership(), 77);
         let earlier = Spot::new(record.spot.at_ms - 1, record.spot.id()).within(record.spot.network);
         recorder.record([(earlier, &record.request)]);
         recorder.end().await.unwrap();

@@ -1,6 +1,6 @@
 //! Purges that a thief sends from its own address, with an edge's word that they come from a publisher's.
 
-use larkspur_protocol::EdgeId;
+use larkspur_protocol::ServerId;
 use larkspur_service::{Secrets, sender_key};
 use serde_json::json;
 
@@ -8,7 +8,7 @@ use crate::fixture::{Fixture, eventually, tags};
 use crate::wire::Reply;
 
 fn purge_as(intake: &Fixture, publisher: usize, tags: &[String]) -> Reply {
-    let stolen = Secrets::load(&intake.config.secrets).unwrap().keys().enrol(EdgeId::named("lima-1"));
+    let stolen = Secrets::load(&intake.config.secrets).unwrap().keys().enrol(ServerId::named("lima-1"));
     let voucher = sender_key(&stolen).vouch(&intake.keys(publisher), [192, 0, 2, 1].into());
     let headers = [
         format!("Host: p{publisher}.example"),

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use larkspur_keys::Fingerprinter;
-use larkspur_tier::{CopyTerms, Holdings};
+use larkspur_tier::{AppliedSet, CopyTerms};
 use reqwest::Method;
 
 use crate::common::{client, eventually};
@@ -71,7 +71,7 @@ fn use_cache_keys(machines: &Machines, thief: &Thief, edge: usize) -> [u16; 2] {
     let purge =
         client().request(Method::from_bytes(b"PURGE").unwrap(), format!("http://{}:7402/", site.ip(1)));
     let purge = purge.header("larkspur-sender", keys.sender.vouch(&owner, [192, 0, 2, 7].into()));
-    let demand = keys.tier.demand(&Holdings::default(), Default::default(), CopyTerms::default);
+    let demand = keys.tier.demand(&AppliedSet::default(), Default::default(), CopyTerms::default);
     let read =
         client().get(format!("http://{}:8080/", site.ip(edge))).header("larkspur-demand", demand.to_text());
     [purge, read].map(|request| request.header("host", "b.example").send().unwrap().status().as_u16())

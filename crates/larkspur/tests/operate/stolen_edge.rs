@@ -34,15 +34,15 @@ fn forged_messages(machines: &Machines, machine: usize) -> u64 {
 fn forgeries(thief: &Thief, network: NetworkId) -> Vec<Packet> {
     let keys = IntakeKeys::new(&thief.secrets.edge_key.0);
     let mut net = Net::starting(3, Default::default());
-    let edge = net.add_edge("lima");
+    let edge = net.add_server("lima");
     for node in net.ids() {
         net[node].config.credentials = match node == edge {
-            true => Credentials::Edge(keys.enrol(Default::default())),
+            true => Credentials::Server(keys.enrol(Default::default())),
             false => Credentials::Intake(keys.clone()),
         };
         // Disks that have been in use in the real network, so that no forgery is dropped as another's.
         let marks = &mut net[node].host.disk.marks;
-        (marks.network.id, marks.mileages.counts[node]) = (network, Position(1));
+        (marks.network.id, marks.write_counts.counts[node]) = (network, Position(1));
         net.restart(node);
     }
     net.settle();

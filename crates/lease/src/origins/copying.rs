@@ -4,20 +4,20 @@ use std::collections::BTreeMap;
 
 use larkspur_base::Voters;
 use larkspur_base::timing::ORIGIN_FETCH_RETRY;
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_types::Time;
-use larkspur_wire::{HOLDERS_IN_A_MESSAGE, HolderId, Knowledge, OriginTopic, Recall};
+use larkspur_wire::{HOLDERS_IN_A_MESSAGE, Knowledge, LeaseholderId, OriginTopic, Recall};
 
 use super::holders::Holders;
 
 /// The IDs are cut into lanes by their top bits, and the lanes are fetched side by side.
 const LANE_BITS: u32 = 4;
 
-fn lane((edge, _): HolderId) -> u64 {
-    edge.0 >> (u64::BITS - LANE_BITS)
+fn lane((server, _): LeaseholderId) -> u64 {
+    server.0 >> (u64::BITS - LANE_BITS)
 }
 
-pub(super) fn page(holders: &Holders, pass: u64, first: HolderId) -> OriginTopic {
+pub(super) fn page(holders: &Holders, pass: u64, first: LeaseholderId) -> OriginTopic {
     let mut rest = holders.from(first).take_while(|holder| lane(holder.id) == lane(first));
     let holders = rest.by_ref().take(HOLDERS_IN_A_MESSAGE).collect();
     OriginTopic::Page { pass, first, holders, next: rest.next().map(|holder| holder.id) }
@@ -29,7 +29,7 @@ struct Pass {
     /// That intake's incarnation and knowledge, which must not change meanwhile.
     source: (u64, Knowledge),
     /// Where each unfinished lane goes on, and when to ask for that.
-    lanes: BTreeMap<HolderId, Time>,
+    lanes: BTreeMap<LeaseholderId, Time>,
 }
 
 #[derive(Default)]
@@ -46,14 +46,20 @@ impl Copying {
                 && pass.source.1.complete_to >= source.1.complete_to
         };
         if !self.passes.get(&index).is_some_and(|pass| pass.source == source || is_final(pass)) {
-            let start = |lane: u64| ((EdgeId(lane << (u64::BITS - LANE_BITS)), 0), Time::ZERO);
+            let start = |lane: u64| ((ServerId(lane << (u64::BITS - LANE_BITS)), 0), Time::ZERO);
             let lanes = (0..1 << LANE_BITS).map(start).collect();
             self.passes.insert(index, Pass { number: rng.u64(..), source, lanes });
         }
     }
 
     /// Returns whether the page was awaited. Call [`Self::meet`] for its sender first.
-    pub fn take_page(&mut self, index: u8, number: u64, first: HolderId, next: Option<HolderId>) -> bool {
+    pub fn take_page(
+        &mut self,
+        index: u8,
+        number: u64,
+        first: LeaseholderId,
+        next: Option<LeaseholderId>,
+    ) -> bool {
         let Some(pass) = self.passes.get_mut(&index).filter(|pass| pass.number == number) else {
             return false;
         };

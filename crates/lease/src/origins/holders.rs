@@ -4,10 +4,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_types::Time;
 use larkspur_types::position::Progress;
-use larkspur_wire::{ANY_TABLE, Departure, HolderId, OriginHolder, ServerName};
+use larkspur_wire::{ANY_TABLE, Departure, LeaseholderId, OriginLeaseholder, ServerName};
 
 /// A goodbye is kept for so long even if its process is unknown, since it may have overtaken the note.
 const GOODBYE_STEPS: u32 = 3;
@@ -35,7 +35,7 @@ struct NotedLease {
 
 #[derive(Default)]
 pub(super) struct Holders {
-    entries: BTreeMap<HolderId, NotedLease>,
+    entries: BTreeMap<LeaseholderId, NotedLease>,
     /// How many steps have ended.
     pub step: u64,
 }
@@ -50,19 +50,19 @@ impl Holders {
         self.entries.retain(|_, entry| entry.ends > self.step);
     }
 
-    pub fn merge(&mut self, holder: OriginHolder) {
+    pub fn merge(&mut self, holder: OriginLeaseholder) {
         self.raise(holder).last_ask = None;
     }
 
     /// As [`Self::merge`], under new voters. The copy's intake may have heard the process since it was retired, and may
     /// be the last of that majority.
-    pub fn inherit(&mut self, holder: OriginHolder) {
+    pub fn inherit(&mut self, holder: OriginLeaseholder) {
         let entry = self.raise(holder);
         (entry.last_ask, entry.is_retired) = (None, false);
     }
 
     /// Takes an entry of the file.
-    pub fn recall(&mut self, holder: OriginHolder) {
+    pub fn recall(&mut self, holder: OriginLeaseholder) {
         let entry = self.raise(holder);
         entry.is_retired = holder.steps == 0;
         entry.ends_by_others = 0;
@@ -75,7 +75,10 @@ impl Holders {
         self.entries.retain(|_, entry| entry.ends > self.step);
     }
 
-    fn raise(&mut self, OriginHolder { id, address, table, steps }: OriginHolder) -> &mut NotedLease {
+    fn raise(
+        &mut self,
+        OriginLeaseholder { id, address, table, steps }: OriginLeaseholder,
+    ) -> &mut NotedLease {
         let new = NotedLease {
             address,
             table,
@@ -97,7 +100,7 @@ impl Holders {
     }
 
     /// Starts or renews a lease. Returns whether the disk already covers that.
-    pub fn note(&mut self, holder: OriginHolder, date: Time) -> bool {
+    pub fn note(&mut self, holder: OriginLeaseholder, date: Time) -> bool {
         let step = self.step;
         let entry = self.raise(holder);
         (entry.noted, entry.is_retired, entry.last_ask) = (Some(step), false, entry.last_ask.max(Some(date)));
@@ -106,7 +109,7 @@ impl Holders {
 
     /// The process has this version. It speaks for no other, since two machines can have the same keys and address.
     /// Returns whether it had been retired.
-    pub fn advance(&mut self, id: HolderId, sent: Time, table: u64, applied: &Progress) -> bool {
+    pub fn advance(&mut self, id: LeaseholderId, sent: Time, table: u64, applied: &Progress) -> bool {
         self.entries.get_mut(&id).is_some_and(|entry| {
             entry.table = entry.table.max(table);
             entry.applied.raise_to(applied);
@@ -126,59 +129,59 @@ impl Holders {
     }
 
     /// A goodbye may come late, so it speaks only for its own process. Returns whether that had a lease.
-    pub fn leave(&mut self, id: HolderId, address: SocketAddr) -> bool {
+    pub fn leave(&mut self, id: LeaseholderId, address: SocketAddr) -> bool {
         let had_lease = self.entries.get(&id).is_some_and(|entry| entry.table != u64::MAX);
-        self.raise(OriginHolder { id, address, table: u64::MAX, steps: GOODBYE_STEPS });
+        self.raise(OriginLeaseholder { id, address, table: u64::MAX, steps: GOODBYE_STEPS });
         had_lease
     }
 
-    /// As [`Self::leave`], but only for a known process, so that a revoked edge can add no entry.
-    pub fn leave_if_known(&mut self, id: HolderId) -> bool {
+    /// As [`Self::leave`], but only for a known process, so that a revoked server can add no entry.
+    pub fn leave_if_known(&mut self, id: LeaseholderId) -> bool {
         self.entries
             .get_mut(&id)
             .is_some_and(|entry| std::mem::replace(&mut entry.table, u64::MAX) != u64::MAX)
     }
 
     /// Takes word that the process was off `after` its ask of that date. Returns whether that ends a wait.
-    pub fn retire(&mut self, id: HolderId, after: Time) -> bool {
+    pub fn retire(&mut self, id: LeaseholderId, after: Time) -> bool {
         let is_covered = |entry: &NotedLease| entry.last_ask.unwrap_or(Time::NEVER) <= after;
         let entry = self.entries.get_mut(&id).filter(|it| it.departure().is_none() && is_covered(it));
         entry.map(|entry| entry.is_retired = true).is_some()
     }
 
-    pub fn departure(&self, id: HolderId) -> Option<Departure> {
+    pub fn departure(&self, id: LeaseholderId) -> Option<Departure> {
         self.entries.get(&id)?.departure()
     }
 
     /// Those that are retired are included, so that the operator's request can be repeated.
-    pub fn processes_of(&self, name: ServerName) -> Vec<HolderId> {
+    pub fn processes_of(&self, name: ServerName) -> Vec<LeaseholderId> {
         let ids = match name {
-            ServerName::Enrolled(edge) => (edge, 0)..=(edge, u64::MAX),
-            ServerName::Address(_) => HolderId::default()..=(EdgeId(u64::MAX), u64::MAX),
+            ServerName::Enrolled(server) => (server, 0)..=(server, u64::MAX),
+            ServerName::Address(_) => LeaseholderId::default()..=(ServerId(u64::MAX), u64::MAX),
         };
         let named = self.entries.range(ids).filter(|(id, entry)| name.matches(id.0, entry.address));
         named.filter(|(_, entry)| entry.table != u64::MAX).map(|(&id, _)| id).collect()
     }
 
     /// In the order of their IDs.
-    pub fn from(&self, first: HolderId) -> impl Iterator<Item = OriginHolder> {
+    pub fn from(&self, first: LeaseholderId) -> impl Iterator<Item = OriginLeaseholder> {
         self.entries
             .range(first..)
             .filter(|(_, entry)| !entry.is_retired)
             .map(|(&id, entry)| entry.holder(id, self.step))
     }
 
-    pub fn all(&self) -> impl Iterator<Item = OriginHolder> {
-        self.from(HolderId::default())
+    pub fn all(&self) -> impl Iterator<Item = OriginLeaseholder> {
+        self.from(LeaseholderId::default())
     }
 
     /// As [`Self::all`], with the version that each holds up. An agent holds up none, unless it may lack `resumed_at`, and
     /// so go by a grace that was lost.
-    pub fn holding_up(&self, resumed_at: Option<u64>) -> impl Iterator<Item = OriginHolder> {
+    pub fn holding_up(&self, resumed_at: Option<u64>) -> impl Iterator<Item = OriginLeaseholder> {
         self.entries.iter().filter(|(_, entry)| !entry.is_retired).map(move |(&id, entry)| {
             let is_behind = entry.table == ANY_TABLE && Some(entry.applied.table) < resumed_at;
             let table = if is_behind { entry.applied.table } else { entry.table };
-            OriginHolder { table, ..entry.holder(id, self.step) }
+            OriginLeaseholder { table, ..entry.holder(id, self.step) }
         })
     }
 
@@ -186,16 +189,17 @@ impl Holders {
     /// counts from its own start. So renewals need no write.
     ///
     /// One that is retired comes a second time with no steps, since the file has no field for that.
-    pub fn begin_write(&mut self, recent: u64, full: u32) -> Vec<OriginHolder> {
+    pub fn begin_write(&mut self, recent: u64, full: u32) -> Vec<OriginLeaseholder> {
         let step = self.step;
-        let store = |(&id, entry): (&HolderId, &mut NotedLease)| {
+        let store = |(&id, entry): (&LeaseholderId, &mut NotedLease)| {
             let mut holder = entry.holder(id, step);
             if entry.noted.is_some_and(|noted| step - noted <= recent) {
                 holder.steps = holder.steps.max(full);
             }
             entry.writing = if entry.is_retired { 0 } else { holder.steps };
             entry.stored = entry.stored.min(entry.writing);
-            std::iter::once(holder).chain(entry.is_retired.then_some(OriginHolder { steps: 0, ..holder }))
+            std::iter::once(holder)
+                .chain(entry.is_retired.then_some(OriginLeaseholder { steps: 0, ..holder }))
         };
         self.entries.iter_mut().flat_map(store).collect()
     }
@@ -212,7 +216,7 @@ impl NotedLease {
             .or(self.is_retired.then_some(Departure::OffAfter(self.last_ask.unwrap_or(Time::ZERO))))
     }
 
-    fn holder(&self, id: HolderId, step: u64) -> OriginHolder {
-        OriginHolder { id, address: self.address, table: self.table, steps: (self.ends - step) as u32 }
+    fn holder(&self, id: LeaseholderId, step: u64) -> OriginLeaseholder {
+        OriginLeaseholder { id, address: self.address, table: self.table, steps: (self.ends - step) as u32 }
     }
 }

@@ -9,8 +9,8 @@ use larkspur_base::{NetworkId, Voters};
 use larkspur_types::position::{MAX_INTAKES, Progress};
 use larkspur_types::{Time, grace_wait, least_by_another_clock, most_by_another_clock};
 use larkspur_wire::{
-    ANY_TABLE, Departure, GraceReport, HolderId, Knowledge, OriginGrant, OriginHolder, OriginMessage,
-    OriginTopic, RUNGS_S, Rungs, ServerName,
+    ANY_TABLE, BUCKETS_S, Buckets, Departure, GraceReport, Knowledge, LeaseholderId, OriginGrant,
+    OriginLeaseholder, OriginMessage, OriginTopic, ServerName,
 };
 
 use super::copying::{self, Copying};
@@ -32,11 +32,11 @@ const COPYING_STEPS: u64 = 8;
 /// at the next start.
 const NUMBERS_TO_OUTDATE_FILES: u64 = 2;
 
-/// What one authentic ask says of an edge.
+/// What one authentic ask says of a server.
 pub struct OriginAsk {
-    pub id: HolderId,
+    pub id: LeaseholderId,
     pub address: SocketAddr,
-    /// When the ask was sent, on the edge's clock. A goodbye has `Time::NEVER`, since no ask can follow it.
+    /// When the ask was sent, on the server's clock. A goodbye has `Time::NEVER`, since no ask can follow it.
     pub sent: Time,
     pub table: u64,
     /// Whether the process chooses origins by the table. An agent does not, and its cache outlives its goodbye.
@@ -94,14 +94,14 @@ pub struct OriginLeases {
     last_write: u64,
     rounds: Rounds,
     /// Notes that are answered once they are on disk, by the sender's index and the round.
-    unanswered: BTreeMap<(u8, u64), Vec<(OriginHolder, Time)>>,
+    unanswered: BTreeMap<(u8, u64), Vec<(OriginLeaseholder, Time)>>,
     /// Each intake's word, under these voters, that no lease which it has noted or will note covers an earlier version.
     released: BTreeMap<u8, u64>,
     /// The version that a majority has released. It only rises.
     done: u64,
     next_progress: Time,
     /// The same words for graces, and what they add up to.
-    graces_released: BTreeMap<u8, Rungs>,
+    graces_released: BTreeMap<u8, Buckets>,
     pub graces: Graces,
     /// Whether any publisher has had a grace. Until then no report of graces is sent.
     pub has_graces: bool,
@@ -266,17 +266,17 @@ impl OriginLeases {
 
     /// Takes an operator's word that no server runs but those `listed`. Each of them may hold a lease that it does not
     /// know of. Returns whether its file now has every lease.
-    pub fn trust_list(&mut self, listed: impl Iterator<Item = OriginHolder>) -> bool {
+    pub fn trust_list(&mut self, listed: impl Iterator<Item = OriginLeaseholder>) -> bool {
         if !self.knows_all() {
             let steps = self.unknown_steps().max(1);
-            listed.for_each(|holder| self.holders.merge(OriginHolder { steps, ..holder }));
+            listed.for_each(|holder| self.holders.merge(OriginLeaseholder { steps, ..holder }));
             self.trusts_list = true;
         }
         self.knows_all() && self.on_disk.has_every_lease
     }
 
     /// This index has had no earlier process, the voters are the first, and the disks were blank.
-    pub fn notice_birth(&mut self) {
+    pub fn notice_bootstrap(&mut self) {
         if !self.is_restored {
             self.know_all();
         }
@@ -291,7 +291,7 @@ impl OriginLeases {
     }
 
     /// Takes an ask that came to any intake, and as much of its progress as that intake has checked.
-    pub fn hear_edge(&mut self, ask: &OriginAsk, applied: &Progress) {
+    pub fn hear_server(&mut self, ask: &OriginAsk, applied: &Progress) {
         let has_left = ask.sent == Time::NEVER && ask.asks_origins;
         self.has_news_for_disk |= self.holders.advance(ask.id, ask.sent, ask.table, applied);
         for ended in ask.predecessor.into_iter().chain(has_left.then_some(ask.id.1)) {
@@ -300,21 +300,21 @@ impl OriginLeases {
     }
 
     /// That process has given up its lease, and can get no other.
-    pub fn end_lease(&mut self, id: HolderId) {
+    pub fn end_lease(&mut self, id: LeaseholderId) {
         self.has_news_for_disk |= self.holders.leave_if_known(id);
     }
 
     /// Takes an operator's word that the process was off `after` its ask of that date. `Time::NEVER` means now.
-    pub fn retire(&mut self, id: HolderId, after: Time) {
+    pub fn retire(&mut self, id: LeaseholderId, after: Time) {
         self.has_news_for_disk |= self.holders.retire(id, after);
     }
 
-    pub fn departure(&self, id: HolderId) -> Option<Departure> {
+    pub fn departure(&self, id: LeaseholderId) -> Option<Departure> {
         self.holders.departure(id)
     }
 
     /// Those whose leases have not ended.
-    pub fn processes_of(&self, name: ServerName) -> Vec<HolderId> {
+    pub fn processes_of(&self, name: ServerName) -> Vec<LeaseholderId> {
         self.holders.processes_of(name)
     }
 
@@ -323,13 +323,17 @@ impl OriginLeases {
         let OriginAsk { id, address, sent, .. } = *ask;
         let table = if ask.asks_origins { ask.table } else { ANY_TABLE };
         if wants_lease {
-            self.rounds.request(now, OriginHolder { id, address, table, steps: self.full_steps() }, sent);
+            self.rounds.request(
+                now,
+                OriginLeaseholder { id, address, table, steps: self.full_steps() },
+                sent,
+            );
         } else {
             self.rounds.withdraw(id, sent);
         }
     }
 
-    pub fn grant(&self, id: HolderId) -> Option<OriginGrant> {
+    pub fn grant(&self, id: LeaseholderId) -> Option<OriginGrant> {
         self.rounds.noted(id).map(|date| OriginGrant { date, term_s: self.term.as_secs() as u32 })
     }
 
@@ -369,7 +373,7 @@ impl OriginLeases {
         }
     }
 
-    fn note(&mut self, now: Time, from: u8, round: u64, holders: Vec<(OriginHolder, Time)>) {
+    fn note(&mut self, now: Time, from: u8, round: u64, holders: Vec<(OriginLeaseholder, Time)>) {
         if holders
             .iter()
             .fold(true, |are_stored, &(holder, date)| self.holders.note(holder, date) & are_stored)
@@ -448,13 +452,13 @@ impl OriginLeases {
         self.released.get(&self.index).copied().unwrap_or(0)
     }
 
-    /// Returns whether it has released a later version. A lease that is noted afterwards is adopted by a confirmed edge,
+    /// Returns whether it has released a later version. A lease that is noted afterwards is adopted by a confirmed server,
     /// which has every version that is done.
     fn release(&mut self, table_done: u64) -> bool {
         let before = self.own_release();
         assert!(before == 0 || self.knows_all(), "a version was released while leases were unknown");
         let least =
-            |least: u64, holder: OriginHolder| Some(least.min(holder.table)).filter(|&it| it > before);
+            |least: u64, holder: OriginLeaseholder| Some(least.min(holder.table)).filter(|&it| it > before);
         let may_rise = self.knows_all() && table_done > before;
         let mut holders = self.holders.holding_up(self.restore_awaits());
         let released = may_rise.then(move || holders.try_fold(table_done, least)).flatten();
@@ -483,32 +487,33 @@ impl OriginLeases {
                 Progress::default()
             }
         };
-        let outwaited = RUNGS_S.map(|seconds| self.graces.outwaited(now, seconds, clocks));
-        let topic = OriginTopic::Graces(Box::new(GraceReport { released: RUNGS_S.map(release), outwaited }));
+        let outwaited = BUCKETS_S.map(|seconds| self.graces.outwaited(now, seconds, clocks));
+        let topic =
+            OriginTopic::Graces(Box::new(GraceReport { released: BUCKETS_S.map(release), outwaited }));
         outlook.processes.keys().for_each(|&index| self.send(now, index, topic.clone()));
     }
 
     fn hear_of_graces(&mut self, from: u8, report: GraceReport) {
         self.graces_released.insert(from, report.released);
-        for (rung, outwaited) in report.outwaited.iter().enumerate() {
-            self.graces.outwaited[rung].raise_to(outwaited);
-            let words = || self.graces_released.iter().map(|(&index, rungs)| (index, &rungs[rung]));
-            let released = &mut self.graces.released[rung];
+        for (bucket, outwaited) in report.outwaited.iter().enumerate() {
+            self.graces.outwaited[bucket].raise_to(outwaited);
+            let words = || self.graces_released.iter().map(|(&index, buckets)| (index, &buckets[bucket]));
+            let released = &mut self.graces.released[bucket];
             released.table = agreed(self.voters, words().map(|it| (it.0, it.1.table)), released.table);
-            for stream in 0..self.graces_released[&from][rung].positions.len() {
+            for stream in 0..self.graces_released[&from][bucket].positions.len() {
                 let words = words().map(|it| (it.0, it.1.positions[stream]));
                 released.positions[stream] = agreed(self.voters, words, released.positions[stream]);
             }
         }
     }
 
-    /// No edge asks an origin by an earlier version of the table, or ever will again.
+    /// No server asks an origin by an earlier version of the table, or ever will again.
     pub fn done(&self) -> u64 {
         self.done
     }
 
     /// Those that this intake waits for before it releases the version.
-    pub fn lacking(&self, version: u64) -> impl Iterator<Item = OriginHolder> {
+    pub fn lacking(&self, version: u64) -> impl Iterator<Item = OriginLeaseholder> {
         self.holders.holding_up(self.restore_awaits()).filter(move |holder| holder.table < version)
     }
 
@@ -563,7 +568,7 @@ fn agreed<T: Ord + Copy>(voters: Voters, words: impl Iterator<Item = (u8, T)> + 
     words.clone().map(|it| it.1).filter(|&value| voters.are_most(reaching(value))).fold(least, T::max)
 }
 
-/// How many steps surely outlast a lease, if the edge's clock is a tenth slow and the intakes' are a tenth fast.
+/// How many steps surely outlast a lease, if the server's clock is a tenth slow and the intakes' are a tenth fast.
 fn steps_to_outlast(term: Duration) -> u32 {
     steps_in(most_by_another_clock(length(term))) + 1
 }

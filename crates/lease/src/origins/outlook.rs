@@ -10,7 +10,7 @@ pub struct QuorumView {
     pub processes: BTreeMap<u8, u64>,
     /// `processes` lacks no replacement that had recovered before this time.
     pub confirmed_as_of: Option<Time>,
-    /// No edge with an earlier version of the table is confirmed, or ever will be again.
+    /// No server with an earlier version of the table is confirmed, or ever will be again.
     pub table_done: u64,
     /// Earlier times lie a whole step back, on this intake's clock and on a peer's.
     pub step_horizon: Time,

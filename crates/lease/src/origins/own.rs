@@ -1,4 +1,4 @@
-//! An edge's side of its origin lease.
+//! A server's side of its origin lease.
 
 use std::time::Duration;
 
@@ -10,12 +10,12 @@ pub(super) fn renewal_interval(term: Duration) -> Duration {
     (term / 60).max(ORIGIN_ROUND_TIMEOUT)
 }
 
-/// How long a lease lasts from its date. An edge that is cut off just before a renewal still has the whole term.
+/// How long a lease lasts from its date. A server that is cut off just before a renewal still has the whole term.
 pub(super) fn length(term: Duration) -> Duration {
     term + renewal_interval(term)
 }
 
-/// How long after its date an edge that stays confirmed has surely renewed a lease, or else has lost its confirmation.
+/// How long after its date a server that stays confirmed has surely renewed a lease, or else has lost its confirmation.
 pub(super) fn overdue_after(term: Duration) -> Duration {
     renewal_interval(term) + STALENESS_BOUND
 }
@@ -40,7 +40,7 @@ impl OwnOriginLease {
         self.asks_origins && self.renewal == Time::ZERO
     }
 
-    /// Returns when the lease is overdue and ends, if it is adopted. Call it only while the edge is confirmed, and so has every version
+    /// Returns when the lease is overdue and ends, if it is adopted. Call it only while the server is confirmed, and so has every version
     /// that an intake released before it noted the lease.
     pub fn adopt(&mut self, now: Time, grant: OriginGrant) -> Option<(Time, Time)> {
         let OriginGrant { date, term_s } = grant;

@@ -1,16 +1,16 @@
-//! Gets a majority of intakes to note the origin leases that edges have asked this one for.
+//! Gets a majority of intakes to note the origin leases that servers have asked this one for.
 
 use std::collections::BTreeMap;
 
 use larkspur_base::timing::{ORIGIN_RETRY, ORIGIN_ROUND_TIMEOUT};
 use larkspur_types::Time;
-use larkspur_wire::{HOLDERS_IN_A_MESSAGE, HolderId, OriginHolder, OriginTopic};
+use larkspur_wire::{HOLDERS_IN_A_MESSAGE, LeaseholderId, OriginLeaseholder, OriginTopic};
 use rustc_hash::FxHashMap;
 
 use super::outlook::QuorumView;
 
 struct OriginLeaseRequest {
-    /// When the edge asked, on its own clock.
+    /// When the server asked, on its own clock.
     date: Time,
     came: Time,
     is_noted: bool,
@@ -18,7 +18,7 @@ struct OriginLeaseRequest {
 
 struct NotingRound {
     /// Each with the date of its request.
-    holders: Vec<(OriginHolder, Time)>,
+    holders: Vec<(OriginLeaseholder, Time)>,
     began: Time,
     next_send: Time,
     /// By index: the process that has answered, and when that was heard.
@@ -27,30 +27,30 @@ struct NotingRound {
 
 #[derive(Default)]
 pub(super) struct Rounds {
-    requests: FxHashMap<HolderId, OriginLeaseRequest>,
+    requests: FxHashMap<LeaseholderId, OriginLeaseRequest>,
     /// The requests that are in no round yet.
-    waiting: Vec<(OriginHolder, Time)>,
+    waiting: Vec<(OriginLeaseholder, Time)>,
     open: BTreeMap<u64, NotingRound>,
 }
 
 impl Rounds {
-    /// An edge repeats itself until it has the grant, and only its first ask counts.
-    pub fn request(&mut self, now: Time, holder: OriginHolder, date: Time) {
+    /// A server repeats itself until it has the grant, and only its first ask counts.
+    pub fn request(&mut self, now: Time, holder: OriginLeaseholder, date: Time) {
         self.requests.entry(holder.id).or_insert_with(|| {
             self.waiting.push((holder, date));
             OriginLeaseRequest { date, came: now, is_noted: false }
         });
     }
 
-    /// The edge wanted no lease in an ask that it `sent` then.
-    pub fn withdraw(&mut self, id: HolderId, sent: Time) {
+    /// The server wanted no lease in an ask that it `sent` then.
+    pub fn withdraw(&mut self, id: LeaseholderId, sent: Time) {
         if self.requests.get(&id).is_some_and(|request| request.date < sent) {
             self.requests.remove(&id);
         }
     }
 
     /// The date of the lease that may be granted to this process.
-    pub fn noted(&self, id: HolderId) -> Option<Time> {
+    pub fn noted(&self, id: LeaseholderId) -> Option<Time> {
         self.requests.get(&id).filter(|request| request.is_noted).map(|request| request.date)
     }
 

@@ -1,5 +1,5 @@
 use larkspur_base::{NetworkId, Voters};
-use larkspur_wire::{Knowledge, OriginHolder};
+use larkspur_wire::{Knowledge, OriginLeaseholder};
 use serde::{Deserialize, Serialize};
 
 /// What an intake keeps on disk. A process that starts without it copies the others'.
@@ -10,7 +10,7 @@ pub struct StoredOriginLeases {
     pub(super) is_restored: bool,
     pub(super) knowledge: Knowledge,
     pub(super) done: u64,
-    pub(super) holders: Vec<OriginHolder>,
+    pub(super) holders: Vec<OriginLeaseholder>,
     /// How many writes there had been with this one.
     pub(super) writes: u64,
 }

@@ -17,7 +17,7 @@ pub struct Brief(pub(super) ToWorker);
 pub(super) enum ToWorker {
     /// Begins a round, which ends with a [`WorkerTally`]. Only then does the next come, so a slow worker gets fewer.
     Round(Box<WorkerRound>),
-    /// Ends a [`FromWorker::Read`]. The frames are in any order. An edge adds the signatures that it has for them.
+    /// Ends a [`FromWorker::Read`]. The frames are in any order. A server adds the signatures that it has for them.
     Frames(ChunkName, Vec<Frame>, Vec<(Tip, Signature)>),
 }
 
@@ -35,7 +35,7 @@ pub(super) enum FromWorker {
     /// A peer has spoken to an idle worker, which needs a view.
     Woken,
     Tally(WorkerTally),
-    /// Asks for a chunk's frames, from the history or the log.
+    /// Asks for a chunk's frames, from the frame buffer or the log.
     Read(ChunkName),
     /// The log should have held it, and did not.
     Unreadable(ChunkName),

@@ -29,7 +29,7 @@ pub(crate) struct CheckedChunk {
     pub(super) chunk: Chunk,
     /// For each frame.
     pub evidence: Vec<Evidence>,
-    /// The last frame's. An edge has it only if the chunk came with it.
+    /// The last frame's. A server has it only if the chunk came with it.
     pub signature: Option<Signature>,
 }
 

@@ -1,4 +1,4 @@
-//! Catch-up beyond the history, as the download of a file.
+//! Catch-up beyond the frame buffer, as the download of a file.
 //!
 //! The file is the intakes' logs, in chunks that are named by position, and [`larkspur_catch_up`] decides who fetches
 //! each from whom. All the work on them is the [`ChunkWorker`]'s, which has a thread of its own below the protocol's.
@@ -133,7 +133,7 @@ impl CatchUp {
         }
     }
 
-    /// How far an edge must skip, if no log has what it lacks.
+    /// How far a server must skip, if no log has what it lacks.
     pub fn last_resort(&self, streams: &Streams) -> Option<Positions> {
         let target = self.backlog.target()?;
         let mut lost = self.gone.clone();
@@ -238,7 +238,7 @@ impl CatchUp {
         let is_in_log =
             self.discarded.as_ref().is_some_and(|it| it[usize::from(name.stream)] < name.position);
         // The history may hold only the end of a chunk that the log has whole.
-        if is_in_log && streams.get(name.stream).history.floor() > name.whole().after {
+        if is_in_log && streams.get(name.stream).buffer.floor() > name.whole().after {
             self.reading.push(name);
             self.log_reads.push_back(Read { stream: name.stream, span: name.whole() });
         } else {
@@ -254,12 +254,12 @@ impl CatchUp {
         }
     }
 
-    /// Adds the history's frames, of which the newest may not be on the disk yet.
+    /// Adds the frame buffer's frames, of which the newest may not be on the disk yet.
     fn supply(&mut self, name: ChunkName, mut frames: Vec<Frame>, streams: &Streams) {
-        let Stream { history, signatures, .. } = streams.get(name.stream);
-        frames.extend(history.overlapping(name.whole()).cloned());
+        let Stream { buffer, signatures, .. } = streams.get(name.stream);
+        frames.extend(buffer.overlapping(name.whole()).cloned());
         let signed = frames.iter().filter_map(|&Frame { position, .. }| {
-            let tip = Tip { position, link: history.link(position)? };
+            let tip = Tip { position, link: buffer.link(position)? };
             Some((tip, signatures.get(tip)?))
         });
         let signed = signed.collect();
@@ -280,13 +280,13 @@ impl CatchUp {
         if self.awaits_tally || !self.unsifted.is_empty() || elapsed < interval {
             return;
         }
-        let is_edge = self.discarded.is_none();
-        let is_wary = is_edge && streams.is_wary(now);
+        let is_server = self.discarded.is_none();
+        let is_wary = is_server && streams.is_wary(now);
         let show = |(index, stream): (u8, &Stream)| {
             let discarded = self.discarded.as_ref().map(|discarded| discarded[usize::from(index)]);
             StreamView {
                 held: stream.held.clone(),
-                floor: stream.history.floor().min(discarded.unwrap_or(Position(u64::MAX))),
+                floor: stream.buffer.floor().min(discarded.unwrap_or(Position(u64::MAX))),
                 discarded,
                 gone: self.gone[usize::from(index)],
             }
@@ -301,9 +301,9 @@ impl CatchUp {
             pushed_bytes_per_s: (std::mem::take(&mut self.pushed_bytes) as f32 / elapsed.as_secs_f32())
                 as u64,
         };
-        // An intake saves each frame, and a wary edge weighs each.
+        // An intake saves each frame, and a wary server weighs each.
         let dater = |(index, stream): (u8, &Stream)| {
-            (is_edge && !is_wary && target.is_some())
+            (is_server && !is_wary && target.is_some())
                 .then(|| stream.dater(self.reserved[usize::from(index)]))
                 .filter(|dater| dater.through > stream.held.prefix())
         };

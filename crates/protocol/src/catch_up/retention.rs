@@ -1,5 +1,5 @@
-//! An offer can say that no log has some frames any longer, and an edge that lacks those then empties its cache. So the
-//! edge believes it only with an intake's signature, which is appended to the offer.
+//! An offer can say that no log has some frames any longer, and a server that lacks those then empties its cache. So the
+//! server believes it only with an intake's signature, which is appended to the offer.
 
 use larkspur_catch_up::Offer;
 use larkspur_frame::signature::{Signature, Signer};

@@ -68,7 +68,7 @@ impl ChunkSignatures {
     }
 
     /// Signs a chunk that this intake has cut, if one signature covers all its frames. Only an unbroken chain needs
-    /// no second. On an edge it does nothing.
+    /// no second. On a server it does nothing.
     pub fn sign_whole(&mut self, chunk: &Chunk, signer: Signer<'_>) {
         let keys = signer.credentials.intake().filter(|_| self.frames.len() == 1);
         self.whole = keys.map(|keys| keys.sign(PURPOSE, &self.statement(chunk, signer)));
@@ -139,7 +139,7 @@ impl SignatureStore {
 #[cfg(test)]
 mod tests {
     use larkspur_catch_up::ChunkName;
-    use larkspur_credentials::{Credentials, EdgeId, IntakeKeys};
+    use larkspur_credentials::{Credentials, IntakeKeys, ServerId};
     use larkspur_frame::{Frame, Payload};
     use larkspur_transport::Blob;
 
@@ -171,30 +171,30 @@ mod tests {
     #[test]
     fn a_whole_chunks_signature_shows_what_the_links_do_and_holds_for_nothing_else() {
         let keys = IntakeKeys::new(&[1; 32]);
-        let edge = Signer { network: 5, credentials: &Credentials::Edge(keys.enrol(EdgeId(1))) };
-        let intake = Signer { credentials: &Credentials::Intake(keys), ..edge };
+        let server = Signer { network: 5, credentials: &Credentials::Server(keys.enrol(ServerId(1))) };
+        let intake = Signer { credentials: &Credentials::Intake(keys), ..server };
         let tips = |chunk: &Chunk, signatures: &ChunkSignatures, signer| {
             let evidence = signatures.evidence_of_whole(chunk, &Vec::from_iter(frames(chunk)), signer)?;
             Some(Vec::from_iter(evidence.iter().map(|it| it.tip)))
         };
         let (chunk, signatures) = signed_chunk(1, intake);
-        assert_eq!(tips(&chunk, &signatures, edge), Some(frames(&chunk).map(|it| it.tip()).collect()));
+        assert_eq!(tips(&chunk, &signatures, server), Some(frames(&chunk).map(|it| it.tip()).collect()));
 
         for index in 0..chunk.blob.bytes.len() {
             let mut bytes = chunk.blob.bytes.to_vec();
             bytes[index] ^= 1;
             assert_eq!(
-                tips(&Chunk { blob: Blob::new(bytes.into()), ..chunk.clone() }, &signatures, edge),
+                tips(&Chunk { blob: Blob::new(bytes.into()), ..chunk.clone() }, &signatures, server),
                 None
             );
         }
-        assert_eq!(tips(&chunk, &signatures, Signer { network: 6, ..edge }), None);
+        assert_eq!(tips(&chunk, &signatures, Signer { network: 6, ..server }), None);
         let swapped =
             ChunkSignatures { frames: vec![(Position(4), Signature([7; _]))], ..signatures.clone() };
-        assert_eq!(tips(&chunk, &swapped, edge), None);
-        let mut by_edge = signatures;
-        by_edge.sign_whole(&chunk, edge);
-        assert!(by_edge.whole.is_none());
+        assert_eq!(tips(&chunk, &swapped, server), None);
+        let mut by_server = signatures;
+        by_server.sign_whole(&chunk, server);
+        assert!(by_server.whole.is_none());
         assert!(signed_chunk(3, intake).1.whole.is_none(), "its links break");
     }
 }

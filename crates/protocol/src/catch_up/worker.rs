@@ -24,7 +24,7 @@ use super::signatures::{ChunkSignatures, Evidence, SignatureStore, walk_back};
 /// Further messages for an idle worker are ignored, like lost ones.
 const MOST_PARKED: usize = 2048;
 /// Chunks with no true signature wait in the node's quarantine, which has room for twice this. After so many bytes of
-/// them, an edge fetches from the logs, which sign every chunk.
+/// them, a server fetches from the logs, which sign every chunk.
 const MOST_UNSIGNED_BYTES: usize = 2 << 20;
 
 /// A state machine beside a node's own, which its host can run at a lower priority.
@@ -83,7 +83,7 @@ fn chunk_ended_by(message: &SwarmMessage) -> Option<BlobLabel> {
     piece.label.filter(|label| (piece.index as usize + 1) * LIMITS.piece_bytes >= label.length as usize)
 }
 
-/// `None` if an intake finds the chunk false. An edge cannot: a signature that fails may be under a former key.
+/// `None` if an intake finds the chunk false. A server cannot: a signature that fails may be under a former key.
 fn authenticate(
     chunk: Chunk,
     signatures: &ChunkSignatures,
@@ -176,7 +176,7 @@ impl ChunkWorker {
         self.notes.pop_front()
     }
 
-    /// Only an edge has a spool.
+    /// Only a server has a spool.
     pub fn take_spool_job(&mut self) -> Option<SpoolJob> {
         self.swarm.take_spool_job()
     }
@@ -266,8 +266,8 @@ impl ChunkWorker {
         }
     }
 
-    /// Hands over the chunks that have come. On an edge it first calls `apply` for most of their frames, which must do
-    /// as [`crate::EdgeHost::apply_all`] does. This is the bulk of the work, so read the clock again afterwards.
+    /// Hands over the chunks that have come. On a server it first calls `apply` for most of their frames, which must do
+    /// as [`crate::ServerHost::apply_all`] does. This is the bulk of the work, so read the clock again afterwards.
     pub fn deliver(&mut self, now: Time, mut apply: impl FnMut(&[FrameRef<'_>], Dates)) {
         for chunk in std::mem::take(&mut self.undelivered) {
             let (dater, held) = (&self.daters[usize::from(chunk.stream)], self.swarm.held(chunk.stream));

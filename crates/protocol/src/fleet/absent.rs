@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use larkspur_base::timing::{CITY_FORGOTTEN_AFTER, RETIRE_WAIT, SERVER_SILENT_AFTER};
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_lease::Receipts;
 use larkspur_types::Time;
 use larkspur_types::position::Position;
-use larkspur_wire::{HolderId, ServerName, Symptom};
+use larkspur_wire::{LeaseholderId, ServerName, Symptom};
 use rustc_hash::FxHashSet;
 
 use super::{Absence, Fleet, KeptServer, KnownServer, SilentServer};
@@ -21,19 +21,19 @@ impl Fleet {
     pub(super) fn absent_for(
         &self,
         is_wanted: impl Fn(Absence) -> bool,
-    ) -> impl Iterator<Item = (&EdgeId, &KnownServer)> {
-        self.absent.iter().filter(move |(_, it)| is_wanted(it.0)).map(|(edge, it)| (edge, &it.1))
+    ) -> impl Iterator<Item = (&ServerId, &KnownServer)> {
+        self.absent.iter().filter(move |(_, it)| is_wanted(it.0)).map(|(server, it)| (server, &it.1))
     }
 
     /// That process has said goodbye. A built-in edge's cache goes with it, but an agent's does not.
-    pub(super) fn see_off(&mut self, edge: EdgeId) {
+    pub(super) fn see_off(&mut self, server: ServerId) {
         let is_without_cache =
             |health| Symptom::CacheDown.is_in(health) || Symptom::CacheUnseen.is_in(health);
         let may_have_readers =
             |it: &KnownServer| !it.about.asks_origins && !is_without_cache(it.about.health);
-        if let Some(server) = self.take(edge).filter(may_have_readers) {
-            self.absent_observers += u32::from(server.observes());
-            self.absent.insert(edge, (Absence::AgentStopped, server));
+        if let Some(known) = self.take(server).filter(may_have_readers) {
+            self.absent_observers += u32::from(known.observes());
+            self.absent.insert(server, (Absence::AgentStopped, known));
         }
     }
 
@@ -47,9 +47,9 @@ impl Fleet {
         let is_outdated = |(why, known): &(Absence, KnownServer)| {
             *why == Absence::Remembered && known.nonce.incarnation == word.nonce.incarnation
         };
-        if !self.homes.contains_key(&word.edge) && self.absent.get(&word.edge).is_none_or(is_outdated) {
+        if !self.homes.contains_key(&word.server) && self.absent.get(&word.server).is_none_or(is_outdated) {
             self.changes += 1;
-            self.absent.insert(word.edge, (Absence::AgentStopped, KnownServer::recalled(now, word)));
+            self.absent.insert(word.server, (Absence::AgentStopped, KnownServer::recalled(now, word)));
         }
     }
 
@@ -62,21 +62,21 @@ impl Fleet {
         let taken = FxHashSet::from_iter(live.map(|(_, it)| it.about.address));
         self.absent.retain(|_, (_, it)| !taken.contains(&it.about.address));
         let settled = self.absent_for(|why| why != Absence::Remembered);
-        let mut by_age = Vec::from_iter(settled.map(|(&edge, it)| (it.silence(now), edge)));
+        let mut by_age = Vec::from_iter(settled.map(|(&server, it)| (it.silence(now), server)));
         if by_age.len() > MOST_ABSENT {
             by_age.select_nth_unstable(MOST_ABSENT);
-            by_age[MOST_ABSENT..].iter().for_each(|(_, edge)| _ = self.absent.remove(edge));
+            by_age[MOST_ABSENT..].iter().for_each(|(_, server)| _ = self.absent.remove(server));
         }
         self.changes += u64::from(self.absent.len() != before);
     }
 
     /// Takes the server off every list, unless it has been heard since it was retired or its cache holds receipts.
-    pub fn retire(&mut self, now: Time, edge: EdgeId, ago: Duration) {
+    pub fn retire(&mut self, now: Time, server: ServerId, ago: Duration) {
         let stays =
             |it: &KnownServer| it.holds_receipts || it.is_live(now) || it.is_dated && it.silence(now) < ago;
-        if !self.last_process(edge).is_some_and(stays) {
-            self.remove(edge);
-            self.changes += u64::from(self.retirements.add(now, edge, ago));
+        if !self.last_process(server).is_some_and(stays) {
+            self.remove(server);
+            self.changes += u64::from(self.retirements.add(now, server, ago));
         }
     }
 
@@ -85,51 +85,51 @@ impl Fleet {
         &mut self,
         now: Time,
         longest_lease: Duration,
-        is_awaited: impl Fn(EdgeId) -> bool,
+        is_awaited: impl Fn(ServerId) -> bool,
     ) {
         let all = self.listed().chain(self.absent_for(|_| true));
         let expired = all.filter(|(_, it)| it.silence(now) > longest_lease && it.is_autoscaled());
-        for (edge, silence) in Vec::from_iter(expired.map(|(&edge, it)| (edge, it.silence(now)))) {
+        for (server, silence) in Vec::from_iter(expired.map(|(&server, it)| (server, it.silence(now)))) {
             // Dated by its last word here, so that an intake which has heard it since keeps it.
-            if !is_awaited(edge) {
-                self.retire(now, edge, silence.saturating_sub(RETIRE_WAIT));
+            if !is_awaited(server) {
+                self.retire(now, server, silence.saturating_sub(RETIRE_WAIT));
             }
         }
     }
 
     /// Takes an operator's word that every server which is off the list is off.
     pub fn retire_absent(&mut self, now: Time) {
-        for edge in Vec::from_iter(self.absent_for(|why| why != Absence::Remembered).map(|it| *it.0)) {
-            self.retire(now, edge, Duration::ZERO);
+        for server in Vec::from_iter(self.absent_for(|why| why != Absence::Remembered).map(|it| *it.0)) {
+            self.retire(now, server, Duration::ZERO);
         }
     }
 
     /// The last processes of that name, on the list or off it. Each comes with its silence, if that is known.
-    pub fn processes_of(&self, now: Time, name: ServerName) -> Vec<(HolderId, Option<Duration>)> {
+    pub fn processes_of(&self, now: Time, name: ServerName) -> Vec<(LeaseholderId, Option<Duration>)> {
         let process =
-            |edge, it: &KnownServer| ((edge, it.nonce.incarnation), it.is_dated.then(|| it.silence(now)));
-        if let ServerName::Enrolled(edge) = name {
-            return Vec::from_iter(self.last_process(edge).map(|it| process(edge, it)));
+            |server, it: &KnownServer| ((server, it.nonce.incarnation), it.is_dated.then(|| it.silence(now)));
+        if let ServerName::Enrolled(server) = name {
+            return Vec::from_iter(self.last_process(server).map(|it| process(server, it)));
         }
         let all = self.listed().chain(self.absent_for(|_| true));
-        all.filter(|(edge, it)| name.matches(**edge, it.about.address))
-            .map(|(&edge, it)| process(edge, it))
+        all.filter(|(server, it)| name.matches(**server, it.about.address))
+            .map(|(&server, it)| process(server, it))
             .collect()
     }
 
     pub fn absent_servers(&self, now: Time, receipts: &Receipts) -> Option<Vec<ServerStatus>> {
-        let statuses = self.absent.values().map(|(_, server)| self.status_of(now, server, receipts));
+        let statuses = self.absent.values().map(|(_, known)| self.status_of(now, known, receipts));
         (self.has_settled && self.hears_all(now)).then(|| statuses.collect())
     }
 
     pub fn missing(&self, now: Time) -> Vec<MissingServer> {
         let in_service =
             self.absent.values().filter(|(_, it)| !it.is_draining(&self.drains) && !it.is_autoscaled());
-        let mut missing = Vec::from_iter(in_service.map(|(why, server)| MissingServer {
-            name: server.name(),
-            city: server.about.city.name.clone(),
-            location: server.about.city.location,
-            silent_ms: server.silence(now).as_millis() as u64,
+        let mut missing = Vec::from_iter(in_service.map(|(why, known)| MissingServer {
+            name: known.name(),
+            city: known.about.city.name.clone(),
+            location: known.about.city.location,
+            silent_ms: known.silence(now).as_millis() as u64,
             has_agent_stopped: *why == Absence::AgentStopped,
         }));
         missing.sort_unstable_by(|a, b| (&a.city, &a.name).cmp(&(&b.city, &b.name)));
@@ -138,18 +138,18 @@ impl Fleet {
 
     /// The servers of the first city after this one, with its name. After the last city come those off the list.
     pub fn kept_after(&self, now: Time, city: Option<&str>) -> (Vec<KeptServer>, Option<String>) {
-        let kept = |edge, server: &KnownServer, has_agent_stopped| KeptServer {
-            last_word: server.last_word(now, edge),
+        let kept = |server, known: &KnownServer, has_agent_stopped| KeptServer {
+            last_word: known.last_word(now, server),
             has_agent_stopped,
         };
         if let Some((name, city)) = self.cities.iter().find(|(name, _)| Some(name.as_str()) > city) {
             return (
-                city.servers.iter().map(|(&edge, it)| kept(edge, it, false)).collect(),
+                city.servers.iter().map(|(&server, it)| kept(server, it, false)).collect(),
                 Some(name.clone()),
             );
         }
         let absent =
-            self.absent.iter().map(|(&edge, (why, it))| kept(edge, it, *why == Absence::AgentStopped));
+            self.absent.iter().map(|(&server, (why, it))| kept(server, it, *why == Absence::AgentStopped));
         (absent.collect(), None)
     }
 
@@ -159,12 +159,12 @@ impl Fleet {
         now: Time,
         kept: Vec<KeptServer>,
         age: Duration,
-        is_revoked: impl Fn(&EdgeId) -> bool,
+        is_revoked: impl Fn(&ServerId) -> bool,
     ) {
         for KeptServer { last_word: mut word, has_agent_stopped } in kept {
-            let edge = word.edge;
-            let has_left = self.stopped.contains_key(&edge) || self.retirements.contains(edge);
-            if is_revoked(&edge) || self.homes.contains_key(&edge) || has_left {
+            let server = word.server;
+            let has_left = self.stopped.contains_key(&server) || self.retirements.contains(server);
+            if is_revoked(&server) || self.homes.contains_key(&server) || has_left {
                 continue;
             }
             // One that was live then may have been so until a moment ago.
@@ -174,27 +174,27 @@ impl Fleet {
             // The streams may have taken another branch since.
             word.progress.positions.fill(Position(0));
             let why = if has_agent_stopped { Absence::AgentStopped } else { Absence::Remembered };
-            self.absent.entry(edge).or_insert((why, KnownServer::recalled(now, word)));
+            self.absent.entry(server).or_insert((why, KnownServer::recalled(now, word)));
         }
     }
 
     /// Lists as silent those remembered that nobody has heard or named, unless they `have_left`.
     pub fn settle_remembered(&mut self, now: Time, have_left: bool) {
         self.has_settled = true;
-        for edge in Vec::from_iter(self.absent_for(|why| why == Absence::Remembered).map(|it| *it.0)) {
-            if let Some(server) = self.take(edge).filter(|_| !have_left) {
-                self.insert_silent(now, edge, server);
+        for server in Vec::from_iter(self.absent_for(|why| why == Absence::Remembered).map(|it| *it.0)) {
+            if let Some(known) = self.take(server).filter(|_| !have_left) {
+                self.insert_silent(now, server, known);
             }
         }
     }
 
     /// One that has long been silent stays off the list, or it would stop counting as missing until it left again.
-    pub(super) fn insert_silent(&mut self, now: Time, edge: EdgeId, server: KnownServer) {
-        if server.silence(now) > CITY_FORGOTTEN_AFTER && !server.holds_receipts && !server.is_autoscaled() {
+    pub(super) fn insert_silent(&mut self, now: Time, server: ServerId, known: KnownServer) {
+        if known.silence(now) > CITY_FORGOTTEN_AFTER && !known.holds_receipts && !known.is_autoscaled() {
             self.changes += 1;
-            self.absent.insert(edge, (Absence::LongSilent, server));
+            self.absent.insert(server, (Absence::LongSilent, known));
         } else {
-            self.insert(now, edge, server);
+            self.insert(now, server, known);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_base::timing::SERVER_FORGOTTEN_AFTER;
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_types::Time;
 use larkspur_wire::HAS_COPIES;
 
@@ -11,16 +11,16 @@ use super::{Fleet, KeptServer, KnownServer};
 
 impl KeptServer {
     /// Its ID, unless it had stopped or long been silent when it was kept.
-    pub(crate) fn if_listed(&self) -> Option<EdgeId> {
+    pub(crate) fn if_listed(&self) -> Option<ServerId> {
         let word = &self.last_word;
-        (!self.has_agent_stopped && word.silence <= SERVER_FORGOTTEN_AFTER).then_some(word.edge)
+        (!self.has_agent_stopped && word.silence <= SERVER_FORGOTTEN_AFTER).then_some(word.server)
     }
 }
 
 impl Fleet {
     /// Those that have since said goodbye, or been revoked or given up, do not count.
-    pub fn count_unheard(&self, now: Time, servers: &[EdgeId]) -> usize {
-        servers.iter().filter_map(|&edge| self.last_process(edge)).filter(|it| !it.is_live(now)).count()
+    pub fn count_unheard(&self, now: Time, servers: &[ServerId]) -> usize {
+        servers.iter().filter_map(|&server| self.last_process(server)).filter(|it| !it.is_live(now)).count()
     }
 
     pub fn has_spread(&self, now: Time, version: u64) -> bool {

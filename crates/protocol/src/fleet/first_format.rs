@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_base::City;
-use larkspur_credentials::{EdgeId, HeldKeys};
+use larkspur_credentials::{HeldKeys, ServerId};
 use larkspur_types::position::Progress;
 use larkspur_wire::Nonce;
 
@@ -26,7 +26,7 @@ type FirstAbout = (
     Option<u64>,
     Option<u64>,
 );
-type FirstWord = (EdgeId, Nonce, Duration, Progress, FirstAbout);
+type FirstWord = (ServerId, Nonce, Duration, Progress, FirstAbout);
 
 impl KeptServer {
     /// Also returns the bytes that follow them.

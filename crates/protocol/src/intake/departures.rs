@@ -12,12 +12,12 @@ use larkspur_base::timing::{ABOUT_INTERVAL, ORIGIN_RETRY, ORIGIN_STEP, WORD_REPE
 use larkspur_delivery::send_to_intake;
 use larkspur_types::Time;
 use larkspur_wire::{
-    Body, Departure, DepartureMessage, DepartureTopic, Goodbye, HolderId, IDS_IN_A_MESSAGE, OperatorsWord,
-    ServerName,
+    Body, Departure, DepartureMessage, DepartureTopic, Goodbye, IDS_IN_A_MESSAGE, LeaseholderId,
+    OperatorsWord, ServerName,
 };
 
 use super::Intake;
-use super::tellings::Telling;
+use super::notices::PendingNotice;
 use crate::fleet::KeptRetirements;
 use crate::status::{ServerStatus, ServerTraces};
 
@@ -43,15 +43,16 @@ impl Intake {
     /// `None` if it knows of no such server.
     pub fn traces_of(&self, now: Time, name: ServerName) -> Option<ServerTraces> {
         let (listed, silences): (Vec<_>, Vec<_>) = self.fleet.processes_of(now, name).into_iter().unzip();
-        let holds = self.unguarded.last_words().filter(|it| name.matches(it.edge, it.about.address));
+        let holds = self.unguarded.last_words().filter(|it| name.matches(it.server, it.about.address));
         let mut processes =
-            BTreeSet::from_iter(holds.map(|it| (it.edge, it.nonce.incarnation)).chain(listed));
+            BTreeSet::from_iter(holds.map(|it| (it.server, it.nonce.incarnation)).chain(listed));
         let leases = self.origins.processes_of(name);
         let is_gone = processes.is_empty() && leases.iter().all(|&id| self.origins.departure(id).is_some());
         processes.extend(leases);
         let has_left =
-            |edge| self.fleet.retirements.contains(edge) || self.fleet.last_stopped(edge).is_some();
-        let is_known = !processes.is_empty() || matches!(name, ServerName::Enrolled(edge) if has_left(edge));
+            |server| self.fleet.retirements.contains(server) || self.fleet.last_stopped(server).is_some();
+        let is_known =
+            !processes.is_empty() || matches!(name, ServerName::Enrolled(server) if has_left(server));
         let silence = silences.into_iter().flatten().min();
         is_known.then(|| ServerTraces { processes: Vec::from_iter(processes), silence, is_gone })
     }
@@ -63,11 +64,11 @@ impl Intake {
 
     /// Takes those that the last process kept, `age` ago.
     pub fn recall_retirements(&mut self, now: Time, kept: KeptRetirements, age: Duration) {
-        kept.into_iter().for_each(|(edge, ago)| self.fleet.retire(now, edge, ago.saturating_add(age)));
+        kept.into_iter().for_each(|(server, ago)| self.fleet.retire(now, server, ago.saturating_add(age)));
     }
 
     /// The processes whose origin leases have not ended, though it does not list their servers.
-    pub fn unlisted_holders(&self) -> Vec<HolderId> {
+    pub fn unlisted_holders(&self) -> Vec<LeaseholderId> {
         let ids = self.origins.lacking(u64::MAX).map(|it| it.id);
         ids.filter(|id| self.fleet.city_of(id.0).is_none()).collect()
     }
@@ -79,21 +80,21 @@ impl Intake {
             return false;
         }
         let (mut unheeded_by, quorum) = (self.processes(), self.replication.quorum());
-        let heeded_by = self.departures.tellings.remove(&number).map(|it| it.heeded_by).unwrap_or_default();
+        let heeded_by = self.departures.notices.remove(&number).map(|it| it.heeded_by).unwrap_or_default();
         unheeded_by.retain(|index, _| !heeded_by.contains(index));
         let is_heeded =
             heeded_by.contains(&quorum.index()) && quorum.voters().are_most(heeded_by.iter().copied());
         let until = now + WORD_REPEATED_FOR;
-        self.departures.tellings.insert(number, Telling { word, until, unheeded_by, heeded_by });
+        self.departures.notices.insert(number, PendingNotice { word, until, unheeded_by, heeded_by });
         is_heeded
     }
 
     /// Even revoked keys may give up their own leases, since a server's former name is revoked as it gets a new one.
     pub(super) fn hear_goodbye(&mut self, from: SocketAddr, goodbye: Goodbye, network: &mut impl Network) {
-        if !goodbye.is_authentic(&self.keys().enrol(goodbye.edge).key) {
+        if !goodbye.is_authentic(&self.keys().enrol(goodbye.server).key) {
             self.node.cx.counters.forged_lease_messages += 1;
         } else if self.replication.is_recovered() {
-            goodbye.incarnations.iter().for_each(|&it| self.origins.end_lease((goodbye.edge, it)));
+            goodbye.incarnations.iter().for_each(|&it| self.origins.end_lease((goodbye.server, it)));
             let answer = Body::GoodbyeHeard { intake: self.replication.index(), mac: goodbye.mac };
             self.node.cx.outbox.send(from, &answer, network);
         }
@@ -126,9 +127,9 @@ impl Intake {
                 }
             }
             DepartureTopic::Heeded { number } => {
-                if let Some(telling) = self.departures.tellings.get_mut(&number) {
-                    telling.unheeded_by.remove(&index);
-                    telling.heeded_by.insert(index);
+                if let Some(notice) = self.departures.notices.get_mut(&number) {
+                    notice.unheeded_by.remove(&index);
+                    notice.heeded_by.insert(index);
                 }
             }
         }
@@ -155,33 +156,33 @@ impl Intake {
     }
 
     /// Ends the hold and the wait as of the last ask that this intake has heard, so any later one begins them again.
-    fn retire(&mut self, now: Time, id @ (edge, _): HolderId) {
-        let hold = self.unguarded.last_words().find(|it| (it.edge, it.nonce.incarnation) == id);
+    fn retire(&mut self, now: Time, id @ (server, _): LeaseholderId) {
+        let hold = self.unguarded.last_words().find(|it| (it.server, it.nonce.incarnation) == id);
         if let Some(last) = hold.map(|word| word.nonce) {
-            self.hear_end_of_hold(edge, last);
+            self.hear_end_of_hold(server, last);
         }
         self.origins.retire(id, Time::NEVER);
         self.unlist(now, id);
     }
 
     /// Unless the list has another process of that server.
-    fn unlist(&mut self, now: Time, id @ (edge, _): HolderId) {
-        if self.fleet.processes_of(now, ServerName::Enrolled(edge)).iter().all(|listed| listed.0 == id) {
-            self.fleet.retire(now, edge, Duration::ZERO);
+    fn unlist(&mut self, now: Time, id @ (server, _): LeaseholderId) {
+        if self.fleet.processes_of(now, ServerName::Enrolled(server)).iter().all(|listed| listed.0 == id) {
+            self.fleet.retire(now, server, Duration::ZERO);
         }
     }
 
     fn departures_of(
         &self,
         now: Time,
-        id @ (edge, incarnation): HolderId,
+        id @ (server, incarnation): LeaseholderId,
     ) -> impl Iterator<Item = Departure> {
-        let stopped = (self.fleet.last_stopped(edge) == Some(incarnation)).then_some(Departure::Stopped);
-        let retired = self.fleet.retirements.age(now, edge).map(Departure::Retired);
+        let stopped = (self.fleet.last_stopped(server) == Some(incarnation)).then_some(Departure::Stopped);
+        let retired = self.fleet.retirements.age(now, server).map(Departure::Retired);
         self.origins.departure(id).or(stopped).into_iter().chain(retired)
     }
 
-    fn note_departure(&mut self, now: Time, id: HolderId, departure: Departure) {
+    fn note_departure(&mut self, now: Time, id: LeaseholderId, departure: Departure) {
         match departure {
             Departure::OffAfter(date) => self.origins.retire(id, date),
             Departure::Retired(ago) => self.fleet.retire(now, id.0, ago),
@@ -198,10 +199,10 @@ impl Intake {
             return;
         }
         let mut topics = Vec::new();
-        if self.departures.next_telling <= now {
-            self.departures.next_telling = now + ORIGIN_RETRY;
-            self.departures.tellings.retain(|_, telling| now < telling.until);
-            for (&number, Telling { word, unheeded_by, .. }) in &self.departures.tellings {
+        if self.departures.next_notice <= now {
+            self.departures.next_notice = now + ORIGIN_RETRY;
+            self.departures.notices.retain(|_, notice| now < notice.until);
+            for (&number, PendingNotice { word, unheeded_by, .. }) in &self.departures.notices {
                 let topic = |incarnation| DepartureTopic::Word { number, incarnation, word: word.clone() };
                 topics.extend(unheeded_by.iter().map(|(&index, &incarnation)| (index, topic(incarnation))));
             }
@@ -222,7 +223,7 @@ impl Intake {
 
     fn expire_servers(&mut self, now: Time) {
         if self.fleet.hears_all(now) {
-            let is_awaited = |edge| !self.origins.processes_of(ServerName::Enrolled(edge)).is_empty();
+            let is_awaited = |server| !self.origins.processes_of(ServerName::Enrolled(server)).is_empty();
             self.fleet.retire_expired(now, self.origins.full_wait(), is_awaited);
         }
         let in_touch = self.replication.quorum().in_touch(now).count();
@@ -230,7 +231,7 @@ impl Intake {
     }
 
     /// Those whose turn it is to be asked about.
-    fn take_silent(&mut self, now: Time) -> Vec<HolderId> {
+    fn take_silent(&mut self, now: Time) -> Vec<LeaseholderId> {
         let mut silent = BTreeSet::from_iter(self.fleet.silent_processes(now));
         silent.retain(|&id| {
             let has_ended = self.origins.departure(id) == Some(Departure::Ended);

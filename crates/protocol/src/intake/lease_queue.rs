@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use larkspur_wire::{AskBatch, FleetNews, Sightings};
+use larkspur_wire::{AskBatch, FleetNews, Heartbeats};
 
 /// Costs are counted in short asks, each of which takes about a microsecond.
 const MESSAGE_COST: usize = 15;
@@ -17,13 +17,13 @@ const MOST_QUEUED_COST: usize = 100_000;
 
 pub(super) enum LeaseMessage {
     Asks(SocketAddr, Box<AskBatch>),
-    Sightings(Sightings),
+    Heartbeats(Heartbeats),
 }
 
 impl LeaseMessage {
     fn cost(&self) -> usize {
         let of_news = |news: &FleetNews| match news {
-            FleetNews::Glimpses(_, _, glimpses) => glimpses.len(),
+            FleetNews::BareHeartbeats(_, _, bare_heartbeats) => bare_heartbeats.len(),
             _ => FULL_ASK_COST,
         };
         MESSAGE_COST
@@ -32,7 +32,7 @@ impl LeaseMessage {
                     let short: usize = batch.asks.tallies.iter().map(|tally| tally.asks.len()).sum();
                     short + FULL_ASK_COST * batch.asks.full.len()
                 }
-                Self::Sightings(sightings) => sightings.news.iter().map(of_news).sum(),
+                Self::Heartbeats(heartbeats) => heartbeats.news.iter().map(of_news).sum(),
             }
     }
 }

@@ -1,18 +1,18 @@
-//! Answers edges' asks for leases, and tells the other intakes who is there.
+//! Answers servers' asks for leases, and tells the other intakes who is there.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use larkspur_base::Network;
 use larkspur_base::timing::{ABOUT_INTERVAL, INTAKE_LAGS_AFTER};
-use larkspur_credentials::{EdgeId, MacKey, ShortKey};
-use larkspur_lease::{EdgeProcess, OriginAsk, Recognition};
+use larkspur_credentials::{MacKey, ServerId, ShortKey};
+use larkspur_lease::{OriginAsk, Recognition, ServerProcess};
 use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions, Progress};
 use larkspur_types::work::Work;
 use larkspur_wire::{
-    Alias, AskBatch, AskTally, Body, CarriedGrant, Confirmation, Fence, FleetNews, Glimpse, Grant,
-    GrantBatch, LeaseAsk, Nonce, Pulse, ShortGrant, Sighting, Sightings, SignedAsk, SignedGrant, Wants,
+    Alias, AskBatch, AskTally, BareHeartbeat, Body, CarriedGrant, Confirmation, Fence, FleetNews, Grant,
+    GrantBatch, Heartbeat, Heartbeats, LeaseAsk, Nonce, Pulse, ShortGrant, SignedAsk, SignedGrant, Wants,
     in_datagrams,
 };
 
@@ -21,13 +21,13 @@ use super::lease_queue::LeaseMessage;
 use crate::fleet::{KeptServer, SilentServers};
 use crate::status::ServerStatus;
 
-fn asker(ask: &LeaseAsk) -> EdgeProcess {
-    EdgeProcess { edge: ask.edge, incarnation: ask.nonce.incarnation }
+fn asker(ask: &LeaseAsk) -> ServerProcess {
+    ServerProcess { server: ask.server, incarnation: ask.nonce.incarnation }
 }
 
-fn origin_ask(Sighting { edge, nonce, progress, about, .. }: &Sighting) -> OriginAsk {
+fn origin_ask(Heartbeat { server, nonce, progress, about, .. }: &Heartbeat) -> OriginAsk {
     OriginAsk {
-        id: (*edge, nonce.incarnation),
+        id: (*server, nonce.incarnation),
         address: about.address,
         sent: nonce.sent,
         table: progress.table,
@@ -57,7 +57,7 @@ impl Intake {
         for message in self.lease_queue.take_turn() {
             match message {
                 LeaseMessage::Asks(from, batch) => self.handle_lease_asks(now, from, *batch, network),
-                LeaseMessage::Sightings(sightings) => self.handle_sightings(now, sightings),
+                LeaseMessage::Heartbeats(heartbeats) => self.handle_heartbeats(now, heartbeats),
             }
         }
     }
@@ -89,7 +89,7 @@ impl Intake {
         asks.tallies.iter().for_each(|tally| self.take_tally(now, tally, &mut reply));
         // Whoever finds a new server serving should find it at every intake.
         if self.fleet.count() > known {
-            self.share_sightings(now, network);
+            self.share_heartbeats(now, network);
         }
         let BatchReply { confirmed, grants, mut strangers, .. } = reply;
         let Some((probe, (as_of, confirmation))) = probe.zip(confirmed) else { return };
@@ -113,7 +113,7 @@ impl Intake {
             return;
         }
         let Some(key) = self.authenticate(signed) else { return };
-        let is_unguarded = ask.about.as_ref().is_some_and(|about| about.is_unguarded(ask.edge));
+        let is_unguarded = ask.about.as_ref().is_some_and(|about| about.is_unguarded(ask.server));
         let counts = !is_unguarded && ask.branches == self.branches;
         let mut progress = if counts { ask.progress.clone() } else { without_purges(&ask.progress) };
         if let Some(mark) = ask.mark.as_ref().filter(|_| counts)
@@ -123,24 +123,24 @@ impl Intake {
         }
         let is_newest =
             self.hear_asker(now, asker(ask), (ask.nonce.sent, ask.dated), &progress, is_unguarded);
-        if let Some(mut sighting) = Sighting::of(ask) {
-            self.discount(&mut sighting.progress, ask.branches);
+        if let Some(mut heartbeat) = Heartbeat::of(ask) {
+            self.discount(&mut heartbeat.progress, ask.branches);
             // Only the first copy of a goodbye gets this far.
             if signed.is_goodbye() || reply.period.is_some() {
-                self.unshared.push(FleetNews::Sighting(Box::new(sighting.clone())));
+                self.unshared.push(FleetNews::Heartbeat(Box::new(heartbeat.clone())));
             }
             if is_newest && reply.is_answered {
-                self.origins.hear_request(now, &origin_ask(&sighting), sighting.about.wants_origin_lease);
+                self.origins.hear_request(now, &origin_ask(&heartbeat), heartbeat.about.wants_origin_lease);
             }
-            self.count_server(now, sighting, is_newest);
+            self.count_server(now, heartbeat, is_newest);
         } else if is_newest {
             let entry = self.aliases.hear(now, asker(ask), ask.nonce.sent);
             let (is_shared, mut is_wanted) =
                 entry.map_or((false, true), |it| (it.take_turn(reply.period), it.is_wanted));
             if is_shared {
-                is_wanted |= !self.glimpse(now, ask.edge, ask.nonce, &progress, &progress);
-                let glimpses = vec![Glimpse::new(ask.edge, ask.nonce)];
-                self.unshared.push(FleetNews::Glimpses(Box::new(progress.clone()), 0, glimpses));
+                is_wanted |= !self.bare_heartbeat(now, ask.server, ask.nonce, &progress, &progress);
+                let bare_heartbeats = vec![BareHeartbeat::new(ask.server, ask.nonce)];
+                self.unshared.push(FleetNews::BareHeartbeats(Box::new(progress.clone()), 0, bare_heartbeats));
             }
             reply.strangers.extend(is_wanted.then(|| Alias::of(ask.nonce.incarnation)));
         }
@@ -150,13 +150,13 @@ impl Intake {
             let date = (ask.wants == Wants::Lease)
                 .then(|| self.granter.grant(asker(ask), &progress, *as_of))
                 .flatten();
-            let origins = self.origins.grant((ask.edge, ask.nonce.incarnation));
+            let origins = self.origins.grant((ask.server, ask.nonce.incarnation));
             let signed = SignedGrant::new(Grant { answers: ask.nonce, date, origins }, confirmation, &key);
             reply.grants.push(CarriedGrant::Full(Box::new(signed)));
         }
     }
 
-    /// A short ask counts as a full one that has no `About`, and does not say how its edge's lease is dated.
+    /// A short ask counts as a full one that has no `About`, and does not say how its server's lease is dated.
     fn take_tally(&mut self, now: Time, tally: &AskTally, reply: &mut BatchReply) {
         let (_timer, AskTally { call, has_reached, asks }) = (Work::AskTally.time(), tally);
         Work::ShortLeaseAsk.count(asks.len());
@@ -164,14 +164,14 @@ impl Intake {
         let is_early = *has_reached
             && call.branches == self.branches
             && self.node.streams.credit(&mut progress.positions, &call.mark);
-        // Counts and status pages go by the edges' word for the frames that the intake has yet to get.
+        // Counts and status pages go by the servers' word for the frames that the intake has yet to get.
         let mut shown = progress.clone();
         if is_early {
             shown.positions = call.mark.iter().map(|&(position, _)| position).collect();
         }
         let offer = reply.confirmed.as_ref().filter(|_| call.wants_grants);
         let offer = offer.map(|(as_of, confirmation)| (*as_of, confirmation.subject()));
-        let (mut askers, mut glimpses) = (Vec::new(), BTreeMap::<u64, Vec<Glimpse>>::new());
+        let (mut askers, mut bare_heartbeats) = (Vec::new(), BTreeMap::<u64, Vec<BareHeartbeat>>::new());
         for ask in asks {
             let entry = match self.aliases.check(now, &subject, ask) {
                 Recognition::Authentic(entry) => entry,
@@ -190,8 +190,8 @@ impl Intake {
             askers.extend(is_early.then_some(asker));
             if is_shared {
                 shown.table = progress.table;
-                is_wanted |= !self.glimpse(now, asker.edge, nonce, &shown, &progress);
-                glimpses.entry(shown.table).or_default().push(Glimpse::new(asker.edge, nonce));
+                is_wanted |= !self.bare_heartbeat(now, asker.server, nonce, &shown, &progress);
+                bare_heartbeats.entry(shown.table).or_default().push(BareHeartbeat::new(asker.server, nonce));
             }
             reply.strangers.extend(is_wanted.then_some(ask.alias));
             if let Some((as_of, confirmed)) = &offer {
@@ -202,17 +202,17 @@ impl Intake {
         self.early_claims.keep(now, &call.mark, askers);
         let streams = (0..shown.positions.len()).filter(|&it| shown.positions[it] != progress.positions[it]);
         let unchecked = streams.fold(0, |bits, stream| bits | 1 << stream);
-        for (table, glimpses) in glimpses {
-            self.unshared.push(FleetNews::Glimpses(
+        for (table, bare_heartbeats) in bare_heartbeats {
+            self.unshared.push(FleetNews::BareHeartbeats(
                 Box::new(Progress { table, ..shown.clone() }),
                 unchecked,
-                glimpses,
+                bare_heartbeats,
             ));
         }
     }
 
     /// The date of this intake's own lease, and what its grants say. The demand goes into their `vouch` and `table`.
-    /// An edge takes its positions as the *goal* of its catch-up.
+    /// A server takes its positions as the *goal* of its catch-up.
     fn confirm(&self, now: Time) -> Option<(Time, Confirmation)> {
         // Once it has heard of another branch, its positions may be of either until it is confirmed again.
         let branches = Fence::branches(self.replication.quorum().fences());
@@ -245,16 +245,16 @@ impl Intake {
     pub(super) fn follow_branches(&mut self, now: Time, network: &mut impl Network) {
         let branches = Fence::branches(self.replication.quorum().fences());
         if branches != self.branches {
-            self.share_sightings(now, network);
+            self.share_heartbeats(now, network);
             self.granter.forget_positions();
             self.fleet.forget_positions();
             self.branches = branches;
         }
     }
 
-    /// The edge's key, if the ask is that edge's and of this network. A revoked edge has none.
+    /// The server's key, if the ask is that server's and of this network. A revoked server has none.
     fn authenticate(&mut self, signed: &SignedAsk) -> Option<MacKey> {
-        let key = self.node.cx.key_of(signed.ask.edge).filter(|key| signed.is_authentic(key));
+        let key = self.node.cx.key_of(signed.ask.server).filter(|key| signed.is_authentic(key));
         self.node.cx.counters.forged_lease_messages += u64::from(key.is_none());
         key.filter(|_| signed.ask.network == self.node.network())
     }
@@ -265,7 +265,7 @@ impl Intake {
     }
 
     pub fn recall_servers(&mut self, now: Time, servers: SilentServers) {
-        self.fleet.recall(now, servers, |edge| self.node.cx.revoked.contains(edge));
+        self.fleet.recall(now, servers, |server| self.node.cx.revoked.contains(server));
     }
 
     /// Takes the servers that the last process kept, `age` ago.
@@ -273,7 +273,7 @@ impl Intake {
         if let Some(listed) = &mut self.server_wait.listed {
             listed.extend(kept.iter().filter_map(KeptServer::if_listed));
         }
-        self.fleet.remember(now, kept, age, |edge| self.node.cx.revoked.contains(edge));
+        self.fleet.remember(now, kept, age, |server| self.node.cx.revoked.contains(server));
     }
 
     /// Lists those of them that nobody has heard or named, unless an intake that ran meanwhile shows that they `have_left`.
@@ -305,74 +305,80 @@ impl Intake {
         self.fleet.drains = drains;
     }
 
-    fn handle_sightings(&mut self, now: Time, sightings: Sightings) {
-        self.fleet.others_sound.hear(now, sightings.sound_servers);
-        for news in sightings.news {
+    fn handle_heartbeats(&mut self, now: Time, heartbeats: Heartbeats) {
+        self.fleet.others_sound.hear(now, heartbeats.sound_servers);
+        for news in heartbeats.news {
             match news {
-                FleetNews::Sighting(mut sighting) => {
-                    self.discount(&mut sighting.progress, sightings.branches);
-                    self.hear_sighting(now, *sighting);
+                FleetNews::Heartbeat(mut heartbeat) => {
+                    self.discount(&mut heartbeat.progress, heartbeats.branches);
+                    self.hear_heartbeat(now, *heartbeat);
                 }
-                FleetNews::Glimpses(mut progress, unchecked, glimpses) => {
-                    self.discount(&mut progress, sightings.branches);
+                FleetNews::BareHeartbeats(mut progress, unchecked, bare_heartbeats) => {
+                    self.discount(&mut progress, heartbeats.branches);
                     let mut checked = Progress::clone(&progress);
                     for stream in (0..progress.positions.len()).filter(|stream| unchecked >> stream & 1 == 1)
                     {
                         checked.positions[stream] = Position(0);
                     }
-                    glimpses
-                        .into_iter()
-                        .for_each(|glimpse| self.hear_glimpse(now, glimpse, &progress, &checked))
+                    bare_heartbeats.into_iter().for_each(|bare_heartbeat| {
+                        self.hear_bare_heartbeat(now, bare_heartbeat, &progress, &checked)
+                    })
                 }
                 FleetNews::Stranger(alias) => self.aliases.want(alias),
-                FleetNews::HoldEnded(edge, last) => self.hear_end_of_hold(edge, last),
+                FleetNews::HoldEnded(server, last) => self.hear_end_of_hold(server, last),
                 FleetNews::Observers(count) => self.fleet.others_observers.hear(now, count),
             }
         }
     }
 
-    fn hear_sighting(&mut self, now: Time, sighting: Sighting) {
-        if sighting.network == self.node.network() && !self.node.cx.revoked.contains(&sighting.edge) {
-            let asker = EdgeProcess { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
-            let is_unguarded = sighting.about.is_unguarded(sighting.edge);
-            if is_unguarded && !self.unguarded.hear_repeat(&sighting) {
+    fn hear_heartbeat(&mut self, now: Time, heartbeat: Heartbeat) {
+        if heartbeat.network == self.node.network() && !self.node.cx.revoked.contains(&heartbeat.server) {
+            let asker = ServerProcess { server: heartbeat.server, incarnation: heartbeat.nonce.incarnation };
+            let is_unguarded = heartbeat.about.is_unguarded(heartbeat.server);
+            if is_unguarded && !self.unguarded.hear_repeat(&heartbeat) {
                 return;
             }
             let progress =
-                if is_unguarded { &without_purges(&sighting.progress) } else { &sighting.progress };
+                if is_unguarded { &without_purges(&heartbeat.progress) } else { &heartbeat.progress };
             let is_newest =
-                self.hear_asker(now, asker, (sighting.nonce.sent, sighting.dated), progress, is_unguarded);
-            self.count_server(now, sighting, is_newest);
+                self.hear_asker(now, asker, (heartbeat.nonce.sent, heartbeat.dated), progress, is_unguarded);
+            self.count_server(now, heartbeat, is_newest);
         }
     }
 
-    fn hear_glimpse(&mut self, now: Time, glimpse: Glimpse, progress: &Progress, checked: &Progress) {
-        let is_known = self.aliases.identify(now, glimpse).is_some_and(|asker| {
+    fn hear_bare_heartbeat(
+        &mut self,
+        now: Time,
+        bare_heartbeat: BareHeartbeat,
+        progress: &Progress,
+        checked: &Progress,
+    ) {
+        let is_known = self.aliases.identify(now, bare_heartbeat).is_some_and(|asker| {
             // The progress has not all been checked, so no lease is settled by it.
-            self.hear_asker(now, asker, (glimpse.sent(), Time::ZERO), &Progress::default(), false);
-            self.glimpse(
+            self.hear_asker(now, asker, (bare_heartbeat.sent(), Time::ZERO), &Progress::default(), false);
+            self.bare_heartbeat(
                 now,
-                asker.edge,
-                Nonce { incarnation: asker.incarnation, sent: glimpse.sent() },
+                asker.server,
+                Nonce { incarnation: asker.incarnation, sent: bare_heartbeat.sent() },
                 progress,
                 checked,
             )
         });
-        self.unshared.extend((!is_known).then_some(FleetNews::Stranger(glimpse.alias)));
+        self.unshared.extend((!is_known).then_some(FleetNews::Stranger(bare_heartbeat.alias)));
     }
 
     /// Takes a sign of life. Returns whether it is from a process that has said who it is.
-    fn glimpse(
+    fn bare_heartbeat(
         &mut self,
         now: Time,
-        edge: EdgeId,
+        server: ServerId,
         nonce: Nonce,
         progress: &Progress,
         checked: &Progress,
     ) -> bool {
-        let Some(about) = self.fleet.glimpse(now, edge, nonce, progress) else { return false };
-        let (id, address) = ((edge, nonce.incarnation), about.address);
-        self.origins.hear_edge(
+        let Some(about) = self.fleet.bare_heartbeat(now, server, nonce, progress) else { return false };
+        let (id, address) = ((server, nonce.incarnation), about.address);
+        self.origins.hear_server(
             &OriginAsk {
                 id,
                 address,
@@ -390,42 +396,42 @@ impl Intake {
     fn hear_asker(
         &mut self,
         now: Time,
-        asker: EdgeProcess,
+        asker: ServerProcess,
         (sent, dated): (Time, Time),
         progress: &Progress,
         is_unguarded: bool,
     ) -> bool {
         let is_newest = self.granter.hear(now, asker, sent, progress, dated);
         if is_newest && self.unguarded.hear(asker, sent, is_unguarded && sent != Time::NEVER) {
-            self.fleet.end_hold(asker.edge, asker.incarnation);
+            self.fleet.end_hold(asker.server, asker.incarnation);
         }
         is_newest
     }
 
-    fn count_server(&mut self, now: Time, sighting: Sighting, is_newest: bool) {
+    fn count_server(&mut self, now: Time, heartbeat: Heartbeat, is_newest: bool) {
         if is_newest {
-            self.origins.hear_edge(&origin_ask(&sighting), &sighting.progress);
+            self.origins.hear_server(&origin_ask(&heartbeat), &heartbeat.progress);
         }
         // A goodbye goes straight to each intake, and overtakes the asks that couriers still carry.
-        let asker = EdgeProcess { edge: sighting.edge, incarnation: sighting.nonce.incarnation };
-        if sighting.dated != Time::NEVER && self.granter.has_left(asker) {
+        let asker = ServerProcess { server: heartbeat.server, incarnation: heartbeat.nonce.incarnation };
+        if heartbeat.dated != Time::NEVER && self.granter.has_left(asker) {
             return;
         }
-        if sighting.dated == Time::NEVER {
+        if heartbeat.dated == Time::NEVER {
             self.aliases.forget(asker);
-        } else if is_newest && let Some(key) = self.node.cx.key_of(asker.edge) {
-            self.aliases.learn(now, asker, sighting.nonce.sent, ShortKey::of(&key));
+        } else if is_newest && let Some(key) = self.node.cx.key_of(asker.server) {
+            self.aliases.learn(now, asker, heartbeat.nonce.sent, ShortKey::of(&key));
         }
-        if is_newest && sighting.dated != Time::NEVER && sighting.about.is_unguarded(sighting.edge) {
-            self.unguarded.hold(now, sighting.clone());
+        if is_newest && heartbeat.dated != Time::NEVER && heartbeat.about.is_unguarded(heartbeat.server) {
+            self.unguarded.hold(now, heartbeat.clone());
         }
         // No gate bars a cache that skips it, so that hold lasts until the new process has had time to report it.
-        let ended = sighting.about.ended.map(|incarnation| EdgeProcess { incarnation, ..asker });
+        let ended = heartbeat.about.ended.map(|incarnation| ServerProcess { incarnation, ..asker });
         if let Some(ended) = ended.filter(|&ended| !self.unguarded.holds(ended)) {
             self.granter.end(now, ended);
         }
-        self.receipts.hear_aged(sighting.edge, sighting.about.aged_table);
-        self.fleet.hear(now, sighting);
+        self.receipts.hear_aged(heartbeat.server, heartbeat.about.aged_table);
+        self.fleet.hear(now, heartbeat);
     }
 
     fn hear_echo(&mut self, now: Time, ask: &LeaseAsk) {
@@ -433,22 +439,22 @@ impl Intake {
         if let Some(echo) = ask.echo.filter(|&echo| self.node.cx.has_sent(now, echo))
             && ask.nonce.sent != Time::NEVER
             && self.node.cx.roster().voters().count() == 1
-            && let Some(address) = self.fleet.address_of(ask.edge)
+            && let Some(address) = self.fleet.address_of(ask.server)
         {
             self.node.hear_clock(now, echo.sent, address, ask.nonce);
         }
     }
 
-    /// So every intake can count all servers. One that still waits for an edge which has turned here learns that too.
-    pub(super) fn share_sightings(&mut self, now: Time, network: &mut impl Network) {
+    /// So every intake can count all servers. One that still waits for a server which has turned here learns that too.
+    pub(super) fn share_heartbeats(&mut self, now: Time, network: &mut impl Network) {
         self.unshared
-            .extend(self.unguarded.take_answers().map(|(edge, last)| FleetNews::HoldEnded(edge, last)));
+            .extend(self.unguarded.take_answers().map(|(server, last)| FleetNews::HoldEnded(server, last)));
         self.unshared
             .extend((self.fleet.observers > 0).then_some(FleetNews::Observers(self.fleet.observers)));
-        for sightings in
-            Sightings::pack(std::mem::take(&mut self.unshared), self.fleet.sound_servers, self.branches)
+        for heartbeats in
+            Heartbeats::pack(std::mem::take(&mut self.unshared), self.fleet.sound_servers, self.branches)
         {
-            self.tell_intakes(now, &Body::Sightings(sightings), network);
+            self.tell_intakes(now, &Body::Heartbeats(heartbeats), network);
         }
     }
 

@@ -15,6 +15,7 @@ mod holds;
 mod lease_queue;
 mod leases;
 mod network;
+mod notices;
 mod origins;
 mod places;
 mod reboots;
@@ -23,13 +24,12 @@ mod roster;
 mod routes;
 mod server_wait;
 mod table;
-mod tellings;
 mod witnesses;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_base::timing::{HAND_OVER_TIMEOUT, LONG_HISTORY, TICK, TURN_SPACING, nearest_beat};
+use larkspur_base::timing::{FRAMES_KEPT_LONG, HAND_OVER_TIMEOUT, TICK, TURN_SPACING, nearest_beat};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, Network, Roster, Standing};
 use larkspur_delivery::courier::GOODBYES;
 use larkspur_delivery::{DueAsk, Overlay, PushCapacity, Role, courier, forward};
@@ -42,7 +42,7 @@ use larkspur_types::position::Positions;
 use larkspur_types::work::Work;
 use larkspur_types::{Purge, STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::{
-    Body, FleetNews, FormerTable, GossipAsk, IntakeSeat, Message, OverlayRole, Profile, Report,
+    AddressProof, Body, FleetNews, FormerTable, GossipAsk, Message, OverlayRole, Profile, Report,
 };
 
 use crate::catch_up::{Brief, Note, Surroundings};
@@ -71,7 +71,7 @@ pub struct Intake {
     aliases: Aliases,
     early_claims: EarlyClaims,
     origins: OriginLeases,
-    departures: tellings::Departures,
+    departures: notices::Departures,
     places: places::Places,
     unguarded: Unguarded,
     fleet: Fleet,
@@ -111,7 +111,7 @@ impl Intake {
         let began_with_table = table.version() > 0;
         let tables_network = table.network();
         let mut table = TableDuties::new(now, table, &mut node);
-        table.recall(now, stored.marks.mileages.table());
+        table.recall(now, stored.marks.write_counts.table());
         let replication =
             Replication::new(now, own, node.cx.config(), stored, (table.synced(), tables_network));
         node.set_network(replication.network());
@@ -194,7 +194,7 @@ impl Intake {
                 node.read_digest(now, &answer.digest, overlay.source(now, from));
             }
             Body::Join(join) => {
-                node.cx.events.emit(now, larkspur_base::Event::EdgeJoined { edge: from });
+                node.cx.events.emit(now, larkspur_base::Event::EdgeJoined { server: from });
                 node.cx.outbox.send(from, &Body::Welcome(overlay.welcome(now, join, from)), host)
             }
             Body::IntakeLeave { incarnation } => self.receipts.handle_leave(incarnation),
@@ -202,7 +202,7 @@ impl Intake {
                 courier::pass_up(now, from, batch, Some(overlay), &mut node.cx, host)
             }
             Body::LeaseAsks(batch) => self.lease_queue.push(LeaseMessage::Asks(from, batch)),
-            Body::Sightings(sightings) => self.lease_queue.push(LeaseMessage::Sightings(sightings)),
+            Body::Heartbeats(heartbeats) => self.lease_queue.push(LeaseMessage::Heartbeats(heartbeats)),
             Body::Origins(message) => self.hear_of_origins(now, *message),
             Body::Goodbye(goodbye) => self.hear_goodbye(from, *goodbye, host),
             Body::Departures(message) => self.hear_of_departures(now, *message, host),
@@ -221,12 +221,12 @@ impl Intake {
             Body::TablePiece(header) => {
                 self.table.handle_piece(Received { came: now, from, header, bytes: tail }, &mut node.table)
             }
-            Body::SeatWanted if self.replication.is_recovered() => {
+            Body::AddressProofWanted if self.replication.is_recovered() => {
                 let (index, epoch) = (self.replication.index(), self.replication.quorum().epoch());
-                let seat = IntakeSeat::new(self.node.cx.address(), index, epoch, self.keys());
-                self.node.cx.outbox.send(from, &Body::Seat(Box::new(seat)), host);
+                let proof = AddressProof::new(self.node.cx.address(), index, epoch, self.keys());
+                self.node.cx.outbox.send(from, &Body::AddressProof(Box::new(proof)), host);
             }
-            Body::Bequest(message) => self.replication.bequests.hear(now, from, message, tail),
+            Body::Handoff(message) => self.replication.handoffs.hear(now, from, message, tail),
             Body::RepeatInquiry(inquiry) => self.replication.hear_inquiry(from, *inquiry, &mut node.cx, host),
             Body::Blank(blank) => self.replication.hear_blank(now, from, blank),
             Body::FormerTable(former) => self.table.hear_claim(now, former, &node.table),
@@ -359,20 +359,20 @@ impl Intake {
         self.table.wake();
     }
 
-    /// These edges are answered no more. Call it before [`Self::handle_table_installed`] for the version that says so.
-    pub fn set_revoked(&mut self, edges: std::collections::BTreeSet<larkspur_credentials::EdgeId>) {
-        edges.iter().for_each(|&edge| self.fleet.remove(edge));
-        self.aliases.retain(|entry| !edges.contains(&entry.asker.edge));
-        self.node.cx.revoked = edges;
+    /// These servers are answered no more. Call it before [`Self::handle_table_installed`] for the version that says so.
+    pub fn set_revoked(&mut self, servers: std::collections::BTreeSet<larkspur_credentials::ServerId>) {
+        servers.iter().for_each(|&server| self.fleet.remove(server));
+        self.aliases.retain(|entry| !servers.contains(&entry.asker.server));
+        self.node.cx.revoked = servers;
     }
 
     pub fn keys(&self) -> &larkspur_credentials::IntakeKeys {
         self.node.cx.intake_keys().expect("an intake has the intakes' keys")
     }
 
-    /// The key that it shares with an edge, unless the edge is revoked.
-    pub fn key_of(&self, edge: larkspur_credentials::EdgeId) -> Option<larkspur_credentials::MacKey> {
-        self.node.cx.key_of(edge)
+    /// The key that it shares with a server, unless the server is revoked.
+    pub fn key_of(&self, server: larkspur_credentials::ServerId) -> Option<larkspur_credentials::MacKey> {
+        self.node.cx.key_of(server)
     }
 
     /// How far a full disk may delete each stream, since enough other intakes have it.
@@ -500,7 +500,7 @@ impl Intake {
     }
 
     fn tick(&mut self, now: Time, host: &mut impl IntakeHost) {
-        self.review_birth(now);
+        self.review_bootstrap(now);
         self.replication.tick(now, &mut self.node.streams, self.table.rumoured(), &mut self.node.cx.rng);
         self.replication.announce(now, &mut self.node.cx.events);
         self.replication.pace_commits(now, &OverlayRoutes(&self.overlay));
@@ -509,7 +509,7 @@ impl Intake {
             &self.node.cx,
         );
         self.replication
-            .tick_bequests(now, &mut self.node.cx, host)
+            .tick_handoffs(now, &mut self.node.cx, host)
             .into_iter()
             .for_each(|read| host.read(read));
         self.replication.inquire(now, &OverlayRoutes(&self.overlay), &mut self.node.cx, host);
@@ -539,17 +539,17 @@ impl Intake {
         node.multicast.follow_link(now, &node.streams, Some(&mut self.overlay));
         self.overlay.tick(now, &mut node.cx, host);
         self.send_asks(now, host);
-        self.share_sightings(now, host);
+        self.share_heartbeats(now, host);
         self.tick_origins(now);
         self.tick_departures(now, host);
-        self.tick_holds(now);
+        self.tick_receipt_blocks(now);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
             self.overlay.hear_load(now, &load.purges_per_s);
             self.replication.pace_frames(self.capacity.hear_link(self.overlay.majoritys_link_bytes_per_s()));
             self.capacity.review(now, &load, self.fleet.cities_in_touch(now), self.overlay.is_behind(now));
         }
-        if self.node.keep_house(now, LONG_HISTORY) {
+        if self.node.keep_house(now, FRAMES_KEPT_LONG) {
             self.granter.expire(now, self.node.clocks.horizon(now, lease_wait(STALENESS_BOUND)));
             self.aliases.expire(now);
             self.fleet.keep_house(now);
@@ -584,7 +584,7 @@ impl Intake {
         }
     }
 
-    /// Begins a planned stop or goes on with it: edges turn to other intakes. Returns whether they all have, or it
+    /// Begins a planned stop or goes on with it: servers turn to other intakes. Returns whether they all have, or it
     /// has waited long enough.
     pub fn hand_over(&mut self, now: Time) -> bool {
         *self.leaves_by.get_or_insert(now + HAND_OVER_TIMEOUT) <= now || self.granter.holders() == 0
@@ -593,7 +593,7 @@ impl Intake {
     /// Tells receipts not to wait for this intake. Call it only once it has stopped taking tokens for good.
     /// What it returns is for the next process's [`Self::succeed`].
     pub fn leave(mut self, now: Time, network: &mut impl Network) -> Option<Succession> {
-        // Edges may still serve on its grants, and nobody else knows which.
+        // Servers may still serve on its grants, and nobody else knows which.
         if self.granter.holders() > 0 {
             return None;
         }
@@ -609,8 +609,8 @@ impl Intake {
                 network,
             );
         }
-        let bequest = self.receipts.bequest(now, &self.node.clocks);
-        self.replication.is_recovered().then(|| Succession::new(self.replication.quorum(), bequest))
+        let handoff = self.receipts.handoff(now, &self.node.clocks);
+        self.replication.is_recovered().then(|| Succession::new(self.replication.quorum(), handoff))
     }
 
     /// How many purges a second to submit at most, if all intakes together may take `limit`.
@@ -663,7 +663,7 @@ impl Intake {
     }
 
     /// Those that it has heard from lately.
-    pub fn edges_in(&self, now: Time, city: &str) -> Vec<SocketAddr> {
+    pub fn servers_in(&self, now: Time, city: &str) -> Vec<SocketAddr> {
         self.fleet.live_in(now, city).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! An intake's dealings with other networks, and the birth of its own.
+//! An intake's dealings with other networks, and the bootstrap of its own.
 
 use std::net::SocketAddr;
 
@@ -68,7 +68,7 @@ impl Intake {
         None
     }
 
-    /// Takes an edge's roster that came by another way than a message.
+    /// Takes a server's roster that came by another way than a message.
     pub fn hear_of_roster(
         &mut self,
         now: Time,
@@ -100,7 +100,7 @@ impl Intake {
         self.find_roster(theirs, roster, is_intake || (is_at_work || is_wanted) && lists_removed);
         // The intakes that were added may still be at work. The leases of a network that is lost soon run out.
         if is_confirmed && self.is_later_roster(roster) && self.node.check_roster(theirs, roster).is_some() {
-            self.replication.put_off_birth(now);
+            self.replication.put_off_bootstrap(now);
         }
         let is_of_use = self.replication.is_later(theirs) && (is_confirmed || self.replication.is_outside());
         if is_of_use && self.node.check_roster(theirs, roster).is_some() {
@@ -108,7 +108,7 @@ impl Intake {
         }
     }
 
-    /// Only a listed peer counts, so that a lost network's intakes and edges cannot spoil a restore.
+    /// Only a listed peer counts, so that a lost network's intakes and servers cannot spoil a restore.
     fn look_for_index(&mut self, from: SocketAddr, theirs: NetworkId, introduction: &Introduction) {
         let (own, Some(shown)) = (self.roster(), &introduction.roster.0) else { return };
         let is_misled = self.replication.is_outside()
@@ -136,7 +136,7 @@ impl Intake {
     }
 
     /// An intake that is outside must know who the others are. One whose config lists them all is corrected only by
-    /// a word that `is_current`, so that what edges remember of a lost network cannot spoil a restore.
+    /// a word that `is_current`, so that what servers remember of a lost network cannot spoil a restore.
     fn find_roster(&mut self, theirs: NetworkId, shown: &RosterProof, is_current: bool) {
         let own = self.roster();
         let is_better = self.replication.is_outside() && own.is_unknown()
@@ -149,7 +149,7 @@ impl Intake {
         }
     }
 
-    pub(super) fn review_birth(&mut self, now: Time) {
+    pub(super) fn review_bootstrap(&mut self, now: Time) {
         if let Some(network) = self.replication.draw_network(now, &mut self.node.cx.rng) {
             self.enter_network(now, network, None);
         }

@@ -1,11 +1,11 @@
-//! Connects an intake's origin leases to its quorum, its edges and its host.
+//! Connects an intake's origin leases to its quorum, its servers and its host.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_base::Network;
 use larkspur_base::timing::ORIGIN_STEP;
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_delivery::send_to_intake;
 use larkspur_lease::{QuorumView, StoredOriginLeases, Terms};
 use larkspur_types::position::Positions;
@@ -15,7 +15,7 @@ use larkspur_wire::{Body, OriginMessage};
 use super::Intake;
 
 impl Intake {
-    /// No edge asks an origin that this version of the table, or an earlier one, has replaced. It only rises.
+    /// No server asks an origin that this version of the table, or an earlier one, has replaced. It only rises.
     pub fn routes_done(&self) -> u64 {
         self.origins.done()
     }
@@ -26,7 +26,7 @@ impl Intake {
         self.origins.restore_awaits()
     }
 
-    /// Where edges may still ask origins by a table from before this version.
+    /// Where servers may still ask origins by a table from before this version.
     pub fn misrouting(&self, version: u64) -> Vec<String> {
         if version > self.routes_done() { self.places.lacking(version) } else { Vec::new() }
     }
@@ -83,10 +83,10 @@ impl Intake {
         self.origins.graces.former(now, version, seconds, &self.node.clocks)
     }
 
-    /// Takes a revoked edge's own word that this process has [given up its leases](crate::Edge::give_up_leases).
-    pub fn hear_revoked_goodbye(&mut self, edge: EdgeId, incarnation: u64) {
-        if self.node.cx.revoked.contains(&edge) {
-            self.origins.end_lease((edge, incarnation));
+    /// Takes a revoked server's own word that this process has [given up its leases](crate::Server::give_up_leases).
+    pub fn hear_revoked_goodbye(&mut self, server: ServerId, incarnation: u64) {
+        if self.node.cx.revoked.contains(&server) {
+            self.origins.end_lease((server, incarnation));
         }
     }
 
@@ -138,7 +138,7 @@ impl Intake {
         };
         let is_first_network = self.has_fresh_keys || self.has_first_table && !self.began_with_table;
         if is_first_network && self.is_founder() {
-            self.origins.notice_birth();
+            self.origins.notice_bootstrap();
         }
         self.origins.tick(now, &outlook);
         self.origins.graces.tick(now, quorum.saved(), self.receipts.done(), clocks);

@@ -4,10 +4,10 @@
 use std::collections::BTreeMap;
 
 use larkspur_base::timing::ABOUT_INTERVAL;
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_lease::OriginLeases;
 use larkspur_types::Time;
-use larkspur_wire::OriginHolder;
+use larkspur_wire::OriginLeaseholder;
 
 use crate::fleet::Fleet;
 
@@ -18,9 +18,9 @@ const MAX_PLACES: usize = 100;
 #[derive(Default)]
 pub(super) struct Places {
     cities: BTreeMap<String, u64>,
-    /// Of the edges whose cities this process has not heard. They are for operators only.
+    /// Of the servers whose cities this process has not heard. They are for operators only.
     addresses: BTreeMap<String, u64>,
-    /// How many edges have each version, of those that the list of servers leaves out of receipts.
+    /// How many servers have each version, of those that the list of servers leaves out of receipts.
     uncounted: BTreeMap<u64, u32>,
     next_count: Time,
 }
@@ -31,14 +31,14 @@ impl Places {
             return;
         }
         *self = Self { next_count: now + ABOUT_INTERVAL, ..Self::default() };
-        let mut uncounted = BTreeMap::<EdgeId, u64>::new();
-        for OriginHolder { id: (edge, _), address, table, .. } in origins.lacking(newest) {
-            match fleet.last_city_of(edge) {
+        let mut uncounted = BTreeMap::<ServerId, u64>::new();
+        for OriginLeaseholder { id: (server, _), address, table, .. } in origins.lacking(newest) {
+            match fleet.last_city_of(server) {
                 Some(city) => note_least(&mut self.cities, city.into(), table),
                 None => note_least(&mut self.addresses, address.to_string(), table),
             }
-            if !fleet.is_counted(edge) {
-                note_least(&mut uncounted, edge, table);
+            if !fleet.is_counted(server) {
+                note_least(&mut uncounted, server, table);
             }
         }
         uncounted.into_values().for_each(|version| *self.uncounted.entry(version).or_default() += 1);

@@ -1,7 +1,7 @@
 //! If every intake has rebooted, only a server can show that their disks are old copies. So tokens wait until half of
 //! the servers that the disks list have been heard, and have had time to show a later table.
 
-use larkspur_base::timing::{EDGES_HEARD_WITHIN, SERVER_SILENT_AFTER};
+use larkspur_base::timing::{SERVER_SILENT_AFTER, SERVERS_HEARD_WITHIN};
 use larkspur_types::Time;
 
 use super::Intake;
@@ -23,7 +23,7 @@ impl Intake {
         }
         replication.has_heard_servers = quorum.in_touch(now).any(|peer| peer.has_heard_servers)
             || match is_recovered {
-                true => !self.table.has_content() || now - wait.heard >= EDGES_HEARD_WITHIN,
+                true => !self.table.has_content() || now - wait.heard >= SERVERS_HEARD_WITHIN,
                 false => quorum.proof().is_some(),
             };
     }

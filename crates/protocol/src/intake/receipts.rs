@@ -1,4 +1,4 @@
-//! Renews the intake's own lease from a majority's answers, and turns the progress that edges report into receipts.
+//! Renews the intake's own lease from a majority's answers, and turns the progress that servers report into receipts.
 
 use std::collections::BTreeSet;
 

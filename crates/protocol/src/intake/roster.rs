@@ -21,8 +21,8 @@ impl Intake {
     }
 
     /// Whether it has been removed, and must run on until the present intakes have every purge that it holds.
-    pub fn owes_bequest(&self) -> bool {
-        self.replication.owes_bequest()
+    pub fn owes_handoff(&self) -> bool {
+        self.replication.owes_handoff()
     }
 
     /// The latest that this process has claimed, and which its purges' IDs carry. Zero before its first.

@@ -121,7 +121,7 @@ impl TableDuties {
         self.wake();
     }
 
-    /// Takes an edge's word of a version that it has had. Unproven, a claim to hold the last would end all changes.
+    /// Takes a server's word of a version that it has had. Unproven, a claim to hold the last would end all changes.
     pub fn hear_claim(
         &mut self,
         now: Time,
@@ -253,7 +253,7 @@ impl TableDuties {
             let voting = Voting {
                 index: replication.index(),
                 epoch: quorum.epoch(),
-                leaps: replication.leaps().into(),
+                jumps: replication.jumps().into(),
                 votes: &quorum.verified_votes(),
                 saved: saved_version(&quorum.table_votes(), quorum.voters().majority()),
                 voters: quorum.voters(),

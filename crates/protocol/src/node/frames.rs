@@ -1,7 +1,7 @@
 //! How frames enter a node. Pushed, pulled or sealed here, each goes through `accept_from`, which offers it to the
-//! streams, queues it for this node's subscribers, and leaves it for the edge to apply or the intake to save.
+//! streams, queues it for this node's subscribers, and leaves it for the server to apply or the intake to save.
 //!
-//! Invariant: an edge accepts only a frame that has a true signature, or that a vouch or an accepted frame names. It
+//! Invariant: a server accepts only a frame that has a true signature, or that a vouch or an accepted frame names. It
 //! keeps and passes on only the signatures that it has checked.
 
 use std::net::SocketAddr;
@@ -112,7 +112,7 @@ impl Node {
             self.suspect(now, suspect, signature);
             return link;
         }
-        // Peers need the signature of a chunk's end, and of a frame that this edge cannot prove to them by the next.
+        // Peers need the signature of a chunk's end, and of a frame that this server cannot prove to them by the next.
         let is_needed = tip.ends_chunk() || !stream.held.contains(Span::at(tip.position.next()));
         let signature = signature.filter(|_| is_needed);
         self.cx.counters.signatures_checked += u64::from(signature.is_some());
@@ -147,7 +147,7 @@ impl Node {
         self.release(now, stream, named);
     }
 
-    /// Takes what an intake said after this edge `asked`. The frames that it names become arrivals.
+    /// Takes what an intake said after this server `asked`. The frames that it names become arrivals.
     pub fn hear_vouch(&mut self, asked: Time, now: Time, vouch: &Vouch) {
         // A frame that the vouch let out would be passed on without its signature.
         self.check_signatures(now);
@@ -164,7 +164,7 @@ impl Node {
 
     fn accept_released(&mut self, now: Time) {
         let mut released = std::mem::take(&mut self.released);
-        // Oldest first, no frame seems to overtake another. But a wary edge takes a vouched frame only after the next.
+        // Oldest first, no frame seems to overtake another. But a wary server takes a vouched frame only after the next.
         let needs_next = |(Suspect { frame, .. }, _): &mut (Suspect, _)| {
             let proof = &self.streams.get(frame.stream).proof;
             proof.is_wary(now) && frame.position <= proof.vouched()
@@ -239,7 +239,7 @@ impl FrameConsumer for FrameSink<'_> {
     fn has_run(&mut self, stream: u8, span: Span, last_tag: &[u8; FRAME_TAG_BYTES]) -> bool {
         let stream = self.node.streams.get(stream);
         let has_tag = |frame: &Frame| split_payload(&frame.payload).1.starts_with(last_tag);
-        let is_held = stream.held.contains(span) && stream.history.get(span.through).is_some_and(has_tag);
+        let is_held = stream.held.contains(span) && stream.buffer.get(span.through).is_some_and(has_tag);
         // It costs about as much as one frame's copy.
         Work::OfferedFrame.count(is_held.into());
         self.node.cx.counters.frames_duplicated += u64::from(is_held) * span.len();

@@ -60,7 +60,7 @@ impl Node {
             Body::Introduction(theirs) if theirs.is_reply => return,
             heard => matches!(heard, Body::Introduction(_)),
         };
-        // An intake with no roster to show may begin a network, which must be later than the one that this edge was in.
+        // An intake with no roster to show may begin a network, which must be later than the one that this server was in.
         let is_blank =
             matches!(heard, Body::Introduction(theirs) if theirs.is_intake && theirs.roster.0.is_none());
         let own = self.network();

@@ -113,7 +113,7 @@ impl Node {
         if let Some(meter) = &mut self.meter {
             meter.widen(now, config.intakes.len());
         }
-        self.seats.follow(&config.intakes, &moved);
+        self.addresses.follow(&config.intakes, &moved);
         if version > 0 {
             self.cx.events.emit(now, Event::RosterChanged { version });
         }

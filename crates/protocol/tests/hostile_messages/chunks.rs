@@ -35,7 +35,7 @@ fn body(message: SwarmMessage) -> Vec<u8> {
 /// true signatures, since they would otherwise get no further than the quarantine.
 fn piece(random: &mut Rng, network: NetworkId, fetch: PieceRequest<ChunkName>) -> Vec<u8> {
     let ChunkName { stream, position: Position(first) } = fetch.name;
-    // An edge puts no MAC before the frames.
+    // A server puts no MAC before the frames.
     let (mut bytes, mut signatures) = (vec![0; 16], Vec::new());
     let signer = Signer { network: network.0, credentials: &Credentials::Intake(intake_keys()) };
     for number in 0..random.u64(..5) {

@@ -12,7 +12,7 @@ use crate::network::{Net, Packet, Ticket, intake_keys, kind, ms};
 
 pub const INTAKES: usize = 3;
 pub const NODES: usize = 6;
-const EDGE_CITIES: [&str; NODES - INTAKES] = ["intake-0", "intake-0", "east"];
+const SERVER_CITIES: [&str; NODES - INTAKES] = ["intake-0", "intake-0", "east"];
 const STEP: Duration = ms(10);
 const WARM_UP_STEPS: usize = 200;
 const AFTERMATH_STEPS: usize = 60;
@@ -20,8 +20,8 @@ const AFTERMATH_STEPS: usize = 60;
 fn start() -> Net {
     let mut net = Net::starting(INTAKES, Tuning::default());
     (net.step, net.checks_promises) = (STEP, false);
-    for city in EDGE_CITIES {
-        net.add_edge(city);
+    for city in SERVER_CITIES {
+        net.add_server(city);
     }
     add_loss(&mut net);
     net
@@ -56,8 +56,8 @@ fn run(net: &mut Net, steps: usize) -> Vec<Ticket> {
 pub fn seeds() -> Vec<Vec<u8>> {
     let packets = start().record(|net| {
         run(net, WARM_UP_STEPS);
-        assert!((INTAKES..NODES).all(|edge| net.is_serving(edge)));
-        // An intake must forward, and then an edge must catch up from the logs.
+        assert!((INTAKES..NODES).all(|server| net.is_serving(server)));
+        // An intake must forward, and then a server must catch up from the logs.
         for (deaf, rounds) in [(None, 1), (Some(0), 1), (None, 1), (Some(NODES - 1), 51), (None, 5)] {
             net.heal();
             add_loss(net);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_protocol::{
-    Batch, Dates, EdgeHost, Frame, FrameRef, IntakeHost, MAX_DATAGRAM_BYTES, MAX_STORED_FRAME_PURGES,
-    Network, Position, PurgeId, Read, Refusal, Signature, Skip, SpoolJob, TAG_BYTES, TableBatch,
+    Batch, Dates, Frame, FrameRef, IntakeHost, MAX_DATAGRAM_BYTES, MAX_STORED_FRAME_PURGES, Network,
+    Position, PurgeId, Read, Refusal, ServerHost, Signature, Skip, SpoolJob, TAG_BYTES, TableBatch,
     TableContent, TableHost, TableRefusal, TableUpdate, VoteRecord,
 };
 use larkspur_types::Time;
@@ -26,14 +26,14 @@ pub enum Told {
 pub struct Host {
     /// What the present process has told its host, with the true time of each.
     pub told: Vec<(Duration, Told)>,
-    /// An edge's scratch file, unless it has nowhere to write.
+    /// A server's scratch file, unless it has nowhere to write.
     pub spool: Option<BTreeMap<u64, Bytes>>,
     pub disk: Disk,
     /// An intake's, which only a reboot loses.
     pub votes: Option<VoteRecord>,
     pub log_reads: usize,
     pub table: Table,
-    /// The end of an edge's origin lease.
+    /// The end of a server's origin lease.
     pub origins_until: Time,
     /// Those that the present process has taken since its start.
     pub(super) incarnations: Vec<u64>,
@@ -130,7 +130,7 @@ impl TableHost for Host {
     }
 }
 
-impl EdgeHost for Host {
+impl ServerHost for Host {
     fn apply(&mut self, frame: FrameRef<'_>, dates: Dates) {
         self.note(Told::Apply { frame: frame.owned(), dates });
     }

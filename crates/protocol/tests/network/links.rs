@@ -26,7 +26,7 @@ pub mod kind {
     pub const LEASE_GRANT: u8 = 19;
     pub const TABLE_FETCH: u8 = 23;
     pub const TABLE_PIECE: u8 = 24;
-    pub const SIGHTINGS: u8 = 25;
+    pub const HEARTBEATS: u8 = 25;
     pub const BLANK: u8 = 28;
     pub const ORIGINS: u8 = 30;
     /// Catch-up has kinds of its own, which are counted from here.
@@ -43,7 +43,7 @@ pub fn intake_keys() -> larkspur_protocol::IntakeKeys {
 }
 
 pub fn edge_keys(node: NodeId) -> larkspur_protocol::EdgeKeys {
-    intake_keys().enrol(larkspur_protocol::EdgeId(node as u64))
+    intake_keys().enrol(larkspur_protocol::ServerId(node as u64))
 }
 
 pub fn address(node: NodeId) -> SocketAddr {

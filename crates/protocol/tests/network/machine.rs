@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use larkspur_protocol::{Bookmark, ChunkWorker, Config, Edge, EdgeHost, Intake, IntakeConfig, is_bulk};
+use larkspur_protocol::{Bookmark, ChunkWorker, Config, Intake, IntakeConfig, Server, ServerHost, is_bulk};
 use larkspur_types::Time;
 
 use super::clock::Clock;
@@ -9,17 +9,17 @@ use super::{Disk, Host};
 pub(super) enum Process {
     Stopped,
     Intake(Box<Intake>),
-    Edge(Box<Edge>),
+    Server(Box<Server>),
 }
 
 /// A node with its clock and its disk. Changes to `config` and `intake_config` take effect at the next start.
 pub struct Machine {
     pub config: Config,
     pub intake_config: Option<IntakeConfig>,
-    /// Whether an edge stands for the built-in one.
+    /// Whether a server stands for the built-in one.
     pub uses_origins: bool,
     /// The earlier processes that its folder proves to have ended, newest first.
-    pub lineage: Vec<u64>,
+    pub predecessors: Vec<u64>,
     pub host: Host,
     /// While set, the process does nothing and its packets queue. Its clock runs on.
     pub is_paused: bool,
@@ -53,7 +53,7 @@ impl Machine {
             config,
             intake_config,
             uses_origins: true,
-            lineage: Vec::new(),
+            predecessors: Vec::new(),
             is_paused: false,
             reads_after: Duration::ZERO,
             socket: Default::default(),
@@ -82,17 +82,17 @@ impl Machine {
         }
     }
 
-    pub fn edge(&self) -> Option<&Edge> {
+    pub fn server(&self) -> Option<&Server> {
         match &self.process {
-            Process::Edge(edge) => Some(edge),
+            Process::Server(server) => Some(server),
             _ => None,
         }
     }
 
     /// Zero stops the clock.
-    pub fn edge_mut(&mut self) -> Option<&mut Edge> {
+    pub fn server_mut(&mut self) -> Option<&mut Server> {
         match &mut self.process {
-            Process::Edge(edge) => Some(edge),
+            Process::Server(server) => Some(server),
             _ => None,
         }
     }
@@ -101,15 +101,15 @@ impl Machine {
         self.clock.set_rate(self.host.now, rate);
     }
 
-    /// Shows an edge a sign that its machine has been frozen.
+    /// Shows a server a sign that its machine has been frozen.
     pub fn lose_time(&mut self) {
         self.lose_at_most(None);
     }
 
     pub fn lose_at_most(&mut self, lost: Option<Duration>) {
         let now = self.now();
-        let Process::Edge(edge) = &mut self.process else { panic!("it is no running edge") };
-        edge.handle_freeze(now, lost, &mut self.host);
+        let Process::Server(server) = &mut self.process else { panic!("it is no running edge") };
+        server.handle_freeze(now, lost, &mut self.host);
     }
 
     pub fn jump_clock(&mut self, by: Duration) {
@@ -123,7 +123,7 @@ impl Machine {
 
     pub(super) fn start(&mut self, incarnation: u64, bookmark: Option<Bookmark>) {
         self.config.incarnation = incarnation;
-        self.lineage.splice(..0, self.host.incarnations.drain(..));
+        self.predecessors.splice(..0, self.host.incarnations.drain(..));
         self.host = Host::new(
             Disk {
                 unsynced: None,
@@ -150,17 +150,17 @@ impl Machine {
                 self.host.disk.open_table(),
                 now,
             ))),
-            None => Process::Edge(Box::new(Edge::resume(config, now, bookmark))),
+            None => Process::Server(Box::new(Server::resume(config, now, bookmark))),
         };
-        if let Process::Edge(edge) = &mut self.process {
-            self.lineage.truncate(32);
-            edge.outlive(&self.lineage);
-            self.lineage.insert(0, incarnation);
+        if let Process::Server(server) = &mut self.process {
+            self.predecessors.truncate(32);
+            server.outlive(&self.predecessors);
+            self.predecessors.insert(0, incarnation);
         }
-        if let Process::Edge(edge) = &mut self.process
+        if let Process::Server(server) = &mut self.process
             && self.uses_origins
         {
-            edge.use_origins();
+            server.use_origins();
         }
         if let Process::Intake(intake) = &mut self.process {
             intake.recall_origin_leases(self.host.disk.origin_leases.clone());
@@ -180,7 +180,7 @@ impl Machine {
         self.due = Time::ZERO;
         match &mut self.process {
             Process::Intake(intake) => intake.handle_message(now, came, message, &mut self.host),
-            Process::Edge(edge) => edge.handle_message(now, came, message, &mut self.host),
+            Process::Server(server) => server.handle_message(now, came, message, &mut self.host),
             Process::Stopped => {}
         }
     }
@@ -202,14 +202,14 @@ impl Machine {
             self.due = Time::ZERO;
             match &mut self.process {
                 Process::Intake(intake) => intake.handle_table_installed(now, snapshot),
-                Process::Edge(edge) => edge.handle_table_installed(now, snapshot, &mut self.host),
+                Process::Server(server) => server.handle_table_installed(now, snapshot, &mut self.host),
                 Process::Stopped => {}
             }
         }
         if self.due <= now {
             self.due = match &mut self.process {
                 Process::Intake(intake) => intake.poll(now, &mut self.host),
-                Process::Edge(edge) => edge.poll(now, &mut self.host),
+                Process::Server(server) => server.poll(now, &mut self.host),
                 Process::Stopped => Time::NEVER,
             };
             assert!(self.due >= now, "a deadline in the past would make the driver spin");
@@ -221,8 +221,8 @@ impl Machine {
     fn step_worker(&mut self, now: Time) {
         while let Some(brief) = match &mut self.process {
             Process::Intake(intake) => intake.take_brief(),
-            Process::Edge(_) if self.are_briefs_held => None,
-            Process::Edge(edge) => edge.take_brief(),
+            Process::Server(_) if self.are_briefs_held => None,
+            Process::Server(server) => server.take_brief(),
             Process::Stopped => return,
         } {
             self.worker.handle_brief(now, brief);
@@ -241,7 +241,7 @@ impl Machine {
             self.due = Time::ZERO;
             match &mut self.process {
                 Process::Intake(intake) => intake.handle_note(now, note),
-                Process::Edge(edge) => edge.handle_note(now, note, &mut self.host),
+                Process::Server(server) => server.handle_note(now, note, &mut self.host),
                 Process::Stopped => {}
             }
         }

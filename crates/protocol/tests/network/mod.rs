@@ -1,4 +1,4 @@
-//! A scripted network of real intakes and edges, in virtual time. A script is straight-line code:
+//! A scripted network of real intakes and servers, in virtual time. A script is straight-line code:
 //!
 //! ```ignore
 //! let mut net = Net::new(3); // The intakes are nodes 0, 1 and 2.
@@ -8,7 +8,7 @@
 //! net.run_until(secs(11), |net| net.is_done(purge));
 //! ```
 //!
-//! Every step checks the promises: no purge is dated early, no confirmation or receipt is false, and no edge
+//! Every step checks the promises: no purge is dated early, no confirmation or receipt is false, and no server
 //! serves past the staleness bound. The same script always gives the same run.
 
 // Several test programs and the fuzzer share this module, and each uses a part.
@@ -59,7 +59,7 @@ pub struct Net {
     pub tuning: Tuning,
     /// Clear it only where nodes are lied to.
     pub checks_promises: bool,
-    /// Edges to which the promises do not apply, such as one whose own clock has stopped.
+    /// Servers to which the promises do not apply, such as one whose own clock has stopped.
     pub excused: Vec<NodeId>,
     now: Duration,
     intakes: usize,
@@ -118,23 +118,23 @@ impl Net {
         node
     }
 
-    /// Starts an edge. No time passes.
-    pub fn add_edge(&mut self, city: &str) -> NodeId {
+    /// Starts a server. No time passes.
+    pub fn add_server(&mut self, city: &str) -> NodeId {
         self.add(city, None)
     }
 
-    /// Starts edges one by one, until each is confirmed. The first of a new city is its head, and the
+    /// Starts servers one by one, until each is confirmed. The first of a new city is its head, and the
     /// second is its other feeder.
     #[track_caller]
-    pub fn add_city<const EDGES: usize>(&mut self, city: &str) -> [NodeId; EDGES] {
-        let edges = std::array::from_fn(|_| {
-            let edge = self.add_edge(city);
-            self.run_until(secs(5), |net| net.is_serving(edge));
-            edge
+    pub fn add_city<const SERVERS: usize>(&mut self, city: &str) -> [NodeId; SERVERS] {
+        let servers = std::array::from_fn(|_| {
+            let server = self.add_server(city);
+            self.run_until(secs(5), |net| net.is_serving(server));
+            server
         });
         // For everyone to learn the routes and the line of succession.
         self.run(ms(500));
-        edges
+        servers
     }
 
     fn add(&mut self, city: &str, intake_config: Option<IntakeConfig>) -> NodeId {
@@ -152,7 +152,7 @@ impl Net {
             tuning: self.tuning.clone(),
             credentials: match intake_config {
                 Some(_) => larkspur_protocol::Credentials::Intake(links::intake_keys()),
-                None => larkspur_protocol::Credentials::Edge(links::edge_keys(node)),
+                None => larkspur_protocol::Credentials::Server(links::edge_keys(node)),
             },
         };
         // No two clocks agree, and some are ahead of their neighbours' while others are behind.
@@ -179,13 +179,13 @@ impl Net {
         self[intake].host.votes = votes;
     }
 
-    /// Replaces an edge's process, and keeps its cache. So it still owes every purge that it has not applied.
-    pub fn resume(&mut self, edge: NodeId, bookmark: Option<larkspur_protocol::Bookmark>) {
+    /// Replaces a server's process, and keeps its cache. So it still owes every purge that it has not applied.
+    pub fn resume(&mut self, server: NodeId, bookmark: Option<larkspur_protocol::Bookmark>) {
         self.starts += 1;
-        self.machines[edge].start(1000 + self.starts, bookmark);
+        self.machines[server].start(1000 + self.starts, bookmark);
     }
 
-    /// The intakes are about to begin again, and may give out the same positions and versions. Edges still owe purges.
+    /// The intakes are about to begin again, and may give out the same positions and versions. Servers still owe purges.
     pub fn forget_network(&mut self) {
         self.promises.ids.clear();
         self.table_promises = TablePromises::default();
@@ -196,15 +196,17 @@ impl Net {
         self.promises.forget(node);
     }
 
-    /// Begins an edge's planned stop. No time passes.
+    /// Begins a server's planned stop. No time passes.
     pub fn hand_over(&mut self, node: NodeId) {
         let now = self[node].now();
-        let Process::Edge(edge) = &mut self[node].process else { panic!("node {node} is no running edge") };
-        edge.hand_over(now);
+        let Process::Server(server) = &mut self[node].process else {
+            panic!("node {node} is no running edge")
+        };
+        server.hand_over(now);
     }
 
     pub fn has_handed_over(&self, node: NodeId) -> bool {
-        self[node].edge().is_some_and(|edge| edge.has_handed_over(self[node].now()))
+        self[node].server().is_some_and(|server| server.has_handed_over(self[node].now()))
     }
 
     /// Runs until an intake has handed over, and stops it with a goodbye.
@@ -221,13 +223,13 @@ impl Net {
         succession
     }
 
-    /// Stops an edge at once, with a goodbye.
+    /// Stops a server at once, with a goodbye.
     pub fn leave(&mut self, node: NodeId) {
         let machine = &mut self[node];
-        let Process::Edge(edge) = std::mem::replace(&mut machine.process, Process::Stopped) else {
+        let Process::Server(server) = std::mem::replace(&mut machine.process, Process::Stopped) else {
             panic!("node {node} is no running edge");
         };
-        edge.leave(&mut machine.host);
+        server.leave(&mut machine.host);
         self.crash(node);
         self.flush(node);
     }
@@ -253,7 +255,7 @@ impl Net {
             self.flush(node);
         }
         if self.checks_promises {
-            self.check_serving_edges();
+            self.check_serving_servers();
             self.check_table_done();
         }
     }
@@ -297,12 +299,12 @@ impl Net {
         assert_eq!(self.time_until(duration, |net| !holds(net)), None, "the condition ended early");
     }
 
-    /// Runs until every running intake accepts purges and every running edge serves.
+    /// Runs until every running intake accepts purges and every running server serves.
     #[track_caller]
     pub fn settle(&mut self) {
         let is_ready = |net: &Self, node: NodeId| match net[node].process {
             Process::Intake(_) => net.state(node) == IntakeState::Accepting,
-            Process::Edge(_) => net.is_serving(node),
+            Process::Server(_) => net.is_serving(node),
             Process::Stopped => true,
         };
         self.run_until(secs(10), |net| net.ids().all(|node| is_ready(net, node)));
@@ -337,10 +339,10 @@ impl Net {
     pub fn submit(&mut self, intake: NodeId, purges: usize) -> Ticket {
         let (ticket, count) = (self.next_ticket, purges as u64);
         self.next_ticket += count.max(1);
-        for (edge, machine) in
-            self.machines.iter().enumerate().filter(|(_, machine)| machine.edge().is_some())
+        for (server, machine) in
+            self.machines.iter().enumerate().filter(|(_, machine)| machine.server().is_some())
         {
-            self.promises.owe(edge, machine.now(), ticket, count);
+            self.promises.owe(server, machine.now(), ticket, count);
         }
         let purges: Vec<_> =
             (ticket..ticket + count).map(|number| Purge::from_bytes(number.to_le_bytes())).collect();
@@ -379,8 +381,8 @@ impl Net {
 
     #[track_caller]
     pub fn status(&self, node: NodeId) -> NodeStatus {
-        match self[node].edge() {
-            Some(edge) => edge.status(self[node].now()),
+        match self[node].server() {
+            Some(server) => server.status(self[node].now()),
             None => self.intake_status(node).node,
         }
     }

@@ -1,4 +1,4 @@
-//! Follows every request to every edge, and fails the test at the first broken promise.
+//! Follows every request to every server, and fails the test at the first broken promise.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use super::{Net, NodeId, Told};
 /// Names a request. Its purges are the numbers from here on.
 pub type Ticket = u64;
 
-/// What a purge is waiting for at an edge that may hold the old copy. Times are on that edge's clock.
+/// What a purge is waiting for at a server that may hold the old copy. Times are on that server's clock.
 pub(super) struct Owed {
     ticket: Ticket,
     submitted: Time,
@@ -23,19 +23,19 @@ pub(super) struct Promises {
     /// With the true time of each.
     outcomes: BTreeMap<Ticket, (Duration, Result<PurgeId, Refusal>)>,
     pub(super) ids: BTreeSet<PurgeId>,
-    /// For each running edge, by the purge's number.
+    /// For each running server, by the purge's number.
     owed: BTreeMap<NodeId, BTreeMap<u64, Owed>>,
 }
 
 impl Promises {
-    pub fn forget(&mut self, edge: NodeId) {
-        self.owed.remove(&edge);
+    pub fn forget(&mut self, server: NodeId) {
+        self.owed.remove(&server);
     }
 
-    pub fn owe(&mut self, edge: NodeId, submitted: Time, ticket: Ticket, purges: u64) {
+    pub fn owe(&mut self, server: NodeId, submitted: Time, ticket: Ticket, purges: u64) {
         let owed =
             (ticket..ticket + purges).map(|purge| (purge, Owed { ticket, submitted, acknowledged: None }));
-        self.owed.entry(edge).or_default().extend(owed);
+        self.owed.entry(server).or_default().extend(owed);
     }
 }
 
@@ -51,22 +51,22 @@ impl Net {
         intakes.any(|intake| intake.done()[usize::from(id.stream)] >= id.position)
     }
 
-    /// Whether the edge may still hold a copy that the request purges.
-    pub fn lacks(&self, edge: NodeId, ticket: Ticket) -> bool {
-        let next = self.promises.owed.get(&edge).and_then(|owed| owed.range(ticket..).next());
+    /// Whether the server may still hold a copy that the request purges.
+    pub fn lacks(&self, server: NodeId, ticket: Ticket) -> bool {
+        let next = self.promises.owed.get(&server).and_then(|owed| owed.range(ticket..).next());
         next.is_some_and(|(_, owed)| owed.ticket == ticket)
     }
 
     /// Whether the request's first purge itself has come, and not only a sweep in its place.
-    pub fn has_applied(&self, edge: NodeId, ticket: Ticket) -> bool {
-        let mut frames = self[edge].host.applied().filter(|frame| !frame.is_sweep());
+    pub fn has_applied(&self, server: NodeId, ticket: Ticket) -> bool {
+        let mut frames = self[server].host.applied().filter(|frame| !frame.is_sweep());
         frames.any(|frame| frame.purges().any(|purge| purge.to_bytes() == ticket.to_le_bytes()))
     }
 
-    /// Whether the edge may serve copies without asking their origin.
-    pub fn is_serving(&self, edge: NodeId) -> bool {
-        let machine = &self[edge];
-        machine.edge().is_some()
+    /// Whether the server may serve copies without asking their origin.
+    pub fn is_serving(&self, server: NodeId) -> bool {
+        let machine = &self[server];
+        machine.server().is_some()
             && machine
                 .host
                 .confirmed()
@@ -116,26 +116,29 @@ impl Net {
         assert!(self.promises.outcomes.insert(ticket, (self.now, outcome)).is_none(), "settled twice");
         let Ok(id) = outcome else { return };
         assert!(self.promises.ids.insert(id) || !self.checks_promises, "{id:?} was given out twice");
-        for (&edge, owed) in &mut self.promises.owed {
+        for (&server, owed) in &mut self.promises.owed {
             let request = owed.range_mut(ticket..).take_while(|(_, owed)| owed.ticket == ticket);
-            request.for_each(|(_, owed)| owed.acknowledged = Some(self.machines[edge].now()));
+            request.for_each(|(_, owed)| owed.acknowledged = Some(self.machines[server].now()));
         }
     }
 
-    pub(super) fn check_serving_edges(&self) {
-        let checked =
-            self.promises.owed.iter().filter(|(edge, owed)| !owed.is_empty() && !self.excused.contains(edge));
-        for (&edge, owed) in checked.filter(|&(&edge, _)| self.is_serving(edge)) {
+    pub(super) fn check_serving_servers(&self) {
+        let checked = self
+            .promises
+            .owed
+            .iter()
+            .filter(|(server, owed)| !owed.is_empty() && !self.excused.contains(server));
+        for (&server, owed) in checked.filter(|&(&server, _)| self.is_serving(server)) {
             // A request's purges lie side by side, so this checks each request once.
             let mut last = None;
             let is_news =
                 |owed: &&Owed| owed.acknowledged.is_some() && last.replace(owed.ticket) != Some(owed.ticket);
             for &Owed { ticket, .. } in owed.values().filter(is_news) {
                 let (now, age) = (self.now, self.now - self.promises.outcomes[&ticket].0);
-                assert!(!self.is_done(ticket), "{now:?}: edge {edge} serves without a purge that is done");
+                assert!(!self.is_done(ticket), "{now:?}: edge {server} serves without a purge that is done");
                 assert!(
                     age < STALENESS_BOUND,
-                    "{now:?}: edge {edge} serves without a purge that is {age:?} old"
+                    "{now:?}: edge {server} serves without a purge that is {age:?} old"
                 );
             }
         }

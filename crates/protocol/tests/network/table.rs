@@ -94,13 +94,13 @@ impl Net {
         self.machines.iter().filter_map(|machine| Some(machine.intake()?.table_done())).max().unwrap_or(0)
     }
 
-    /// The highest version before which, by some running intake's word, no edge asks an origin.
+    /// The highest version before which, by some running intake's word, no server asks an origin.
     pub fn routes_done(&self) -> u64 {
         self.machines.iter().filter_map(|machine| Some(machine.intake()?.routes_done())).max().unwrap_or(0)
     }
 
-    pub fn has_origin_lease(&self, edge: NodeId) -> bool {
-        self[edge].edge().is_some() && self[edge].now() < self[edge].host.origins_until
+    pub fn has_origin_lease(&self, server: NodeId) -> bool {
+        self[server].server().is_some() && self[server].now() < self[server].host.origins_until
     }
 
     pub fn takes_tokens(&self, intake: NodeId) -> bool {
@@ -142,10 +142,12 @@ impl Net {
 
     pub(super) fn check_table_done(&self) {
         let (now, done) = (self.now, self.routes_done());
-        for edge in self.ids().filter(|&edge| self.has_origin_lease(edge) && !self.excused.contains(&edge)) {
+        for server in
+            self.ids().filter(|&server| self.has_origin_lease(server) && !self.excused.contains(&server))
+        {
             assert!(
-                self.table(edge).version >= done,
-                "{now:?}: edge {edge} asks origins without version {done}"
+                self.table(server).version >= done,
+                "{now:?}: edge {server} asks origins without version {done}"
             );
         }
         let done = self.table_done();

@@ -1,4 +1,4 @@
-//! One bad clock, anywhere. The network itself fails a script in which a purge is dated early, or an edge
+//! One bad clock, anywhere. The network itself fails a script in which a purge is dated early, or a server
 //! serves without a purge that is done or 10 s old.
 
 use std::time::Duration;
@@ -18,14 +18,14 @@ pub fn network() -> (Net, [NodeId; 2], NodeId) {
     (net, north, south)
 }
 
-/// How long before it was applied the edge dated its newest purge.
-pub fn lateness(net: &Net, edge: NodeId) -> Duration {
-    let newest = net[edge].host.told.iter().rev().find_map(|(at, told)| match told {
+/// How long before it was applied the server dated its newest purge.
+pub fn lateness(net: &Net, server: NodeId) -> Duration {
+    let newest = net[server].host.told.iter().rev().find_map(|(at, told)| match told {
         Told::Apply { frame, dates } if frame.purges().len() > 0 => Some((*at, dates.drop_by)),
         _ => None,
     });
     let (applied, drop_by) = newest.expect("a purge was applied");
-    net[edge].now() - (net.now() - applied) - drop_by
+    net[server].now() - (net.now() - applied) - drop_by
 }
 
 #[test]
@@ -39,9 +39,11 @@ fn a_prompt_purge_is_dated_on_arrival_whatever_any_clock_has_done() {
             net.settle();
             net.run(secs(1));
             let purge = net.acknowledged_purge(0);
-            net.run_until(secs(1), |net| [head, member, south].iter().all(|&edge| !net.lacks(edge, purge)));
-            for edge in [head, member, south] {
-                assert_eq!(lateness(&net, edge), Duration::ZERO, "node {culprit} at rate {rate}");
+            net.run_until(secs(1), |net| {
+                [head, member, south].iter().all(|&server| !net.lacks(server, purge))
+            });
+            for server in [head, member, south] {
+                assert_eq!(lateness(&net, server), Duration::ZERO, "node {culprit} at rate {rate}");
             }
         }
     }
@@ -63,7 +65,7 @@ fn a_late_purge_is_never_dated_early_when_either_clock_errs_before_or_after_it()
                 purge = purge.or_else(|| Some(net.acknowledged_purge(0)));
                 net.excused = if culprit == south { vec![south] } else { Vec::new() };
             }
-            // An edge with a slow clock is excused for its lease, and not for its dates.
+            // A server with a slow clock is excused for its lease, and not for its dates.
             net.run(secs(10));
             net.excused.clear();
             net.heal();
@@ -76,21 +78,21 @@ fn a_late_purge_is_never_dated_early_when_either_clock_errs_before_or_after_it()
 fn copies_fetched_in_a_split_survive_earlier_purges_even_if_their_intake_has_died_or_another_has_restarted() {
     for fate in [(|_| {}) as fn(&mut Net), |net| net.crash(0), |net| net.restart(1)] {
         let mut net = Net::new(5);
-        let [edge] = net.add_city("south");
-        net.isolate(&[edge]);
+        let [server] = net.add_city("south");
+        net.isolate(&[server]);
         net.run(secs(2));
         let (issued, purge) = (net.now(), net.acknowledged_purge(0));
         net.run(secs(2));
         fate(&mut net);
         net.run(secs(12));
         net.heal();
-        net.run_until(secs(5), |net| !net.lacks(edge, purge));
-        assert!(net.now() - issued - lateness(&net, edge) < ms(400));
+        net.run_until(secs(5), |net| !net.lacks(server, purge));
+        assert!(net.now() - issued - lateness(&net, server) < ms(400));
     }
 }
 
 #[test]
-fn a_cut_off_edge_stops_serving_in_time_with_its_own_clock_slewed_one_way_and_all_others_the_other() {
+fn a_cut_off_server_stops_serving_in_time_with_its_own_clock_slewed_one_way_and_all_others_the_other() {
     let (mut net, [_, member], _) = network();
     net.ids().for_each(|node| net[node].set_clock_rate(if node == member { 0.9 } else { 1.1 }));
     net.run(secs(2));
@@ -111,7 +113,7 @@ fn a_cut_off_head_whose_clock_crawls_cannot_keep_its_members_confirmed() {
 }
 
 #[test]
-fn one_racing_clock_cannot_end_the_wait_for_a_cut_off_edge() {
+fn one_racing_clock_cannot_end_the_wait_for_a_cut_off_server() {
     for culprit in 0..4 {
         let (mut net, [_, member], _) = network();
         net.isolate(&[member]);
@@ -151,8 +153,8 @@ fn a_late_frame_that_overtakes_every_digest_is_not_taken_for_a_prompt_one() {
 #[test]
 fn a_late_purge_is_not_dated_early_after_an_outage_of_every_intake_and_a_slew() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net.isolate(&[edge]);
+    let [server] = net.add_city("north");
+    net.isolate(&[server]);
     (0..3).for_each(|intake| net.crash(intake));
     net.run(secs(10));
     (0..3).for_each(|intake| net.restart(intake));
@@ -161,11 +163,11 @@ fn a_late_purge_is_not_dated_early_after_an_outage_of_every_intake_and_a_slew() 
     let purge = net.acknowledged_purge(0);
     net.run(secs(20));
     net.heal();
-    net.run_until(secs(5), |net| !net.lacks(edge, purge));
+    net.run_until(secs(5), |net| !net.lacks(server, purge));
 }
 
 #[test]
-fn edges_do_without_an_intake_or_a_head_whose_clock_has_stopped() {
+fn servers_do_without_an_intake_or_a_head_whose_clock_has_stopped() {
     for culprit in [0, 3] {
         let (mut net, [_, member], south) = network();
         net.excused.push(culprit);
@@ -194,9 +196,9 @@ fn copies_fetched_in_a_split_survive_earlier_purges_although_every_intake_was_do
 fn a_racing_relay_cannot_hide_what_a_dead_intakes_clock_lost() {
     for (relay_rate, delay_ms) in [(1.5, 1), (3.0, 1), (20.0, 1), (3.0, 100)] {
         let mut net = Net::new(5);
-        let [edge] = net.add_city("north");
+        let [server] = net.add_city("north");
         (2..5).for_each(|other| net.set_delay(1, other, ms(delay_ms)));
-        net.isolate(&[edge]);
+        net.isolate(&[server]);
         net[0].set_clock_rate(0.3);
         net.run(secs(6));
         let purge = net.acknowledged_purge(0);
@@ -204,29 +206,29 @@ fn a_racing_relay_cannot_hide_what_a_dead_intakes_clock_lost() {
         net[1].set_clock_rate(relay_rate);
         net.run(secs(3));
         net.heal();
-        (2..5).for_each(|other| net.set_delay(edge, other, ms(200)));
-        net.run_until(secs(5), |net| !net.lacks(edge, purge));
+        (2..5).for_each(|other| net.set_delay(server, other, ms(200)));
+        net.run_until(secs(5), |net| !net.lacks(server, purge));
     }
 }
 
 #[test]
 fn readings_that_waited_out_a_pause_in_the_queue_do_not_make_the_next_gap_late() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net[edge].is_paused = true;
+    let [server] = net.add_city("north");
+    net[server].is_paused = true;
     net.run_with_purges(ms(500), 0, ms(50));
     net.crash(0);
     net.run(secs(20));
-    net[edge].is_paused = false;
+    net[server].is_paused = false;
     net.run(secs(2));
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.restart(0);
     net.run(secs(3));
     let (issued, purge) = (net.now(), net.acknowledged_purge(0));
     net.run(secs(10));
     net.heal();
-    net.run_until(secs(5), |net| !net.lacks(edge, purge));
-    assert!(net.now() - issued - lateness(&net, edge) < ms(400));
+    net.run_until(secs(5), |net| !net.lacks(server, purge));
+    assert!(net.now() - issued - lateness(&net, server) < ms(400));
 }
 
 #[test]
@@ -242,12 +244,12 @@ fn the_only_intake_checks_its_waits_against_a_head() {
 }
 
 #[test]
-fn the_only_intake_ends_a_wait_as_soon_as_an_edge_that_it_had_heard_shows_it() {
+fn the_only_intake_ends_a_wait_as_soon_as_a_server_that_it_had_heard_shows_it() {
     let mut net = Net::new(1);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net[0].set_clock_rate(5.0);
     net.run(secs(1));
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     let purge = net.acknowledged_purge(0);
     net.run_while(secs(8), |net| !net.is_done(purge));
     net.heal();
@@ -258,8 +260,8 @@ fn the_only_intake_ends_a_wait_as_soon_as_an_edge_that_it_had_heard_shows_it() {
 fn the_only_intake_ends_no_wait_by_its_own_clock() {
     for rate in [5.0, 61.0, 1000.0] {
         let mut net = Net::new(1);
-        let [edge] = net.add_city("north");
-        net.isolate(&[edge]);
+        let [server] = net.add_city("north");
+        net.isolate(&[server]);
         net.crash(0);
         net.restart(0);
         net[0].set_clock_rate(rate);
@@ -273,7 +275,7 @@ fn the_only_intake_ends_no_wait_by_its_own_clock() {
 }
 
 #[test]
-fn an_edges_goodbye_is_no_reading_of_its_clock() {
+fn a_servers_goodbye_is_no_reading_of_its_clock() {
     let mut net = Net::new(1);
     let ([north], [south]) = (net.add_city("north"), net.add_city("south"));
     net.run(secs(10));
@@ -288,8 +290,8 @@ fn an_edges_goodbye_is_no_reading_of_its_clock() {
 #[test]
 fn one_intakes_racing_clock_does_not_set_anothers_at_a_restart() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net.isolate(&[edge]);
+    let [server] = net.add_city("north");
+    net.isolate(&[server]);
     net[0].set_clock_rate(0.3);
     net.run(secs(4));
     let purge = net.acknowledged_purge(0);
@@ -303,11 +305,11 @@ fn one_intakes_racing_clock_does_not_set_anothers_at_a_restart() {
     net.restart(0);
     net.run(secs(2));
     net.heal();
-    net.run_until(secs(5), |net| !net.lacks(edge, purge));
+    net.run_until(secs(5), |net| !net.lacks(server, purge));
 }
 
 #[test]
-fn an_edge_that_was_frozen_with_its_clock_stops_serving_at_its_first_word_from_an_intake() {
+fn a_server_that_was_frozen_with_its_clock_stops_serving_at_its_first_word_from_an_intake() {
     let (mut net, _, south) = network();
     net.excused.push(south);
     net.isolate(&[south]);
@@ -325,9 +327,9 @@ fn an_edge_that_was_frozen_with_its_clock_stops_serving_at_its_first_word_from_a
     net.run_until(secs(5), |net| net.is_serving(south));
 }
 
-/// After the heal, the purge must not drop what the edge fetched a second after it. Word of the clocks comes last.
+/// After the heal, the purge must not drop what the server fetched a second after it. Word of the clocks comes last.
 #[track_caller]
-pub fn assert_dated_despite_the_split(net: &mut Net, edge: NodeId, intake: NodeId, wait: Duration) {
+pub fn assert_dated_despite_the_split(net: &mut Net, server: NodeId, intake: NodeId, wait: Duration) {
     let (issued, purge) = (net.now(), net.acknowledged_purge(intake));
     net.run(wait);
     net.heal();
@@ -336,10 +338,10 @@ pub fn assert_dated_despite_the_split(net: &mut Net, edge: NodeId, intake: NodeI
         packet.sent < until && matches!(packet.kind(), kind::REPORT | kind::LEASE_GRANTS | kind::LEASE_GRANT)
     });
     net.run_with_purges(secs(3), intake, ms(20));
-    assert!(!net.lacks(edge, purge));
-    let dated = net[edge].host.told.iter().find_map(|(_, told)| match told {
+    assert!(!net.lacks(server, purge));
+    let dated = net[server].host.told.iter().find_map(|(_, told)| match told {
         Told::Apply { frame, dates } if frame.purges().any(|it| it.to_bytes() == purge.to_le_bytes()) => {
-            Some(net.now() - (net[edge].now() - dates.drop_by))
+            Some(net.now() - (net[server].now() - dates.drop_by))
         }
         _ => None,
     });
@@ -362,7 +364,7 @@ fn a_cut_off_intake_does_not_push_on_the_old_frames_of_an_epoch_that_it_has_not_
 }
 
 #[test]
-fn an_edge_that_resumes_in_a_split_takes_no_late_purge_before_it_knows_the_clock() {
+fn a_server_that_resumes_in_a_split_takes_no_late_purge_before_it_knows_the_clock() {
     // After the shorter wait, its feeder pushes the purge on.
     for wait in [secs(4), secs(1)] {
         let (mut net, [head, member], _) = network();
@@ -371,7 +373,7 @@ fn an_edge_that_resumes_in_a_split_takes_no_late_purge_before_it_knows_the_clock
         net.isolate(&[head, member]);
         net.run(secs(1));
         net[member].config.seeds = vec![address(head)];
-        net.resume(member, net[member].edge().unwrap().bookmark());
+        net.resume(member, net[member].server().unwrap().bookmark());
         net.run(secs(3));
         assert_dated_despite_the_split(&mut net, member, 0, wait);
     }
@@ -380,7 +382,7 @@ fn an_edge_that_resumes_in_a_split_takes_no_late_purge_before_it_knows_the_clock
 #[test]
 fn a_frame_above_a_dead_intakes_hole_keeps_its_first_dates_however_often_it_comes() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net.isolate(&[0]);
     net.submit(0, 1);
     net.run(ms(400));
@@ -390,7 +392,7 @@ fn a_frame_above_a_dead_intakes_hole_keeps_its_first_dates_however_often_it_come
     net.run(ms(2));
     net.crash(0);
     net.run(secs(130));
-    let dates = Vec::from_iter(net[edge].host.told.iter().filter_map(|(_, told)| match told {
+    let dates = Vec::from_iter(net[server].host.told.iter().filter_map(|(_, told)| match told {
         Told::Apply { frame, dates } if frame.purges().any(|it| it.to_bytes() == stray.to_le_bytes()) => {
             Some(dates.heard_by)
         }
@@ -401,7 +403,7 @@ fn a_frame_above_a_dead_intakes_hole_keeps_its_first_dates_however_often_it_come
 }
 
 #[test]
-fn two_clocks_that_race_in_turn_cannot_end_the_wait_for_a_cut_off_edge() {
+fn two_clocks_that_race_in_turn_cannot_end_the_wait_for_a_cut_off_server() {
     let (mut net, [_, member], _) = network();
     net.isolate(&[member]);
     let purge = net.acknowledged_purge(0);
@@ -425,7 +427,7 @@ fn readings_that_were_delayed_just_before_a_split_do_not_misdate_the_gap() {
 }
 
 #[test]
-fn an_edge_with_a_true_clock_takes_prompt_purges_without_any_grant() {
+fn a_server_with_a_true_clock_takes_prompt_purges_without_any_grant() {
     let (mut net, _, south) = network();
     net.drop_if(move |packet| packet.to == south && packet.kind() == kind::LEASE_GRANTS);
     net.run(secs(17));
@@ -454,24 +456,24 @@ fn a_copy_that_was_fetched_in_a_split_after_its_purge_keeps_its_body_and_is_chec
     assert_eq!(Vec::from_iter(effects), [(false, true)]);
 }
 
-/// The stopped intake passes on old readings as new, so the edge takes the other streams' clocks to be 3 s behind.
+/// The stopped intake passes on old readings as new, so the server takes the other streams' clocks to be 3 s behind.
 /// A frame that is just so old then passes for prompt, if it comes before the first true reading.
 #[test]
 #[should_panic(expected = "a copy from after the purge is dropped")]
 fn known_issue_a_split_beside_a_stopped_clock_drops_copies_from_after_their_purges() {
     for age in (2400..3800).step_by(100) {
         let mut net = Net::new(3);
-        let [edge] = net.add_city("north");
+        let [server] = net.add_city("north");
         net.run(secs(2));
-        net.isolate(&[edge]);
+        net.isolate(&[server]);
         net.run(ms(400));
         net.isolate(&[0]);
         net[0].set_clock_rate(0.0);
         net.run(secs(3));
         net.heal();
-        net.isolate(&[0, edge]);
+        net.isolate(&[0, server]);
         net.run(secs(1));
-        net.isolate(&[edge]);
+        net.isolate(&[server]);
         net[0].set_clock_rate(1.0);
         let purge = net.acknowledged_purge(1);
         net.run(ms(age));
@@ -479,21 +481,21 @@ fn known_issue_a_split_beside_a_stopped_clock_drops_copies_from_after_their_purg
         net.drop_if(|packet| packet.kind() == kind::LEASE_GRANTS);
         net.run(secs(1));
         net.heal();
-        net.run_until(secs(5), |net| !net.lacks(edge, purge));
-        assert!(lateness(&net, edge) > secs(2), "a copy from after the purge is dropped");
+        net.run_until(secs(5), |net| !net.lacks(server, purge));
+        assert!(lateness(&net, server) > secs(2), "a copy from after the purge is dropped");
     }
 }
 
 #[test]
 fn grants_that_come_again_after_the_intakes_have_restarted_end_no_lease() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let packets = net.record(|net| net.run(ms(300)));
     for intake in 0..3 {
         net.restart(intake);
         net.settle();
     }
     net.run(secs(5));
-    packets.iter().filter(|packet| packet.to == edge).for_each(|packet| net.inject(edge, &packet.bytes));
-    net.run_while(secs(2), |net| net.is_serving(edge));
+    packets.iter().filter(|packet| packet.to == server).for_each(|packet| net.inject(server, &packet.bytes));
+    net.run_while(secs(2), |net| net.is_serving(server));
 }

@@ -1,11 +1,11 @@
-//! Edges keep copies of the table, which only intakes can open, and which nobody can alter.
+//! Servers keep copies of the table, which only intakes can open, and which nobody can alter.
 
 use bytes::Bytes;
 use larkspur_protocol::{CopyEnd, CopyWrite, IntakeKeys, open_copy};
 
 use crate::network::{Disk, Net, NodeId, intake_keys, ms, secs};
 
-/// An edge's disk.
+/// A server's disk.
 #[derive(Default)]
 struct Copies {
     current: Vec<Bytes>,
@@ -14,8 +14,8 @@ struct Copies {
 }
 
 impl Copies {
-    fn follow(&mut self, net: &mut Net, edge: NodeId) -> &mut Self {
-        while let Some(write) = net[edge].edge_mut().unwrap().next_copy_write(self.end).0 {
+    fn follow(&mut self, net: &mut Net, server: NodeId) -> &mut Self {
+        while let Some(write) = net[server].server_mut().unwrap().next_copy_write(self.end).0 {
             match write {
                 CopyWrite::Append(parts, end) => {
                     self.current.extend(parts);
@@ -65,9 +65,9 @@ fn a_copy_follows_changes_and_snapshots_and_no_secret_travels_or_lies_in_the_cle
 #[test]
 fn a_copy_does_not_open_with_a_gap_a_changed_byte_or_other_keys() {
     let (mut net, mut copies) = (Net::new(3), Copies::default());
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     [b"a", b"b", b"c"].into_iter().for_each(|text| change(&mut net, text));
-    let (parts, keys) = (copies.follow(&mut net, edge).current.clone(), intake_keys());
+    let (parts, keys) = (copies.follow(&mut net, server).current.clone(), intake_keys());
     let (whole, label) = (parts.concat(), copies.end.unwrap().label);
     assert_eq!(copies.secret().unwrap(), b"ABC");
     for entry in 0..3 {
@@ -129,16 +129,16 @@ fn a_feeder_frees_a_large_sealed_part_once_it_is_copied_and_a_later_feeder_still
 }
 
 #[test]
-fn an_edge_sets_its_copy_aside_after_a_restore_or_old_disks_and_offers_it_once_the_loss_is_reported() {
+fn a_server_sets_its_copy_aside_after_a_restore_or_old_disks_and_offers_it_once_the_loss_is_reported() {
     for is_restore in [true, false] {
         let (mut net, mut copies) = (Net::new(3), Copies::default());
-        let [edge] = net.add_city("north");
+        let [server] = net.add_city("north");
         net.checks_promises = false;
         change(&mut net, b"a");
         net.run(secs(1));
         let old = [0, 1, 2].map(|it| if is_restore { Disk::empty(3) } else { net[it].host.disk.clone() });
         change(&mut net, b"b");
-        copies.follow(&mut net, edge);
+        copies.follow(&mut net, server);
         for (intake, disk) in old.into_iter().enumerate() {
             net[intake].host.disk = disk;
             net.restart(intake);
@@ -149,8 +149,8 @@ fn an_edge_sets_its_copy_aside_after_a_restore_or_old_disks_and_offers_it_once_t
         }
         let holders = |net: &mut Net| net.with_intake(1, |intake, now, _| intake.servers_with_copies(now));
         let is_offered = (0..1000).any(|_| {
-            let has_any = !copies.follow(&mut net, edge).set_aside.is_empty();
-            net[edge].edge_mut().unwrap().offer_copies(has_any);
+            let has_any = !copies.follow(&mut net, server).set_aside.is_empty();
+            net[server].server_mut().unwrap().offer_copies(has_any);
             net.run(ms(10));
             !holders(&mut net).is_empty()
         });

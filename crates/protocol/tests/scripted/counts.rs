@@ -27,9 +27,9 @@ fn hold_for_a_second(net: &mut Net) {
 #[test]
 fn a_late_ask_does_not_undo_a_goodbye() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     hold_for_a_second(&mut net);
-    net.leave(edge);
+    net.leave(server);
     net.run(ms(100));
     net.release();
     net.run(secs(1));
@@ -37,12 +37,12 @@ fn a_late_ask_does_not_undo_a_goodbye() {
 }
 
 #[test]
-fn a_goodbye_reaches_an_intake_that_the_edge_cannot() {
+fn a_goodbye_reaches_an_intake_that_the_server_cannot() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net.cut(edge, 2);
+    let [server] = net.add_city("north");
+    net.cut(server, 2);
     net.run(secs(2));
-    net.leave(edge);
+    net.leave(server);
     net.run(secs(1));
     assert_eq!([0, 1, 2].map(|intake| servers(&net, intake)), [0; 3]);
 }
@@ -50,11 +50,11 @@ fn a_goodbye_reaches_an_intake_that_the_edge_cannot() {
 #[test]
 fn a_late_ask_does_not_undo_a_later_ones_news() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     hold_for_a_second(&mut net);
-    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheDown]);
+    net[server].server_mut().unwrap().set_symptoms([Symptom::CacheDown]);
     net.run(secs(1));
-    net.crash(edge);
+    net.crash(server);
     net.run(ms(100));
     net.release();
     net.run(secs(1));
@@ -62,7 +62,7 @@ fn a_late_ask_does_not_undo_a_later_ones_news() {
 }
 
 #[test]
-fn a_woken_intake_does_not_say_that_a_dead_edge_applied_a_purge() {
+fn a_woken_intake_does_not_say_that_a_dead_server_applied_a_purge() {
     let mut net = Net::new(3);
     net.add_city::<1>("north");
     let [dead] = net.add_city("south");
@@ -111,7 +111,7 @@ fn a_new_process_counts_the_servers_that_only_the_other_intakes_have_heard() {
 fn a_new_process_counts_a_silent_server_once_when_that_comes_back() {
     let mut net = Net::new(3);
     let [_, _, dead, crashed] = net.add_city("north");
-    [dead, crashed].into_iter().for_each(|edge| net.crash(edge));
+    [dead, crashed].into_iter().for_each(|server| net.crash(server));
     net.run(secs(10));
     let id = purge(&mut net, 1);
     net.restart(2);
@@ -159,18 +159,18 @@ fn a_dead_server_is_forgotten_with_no_operator() {
 }
 
 #[test]
-fn a_woken_feeder_does_not_make_dead_edges_count_as_applied() {
+fn a_woken_feeder_does_not_make_dead_servers_count_as_applied() {
     let mut net = Net::new(3);
     let city = net.add_city::<6>("north");
     net.run(secs(2));
-    let (feeders, others): (Vec<_>, Vec<_>) = city.into_iter().partition(|&edge| net.is_head(edge));
-    feeders.iter().for_each(|&edge| net[edge].is_paused = true);
+    let (feeders, others): (Vec<_>, Vec<_>) = city.into_iter().partition(|&server| net.is_head(server));
+    feeders.iter().for_each(|&server| net[server].is_paused = true);
     net.run(ms(400));
-    others.iter().for_each(|&edge| net.crash(edge));
+    others.iter().for_each(|&server| net.crash(server));
     let id = purge(&mut net, 0);
     net.run(secs(11));
     assert_eq!(receipt(&mut net, 0, id).applied, 0);
-    feeders.iter().for_each(|&edge| net[edge].is_paused = false);
+    feeders.iter().for_each(|&server| net[server].is_paused = false);
     for _ in 0..300 {
         net.run(ms(10));
         assert!(receipt(&mut net, 0, id).applied as usize <= feeders.len(), "a dead edge counts as applied");
@@ -178,14 +178,14 @@ fn a_woken_feeder_does_not_make_dead_edges_count_as_applied() {
 }
 
 #[test]
-fn an_edge_whose_clock_has_lost_time_counts_as_live_again() {
+fn a_server_whose_clock_has_lost_time_counts_as_live_again() {
     let mut net = Net::new(3);
-    let [_, edge] = net.add_city("north");
-    net[edge].is_paused = true;
-    net[edge].set_clock_rate(0.0);
+    let [_, server] = net.add_city("north");
+    net[server].is_paused = true;
+    net[server].set_clock_rate(0.0);
     net.run(secs(20));
-    net[edge].set_clock_rate(1.0);
-    net[edge].is_paused = false;
+    net[server].set_clock_rate(1.0);
+    net[server].is_paused = false;
     net.run_until(secs(3), |net| net.intake_status(0).cities[0].live == 2);
     net.run_while(secs(5), |net| net.intake_status(0).cities[0].live == 2);
 }
@@ -198,7 +198,7 @@ fn missing(net: &Net, intake: NodeId) -> Vec<(String, bool)> {
 fn a_server_that_leaves_the_list_is_missing_until_it_is_back_or_given_up() {
     let mut net = Net::new(3);
     let [back, gone, _] = net.add_city("north");
-    [back, gone].into_iter().for_each(|edge| net.crash(edge));
+    [back, gone].into_iter().for_each(|server| net.crash(server));
     net.step = ms(10);
     net.run(secs(620));
     assert_eq!((servers(&net, 0), missing(&net, 0)), (1, vec![("north".into(), false); 2]));
@@ -221,14 +221,14 @@ fn a_cache_whose_agent_stops_is_missing_unless_it_stopped_first() {
     let mut net = Net::new(3);
     let [running] = net.add_city("north");
     let [stopped] = net.add_city("south");
-    for edge in [running, stopped] {
-        net[edge].uses_origins = false;
-        net.restart(edge);
+    for server in [running, stopped] {
+        net[server].uses_origins = false;
+        net.restart(server);
     }
     net.run(secs(3));
-    net[stopped].edge_mut().unwrap().set_symptoms([Symptom::CacheDown]);
+    net[stopped].server_mut().unwrap().set_symptoms([Symptom::CacheDown]);
     net.run(secs(2));
-    [running, stopped].into_iter().for_each(|edge| net.leave(edge));
+    [running, stopped].into_iter().for_each(|server| net.leave(server));
     net.run(secs(5));
     assert_eq!((servers(&net, 0), missing(&net, 0)), (0, vec![("north".into(), true)]));
 }
@@ -352,13 +352,13 @@ fn an_observing_server_is_counted_apart_until_it_enforces_even_with_its_agent_de
             (applied, observing)
         })
     };
-    for edge in [observer, dying] {
-        net[edge].edge_mut().unwrap().set_symptoms([Symptom::Observing, Symptom::ObservingSoon]);
+    for server in [observer, dying] {
+        net[server].server_mut().unwrap().set_symptoms([Symptom::Observing, Symptom::ObservingSoon]);
     }
     assert_eq!(counts(&mut net, secs(1)), [(1, 2); 3]);
     net.crash(dying);
     assert_eq!(counts(&mut net, secs(12)), [(1, 2); 3]);
-    net[observer].edge_mut().unwrap().set_symptoms([]);
+    net[observer].server_mut().unwrap().set_symptoms([]);
     assert_eq!(counts(&mut net, secs(1)), [(2, 1); 3]);
 }
 
@@ -371,9 +371,9 @@ fn miss_a_return_to_observing() -> (Net, NodeId) {
     net.run(secs(20));
     net.isolate(&[0]);
     net.run(ms(1500));
-    net[observer].edge_mut().unwrap().set_symptoms([Symptom::Observing, Symptom::ObservingSoon]);
+    net[observer].server_mut().unwrap().set_symptoms([Symptom::Observing, Symptom::ObservingSoon]);
     net.run(ms(3300));
-    net[observer].edge_mut().unwrap().set_symptoms([Symptom::Observing]);
+    net[observer].server_mut().unwrap().set_symptoms([Symptom::Observing]);
     net.run(ms(3500));
     (net, observer)
 }
@@ -410,7 +410,7 @@ fn known_issue_an_observer_that_came_and_died_while_an_intake_was_cut_off_is_not
     let [observer] = net.add_city("south");
     net[observer].uses_origins = false;
     net.restart(observer);
-    net[observer].edge_mut().unwrap().set_symptoms([Symptom::Observing]);
+    net[observer].server_mut().unwrap().set_symptoms([Symptom::Observing]);
     net.run(secs(3));
     net.crash(observer);
     net.run(secs(1));
@@ -429,7 +429,7 @@ fn known_issue_an_intake_that_hears_no_count_of_observers_calls_a_silent_one_bar
     net.crash(observer);
     let id = purge(&mut net, 1);
     net.heal();
-    net.drop_if(|packet| packet.to == 0 && packet.kind() == kind::SIGHTINGS);
+    net.drop_if(|packet| packet.to == 0 && packet.kind() == kind::HEARTBEATS);
     net.run(secs(15));
     let Receipt { done, barred, .. } = receipt(&mut net, 0, id);
     assert!(done);

@@ -1,4 +1,4 @@
-//! Whatever couriers do, they only delay. And edges have ways round one that does.
+//! Whatever couriers do, they only delay. And servers have ways round one that does.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +18,7 @@ fn far_city() -> (Net, [NodeId; 4]) {
     let city = net.add_city("north");
     for (intake, delay) in [(0, 40), (1, 70), (2, 70)] {
         net.set_delay(intake, (intake + 1) % 3, ms(90));
-        city.iter().for_each(|&edge| net.set_delay(edge, intake, ms(delay)));
+        city.iter().for_each(|&server| net.set_delay(server, intake, ms(delay)));
     }
     net.run(secs(8));
     (net, city)
@@ -37,8 +37,8 @@ fn slowest_receipt(net: &mut Net, duration: Duration, mut script: impl FnMut(&mu
     slowest
 }
 
-fn changes_of_intake(net: &Net, edge: NodeId) -> usize {
-    let (_, events) = net[edge].edge().unwrap().events().read(&mut Default::default());
+fn changes_of_intake(net: &Net, server: NodeId) -> usize {
+    let (_, events) = net[server].server().unwrap().events().read(&mut Default::default());
     events.filter(|(_, event)| matches!(event, Event::IntakeChosen { .. })).count()
 }
 
@@ -52,8 +52,8 @@ fn the_shortest_lease_outlasts_an_intake_or_a_feeder_at_a_tenth_lost() {
         net.crash([0, head, root][seed as usize % 3]);
         for _ in 0..150 {
             net.run_with_purges(ms(20), 1, ms(20));
-            for edge in others {
-                let age = net[edge].now() - net[edge].host.confirmed().unwrap();
+            for server in others {
+                let age = net[server].now() - net[server].host.confirmed().unwrap();
                 assert!(age < lease_term(LEAST_STALENESS_BOUND), "seed {seed}: {age:?}");
             }
         }
@@ -94,8 +94,8 @@ fn lost_polls_asks_and_batches_are_mended_within_their_round() {
 #[test]
 fn a_claim_that_overtakes_its_frame_counts_as_soon_as_the_frame_comes() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    (1..3).for_each(|intake| net.set_delay(edge, intake, ms(10)));
+    let [server] = net.add_city("north");
+    (1..3).for_each(|intake| net.set_delay(server, intake, ms(10)));
     net.run(secs(5));
     let usual = slowest_receipt(&mut net, secs(2), |_, _| {});
     net.filter(|packet| match packet.to == 0 && packet.carries_frames() {
@@ -109,18 +109,18 @@ fn a_claim_that_overtakes_its_frame_counts_as_soon_as_the_frame_comes() {
 #[test]
 fn a_stall_of_any_node_changes_no_intake() {
     let (mut net, city) = far_city();
-    let before = city.map(|edge| changes_of_intake(&net, edge));
+    let before = city.map(|server| changes_of_intake(&net, server));
     for node in [0, 1, 2].into_iter().chain(city) {
         net[node].is_paused = true;
         net.run(ms(200));
         net[node].is_paused = false;
         net.run(secs(2));
     }
-    assert_eq!(city.map(|edge| changes_of_intake(&net, edge)), before);
+    assert_eq!(city.map(|server| changes_of_intake(&net, server)), before);
 }
 
 #[test]
-fn an_edge_asks_by_itself_for_as_long_as_its_feeders_carry_nothing() {
+fn a_server_asks_by_itself_for_as_long_as_its_feeders_carry_nothing() {
     let (mut net, [head, root, _, member]) = far_city();
     net.drop_if(move |packet| {
         is_for_leases(packet) && packet.from == member && [head, root].contains(&packet.to)
@@ -186,9 +186,9 @@ fn a_late_ask_does_not_undo_a_goodbye() {
     assert_eq!([0, 1, 2].map(|intake| net.intake_status(intake).cities[0].servers), [3; 3]);
 }
 
-/// The network fails the script if the edge serves too long, or the receipt comes too soon.
+/// The network fails the script if the server serves too long, or the receipt comes too soon.
 #[test]
-fn old_or_altered_messages_neither_keep_an_edge_serving_nor_end_a_receipt() {
+fn old_or_altered_messages_neither_keep_a_server_serving_nor_end_a_receipt() {
     let (mut net, [.., member]) = far_city();
     let packets = net.record(|net| net.run(ms(300)));
     let old =
@@ -210,11 +210,11 @@ fn old_or_altered_messages_neither_keep_an_edge_serving_nor_end_a_receipt() {
 }
 
 #[test]
-fn an_edge_with_anothers_key_gets_no_lease() {
+fn a_server_with_anothers_key_gets_no_lease() {
     let (mut net, [.., other, member]) = far_city();
     let mut keys = edge_keys(other);
     keys.id = edge_keys(member).id;
-    net[member].config.credentials = larkspur_protocol::Credentials::Edge(keys);
+    net[member].config.credentials = larkspur_protocol::Credentials::Server(keys);
     net.restart(member);
     net.run_while(secs(3), |net| !net.is_serving(member) && net.is_serving(other));
 }
@@ -224,7 +224,7 @@ fn leases_cost_a_member_one_exchange_a_round_whatever_the_load() {
     for (delay, rounds) in [(ms(1), 45..=53), (ms(40), 75..=88)] {
         let mut net = Net::new(3);
         let city @ [.., member] = net.add_city::<4>("north");
-        (0..3).for_each(|intake| city.iter().for_each(|&edge| net.set_delay(edge, intake, delay)));
+        (0..3).for_each(|intake| city.iter().for_each(|&server| net.set_delay(server, intake, delay)));
         net.run_with_purges(secs(8), 1, ms(20));
         let packets = net.record(|net| _ = net.run_with_purges(secs(5), 1, ms(2)));
         let own = || packets.iter().filter(|packet| is_for_leases(packet) && packet.involves(member));
@@ -282,12 +282,12 @@ fn a_member_that_asks_by_itself_sends_only_its_renewals() {
 }
 
 #[test]
-fn every_intake_knows_of_a_new_edge_by_the_time_that_it_serves() {
+fn every_intake_knows_of_a_new_server_by_the_time_that_it_serves() {
     let mut net = Net::new(3);
     for (number, city) in ["north", "south", "east", "west"].into_iter().enumerate() {
         net.run(ms(7));
-        let edge = net.add_edge(city);
-        net.run_until(secs(2), |net| net.is_serving(edge));
+        let server = net.add_server(city);
+        net.run_until(secs(2), |net| net.is_serving(server));
         assert_eq!([0, 1, 2].map(|intake| net.intake_status(intake).cities.len()), [number + 1; 3]);
     }
 }

@@ -1,4 +1,4 @@
-//! An edge misses more than the history holds, and the logs nearest to it cannot read some of that back.
+//! A server misses more than the history holds, and the logs nearest to it cannot read some of that back.
 
 use std::time::Duration;
 
@@ -7,28 +7,28 @@ use larkspur_protocol::Tuning;
 use crate::network::{Net, ms, secs};
 
 const INTAKES: usize = 5;
-/// The intakes and then the edge lie along a line, so many milliseconds from its start.
+/// The intakes and then the server lie along a line, so many milliseconds from its start.
 const PLACES_MS: [u64; INTAKES + 1] = [10, 20, 80, 90, 100, 0];
 
-/// How long after the heal the edge is confirmed again, unless it takes the last resort or over 30 s.
+/// How long after the heal the server is confirmed again, unless it takes the last resort or over 30 s.
 fn catch_up_time(damaged_logs: usize) -> Option<Duration> {
     let mut net = Net::starting(INTAKES, Tuning::default());
-    let edge = net.add_edge("far");
+    let server = net.add_server("far");
     for a in net.ids() {
         (0..a).for_each(|b| net.set_delay(a, b, ms(PLACES_MS[a].abs_diff(PLACES_MS[b]))));
     }
     net.run_with_purges(secs(4), 0, ms(20));
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run_with_purges(secs(96), 0, ms(20));
     net.heal();
     for intake in 0..damaged_logs {
         net[intake].host.disk.frames.retain(|frame| (frame.stream, frame.position.sequence()) != (0, 700));
     }
-    let (healed, healed_on_edge) = (net.now(), net[edge].now());
-    while net[edge].host.confirmed() <= Some(healed_on_edge) && net.now() - healed < secs(30) {
+    let (healed, healed_on_server) = (net.now(), net[server].now());
+    while net[server].host.confirmed() <= Some(healed_on_server) && net.now() - healed < secs(30) {
         net.run_with_purges(ms(20), 0, ms(20));
     }
-    (net.is_serving(edge) && net[edge].host.last_resorts().is_empty()).then(|| net.now() - healed)
+    (net.is_serving(server) && net[server].host.last_resorts().is_empty()).then(|| net.now() - healed)
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn a_frame_that_the_nearest_logs_cannot_read_comes_from_a_further_one() {
 }
 
 #[test]
-fn logs_that_lost_different_frames_agree_on_the_loss_before_a_new_edge_is_confirmed() {
+fn logs_that_lost_different_frames_agree_on_the_loss_before_a_new_server_is_confirmed() {
     let mut net = Net::new(INTAKES);
     for a in net.ids() {
         (0..a).for_each(|b| net.set_delay(a, b, ms(40)));
@@ -57,12 +57,12 @@ fn logs_that_lost_different_frames_agree_on_the_loss_before_a_new_edge_is_confir
     }
     net.heal();
     (0..INTAKES).for_each(|intake| net.restart(intake));
-    let edge = net.add_edge("north");
-    [0, 4].into_iter().for_each(|intake| net.set_delay(edge, intake, ms(100)));
+    let server = net.add_server("north");
+    [0, 4].into_iter().for_each(|intake| net.set_delay(server, intake, ms(100)));
     [(0, 1), (0, 2), (0, 3), (4, 1), (4, 2), (4, 3)]
         .into_iter()
         .for_each(|(a, b)| net.set_delay(a, b, ms(80)));
     net.run(secs(10));
-    assert!(net.is_serving(edge));
-    assert_eq!(net[edge].host.last_resorts(), []);
+    assert!(net.is_serving(server));
+    assert_eq!(net[server].host.last_resorts(), []);
 }

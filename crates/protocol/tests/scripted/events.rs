@@ -10,7 +10,7 @@ fn events(net: &mut Net, node: NodeId, script: impl FnOnce(&mut Net)) -> Vec<Eve
     let mut read = |net: &Net| {
         let machine = &net[node];
         let events =
-            machine.edge().map(|edge| edge.events()).or(machine.intake().map(|intake| intake.events()));
+            machine.server().map(|server| server.events()).or(machine.intake().map(|intake| intake.events()));
         events.unwrap().read(&mut cursor).1.map(|(_, event)| event).collect()
     };
     read(net);
@@ -43,10 +43,10 @@ fn a_network_that_only_carries_purges_has_nothing_to_say() {
 }
 
 #[test]
-fn an_edge_says_whom_it_joined_and_that_it_took_over_from_a_silent_head() {
+fn a_server_says_whom_it_joined_and_that_it_took_over_from_a_silent_head() {
     let mut net = Net::new(1);
     let [first] = net.add_city("north");
-    let second = net.add_edge("north");
+    let second = net.add_server("north");
     let told = events(&mut net, second, |net| {
         net.run(secs(2));
         net.crash(first);
@@ -97,21 +97,21 @@ fn a_head_says_why_its_route_changed() {
 }
 
 #[test]
-fn an_edge_that_was_cut_off_tells_of_its_lease_and_of_catching_up() {
+fn a_server_that_was_cut_off_tells_of_its_lease_and_of_catching_up() {
     for can_read_chunks in [true, false] {
         let mut net = Net::new(1);
-        let [edge] = net.add_city("north");
-        let told = events(&mut net, edge, |net| {
-            net.isolate(&[edge]);
+        let [server] = net.add_city("north");
+        let told = events(&mut net, server, |net| {
+            net.isolate(&[server]);
             net.run_with_purges(secs(4), 0, ms(2));
             net.run(secs(5));
             net.heal();
             net.drop_if(move |packet| !can_read_chunks && packet.kind() == kind::CHUNK_PIECE);
             if !can_read_chunks {
-                net.run_while(secs(40), |net| !net.is_serving(edge));
+                net.run_while(secs(40), |net| !net.is_serving(server));
                 net.heal();
             }
-            net.run_until(secs(30), |net| net.is_serving(edge));
+            net.run_until(secs(30), |net| net.is_serving(server));
             net.run(ms(100));
         });
         assert_in_order(&told, &[Event::LeaseLost, Event::CatchUpBegan, Event::LeaseGained]);
@@ -141,10 +141,10 @@ fn an_intake_tells_of_its_epoch_its_state_and_its_table() {
 }
 
 #[test]
-fn an_edge_names_the_intake_whose_clock_disagrees() {
+fn a_server_names_the_intake_whose_clock_disagrees() {
     let mut net = Net::new(1);
-    let [edge] = net.add_city("north");
-    let told = events(&mut net, edge, |net| {
+    let [server] = net.add_city("north");
+    let told = events(&mut net, server, |net| {
         net[0].jump_clock(secs(1));
         net.run(secs(1));
     });

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use larkspur_gate::Gate;
 use larkspur_protocol::{IntakeConfig, IntakeState, LinkedRun, PurgeId, Skip};
-use larkspur_tier::{CopyTerms, FrameChain, HeldStream, Holdings, TierKeys};
+use larkspur_tier::{AppliedSet, CopyTerms, FrameChain, HeldStream, TierKeys};
 use larkspur_types::Fingerprint;
 
 use crate::bare_majorities::{await_service, restore_unnoticed};
 use crate::network::{Disk, Net, NodeId, Ticket, Told, kind, ms, secs};
 
-/// Intake 0 goes on so many times with intake 1, which only the first edge sees. Then it is put back, and goes on with
-/// intake 2, which only the second sees. Returns both edges, and a purge that the first lacks.
+/// Intake 0 goes on so many times with intake 1, which only the first server sees. Then it is put back, and goes on with
+/// intake 2, which only the second sees. Returns both servers, and a purge that the first lacks.
 /// `at_restore` is told how old the snapshot is.
 fn forget_epochs(
     net: &mut Net,
@@ -39,7 +39,7 @@ fn forget_epochs(
 }
 
 #[test]
-fn an_edge_from_forgotten_epochs_gets_the_later_purges() {
+fn a_server_from_forgotten_epochs_gets_the_later_purges() {
     for (times, does_third_return) in [(1, false), (3, false), (1, true), (3, true)] {
         let mut net = Net::new(3);
         let ([first, _], purge) = forget_epochs(&mut net, times, |_, _| ());
@@ -63,19 +63,19 @@ fn fork(times: usize) -> (Net, [NodeId; 2], Ticket) {
     set_clock(&mut net, secs(1000));
     net.restart(0);
     net.settle();
-    let (edges, purge) = forget_epochs(&mut net, times, |net, age| set_clock(net, secs(1000) - age));
-    (net, edges, purge)
+    let (servers, purge) = forget_epochs(&mut net, times, |net, age| set_clock(net, secs(1000) - age));
+    (net, servers, purge)
 }
 
-/// The network's checker fails it as soon as any edge is confirmed without a purge.
+/// The network's checker fails it as soon as any server is confirmed without a purge.
 #[test]
-fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
+fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_server_without_a_purge() {
     for times in [1, 3] {
         for case in 0..16 {
             let [does_third_return, is_resumed, has_overtaken, has_moved_on] =
                 [1, 2, 4, 8].map(|bit| case & bit != 0);
             println!("{times} times, case {case}");
-            let (mut net, edges @ [first, second], purge) = fork(times);
+            let (mut net, servers @ [first, second], purge) = fork(times);
             if has_overtaken {
                 net.run_with_purges(ms(300), 0, ms(10));
             }
@@ -84,7 +84,7 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
                 net.run(ms(300));
             }
             if is_resumed {
-                net.resume(first, net[first].edge().unwrap().bookmark());
+                net.resume(first, net[first].server().unwrap().bookmark());
             }
             if does_third_return {
                 net.restart_process(1);
@@ -93,25 +93,27 @@ fn a_snapshot_whose_clock_goes_back_with_it_leaves_no_edge_without_a_purge() {
             net.run_with_purges(secs(12), 2, ms(500));
             let later = net.acknowledged_purge(0);
             net.run(secs(1));
-            for edge in edges {
-                assert!(net.is_serving(edge) && !net.lacks(edge, purge) && net.has_applied(edge, later));
+            for server in servers {
+                assert!(
+                    net.is_serving(server) && !net.lacks(server, purge) && net.has_applied(server, later)
+                );
             }
-            // The third can bring back more of the very same epoch, which shows every edge that it has missed purges.
+            // The third can bring back more of the very same epoch, which shows every server that it has missed purges.
             assert!(net[second].host.last_resorts().is_empty() || does_third_return);
         }
     }
 }
 
-/// Restarts the edge that has followed the forgotten branch. It must apply the purge itself, or lose its copy of the page
+/// Restarts the server that has followed the forgotten branch. It must apply the purge itself, or lose its copy of the page
 /// to a sweep or a last resort.
-fn assert_resumes_with_the_hard_purge(mut net: Net, edge: NodeId, purge: Ticket) {
+fn assert_resumes_with_the_hard_purge(mut net: Net, server: NodeId, purge: Ticket) {
     let (gate, page) = (Gate::new(), Fingerprint::from_hash(purge));
-    let copy = gate.begin_fetch(net[edge].now(), [page]).finish([], None);
+    let copy = gate.begin_fetch(net[server].now(), [page]).finish([], None);
     net.run(secs(15));
-    net.resume(edge, net[edge].edge().unwrap().bookmark());
+    net.resume(server, net[server].server().unwrap().bookmark());
     net.heal();
-    net.run_until(secs(30), |net| net.is_serving(edge));
-    for (_, told) in &net[edge].host.told {
+    net.run_until(secs(30), |net| net.is_serving(server));
+    for (_, told) in &net[server].host.told {
         match told {
             Told::Apply { frame, dates } if frame.is_sweep() => {
                 gate.apply_late(frame.purges(), dates.drop_by, dates.heard_by)
@@ -120,7 +122,7 @@ fn assert_resumes_with_the_hard_purge(mut net: Net, edge: NodeId, purge: Ticket)
             _ => {}
         }
     }
-    assert!(net.has_applied(edge, purge) || copy.is_dead(), "an unchanged ETag would keep the old page");
+    assert!(net.has_applied(server, purge) || copy.is_dead(), "an unchanged ETag would keep the old page");
 }
 
 #[test]
@@ -151,7 +153,7 @@ fn no_copy_outlives_a_forks_hard_purge() {
     }
 }
 
-/// The intakes then go on from the longer branch, so its edges find nothing amiss.
+/// The intakes then go on from the longer branch, so its servers find nothing amiss.
 #[test]
 fn nor_does_one_if_an_intake_brings_back_the_other_branch() {
     let (mut net, [first, _], purge) = fork(1);
@@ -160,7 +162,7 @@ fn nor_does_one_if_an_intake_brings_back_the_other_branch() {
 }
 
 #[test]
-fn an_edge_that_leaves_a_fork_holds_up_no_change_of_origin_even_after_a_crash() {
+fn a_server_that_leaves_a_fork_holds_up_no_change_of_origin_even_after_a_crash() {
     for crashes in [false, true] {
         let (mut net, [first, _], _) = fork(1);
         net.run_with_purges(ms(300), 0, ms(10));
@@ -180,7 +182,7 @@ fn an_edge_that_leaves_a_fork_holds_up_no_change_of_origin_even_after_a_crash() 
 
 /// Its worker goes on applying chunks for the former streams until it gets its next view.
 #[test]
-fn an_edge_that_finds_a_fork_while_it_catches_up_takes_no_chunk_that_was_meant_for_its_former_self() {
+fn a_server_that_finds_a_fork_while_it_catches_up_takes_no_chunk_that_was_meant_for_its_former_self() {
     let (mut net, [first, _], _) = fork(1);
     net.checks_promises = false;
     net.run_with_purges(ms(300), 0, ms(10));
@@ -192,7 +194,7 @@ fn an_edge_that_finds_a_fork_while_it_catches_up_takes_no_chunk_that_was_meant_f
     net.heal();
     net.throttle(first, 10.0);
     let kept = net[first].host.last_resorts();
-    // The worker keeps its first view. Signs of the fork soon make the edge wary, and its worker then applies nothing.
+    // The worker keeps its first view. Signs of the fork soon make the server wary, and its worker then applies nothing.
     net.run_until(secs(10), |net| net.status(first).catching_up);
     net[first].are_briefs_held = true;
     assert_eq!(net[first].host.last_resorts(), kept, "the script has missed its aim");
@@ -207,18 +209,18 @@ fn an_edge_that_finds_a_fork_while_it_catches_up_takes_no_chunk_that_was_meant_f
     net.run_until(secs(10), |net| net.is_serving(first));
 }
 
-/// The edge's frames reach the intakes before any vouch reaches the edge.
+/// The server's frames reach the intakes before any vouch reaches the server.
 #[test]
 fn an_intake_that_copies_forgotten_frames_of_its_own_epoch_sweeps() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net.checks_promises = false;
     let copies = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
     (0..3).for_each(|intake| net.restart(intake));
     net.settle();
     (0..3).for_each(|intake| _ = net.run_with_purges(ms(200), intake, ms(10)));
     net.run(secs(3));
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     for (intake, copy) in copies.into_iter().enumerate() {
         net[intake].host.disk = copy;
         net.restart(intake);
@@ -226,18 +228,18 @@ fn an_intake_that_copies_forgotten_frames_of_its_own_epoch_sweeps() {
     net.run(secs(3));
     let purge = net.acknowledged_purge(0);
     net.run(secs(10));
-    let sweeps = net[edge].host.sweeps();
+    let sweeps = net[server].host.sweeps();
     net.heal();
-    net.drop_if(move |packet| packet.to == edge && packet.kind() == kind::LEASE_GRANTS);
+    net.drop_if(move |packet| packet.to == server && packet.kind() == kind::LEASE_GRANTS);
     net.run(secs(3));
     net.heal();
-    net.run_until(secs(20), |net| net.is_serving(edge));
-    let host = &net[edge].host;
-    assert!(net.has_applied(edge, purge) || host.sweeps() > sweeps || !host.last_resorts().is_empty());
+    net.run_until(secs(20), |net| net.is_serving(server));
+    let host = &net[server].host;
+    assert!(net.has_applied(server, purge) || host.sweeps() > sweeps || !host.last_resorts().is_empty());
 }
 
 #[test]
-fn an_edge_that_holds_forgotten_frames_is_not_counted_as_having_applied_their_successors() {
+fn a_server_that_holds_forgotten_frames_is_not_counted_as_having_applied_their_successors() {
     for times in [1, 3] {
         let (mut net, [first, _], _) = fork(times);
         net.heal();
@@ -270,10 +272,11 @@ fn a_snapshot_whose_clock_goes_back_with_it_gives_no_id_out_twice() {
 }
 
 /// What an agent shows its cache of the first stream, once all of that is proven.
-fn holdings(net: &Net, edge: NodeId) -> Holdings {
-    let (stream, held) = net[edge].edge().unwrap().held().unwrap().next().unwrap();
+fn holdings(net: &Net, server: NodeId) -> AppliedSet {
+    let (stream, held) = net[server].server().unwrap().held().unwrap().next().unwrap();
     let [LinkedRun { through, link: Some(link), .. }] = held.runs()[..] else { panic!("it has a gap") };
-    let (holdings, run) = (Holdings::default(), FrameChain { position: through.0, link: link.0, length: 0 });
+    let (holdings, run) =
+        (AppliedSet::default(), FrameChain { position: through.0, link: link.0, length: 0 });
     let run = if held.is_named(through) { run } else { run.by_link_alone() };
     holdings.set_branches(held.branches());
     holdings.hold(HeldStream::Stream(stream), held.proven().0, [].into_iter(), [run].into_iter());
@@ -314,9 +317,9 @@ fn a_shield_that_holds_forgotten_frames_meets_no_demand_for_their_positions() {
 
 /// On an operator's wrong word, both branches can go on vouching.
 #[test]
-fn a_vouch_for_forgotten_frames_lets_no_edge_take_a_lease_that_the_other_branch_has_offered() {
+fn a_vouch_for_forgotten_frames_lets_no_server_take_a_lease_that_the_other_branch_has_offered() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net.checks_promises = false;
     net.acknowledged_purge(2);
     net.run(secs(1));
@@ -324,7 +327,7 @@ fn a_vouch_for_forgotten_frames_lets_no_edge_take_a_lease_that_the_other_branch_
     let snapshot = net[0].host.disk.clone();
     for _ in 0..3 {
         net.restart(0);
-        await_service(&mut net, &[0, 1], edge);
+        await_service(&mut net, &[0, 1], server);
     }
     let twin = net.add_intake(0);
     net.isolate(&[twin, 2]);
@@ -335,35 +338,35 @@ fn a_vouch_for_forgotten_frames_lets_no_edge_take_a_lease_that_the_other_branch_
     net.with_intake(twin, |intake, _, _| intake.trust_disks());
     net.run_until(secs(20), |net| [twin, 2].iter().all(|&it| net.state(it) == IntakeState::Accepting));
 
-    let left = net[edge].now();
+    let left = net[server].now();
     net.heal();
     net.isolate(&[0, 1]);
     let purge = net.acknowledged_purge(twin);
     let packets = net.record(|net| net.run(secs(4)));
     let was_offered =
         packets.iter().any(|it| [twin, 2].contains(&it.from) && it.kind() == kind::LEASE_GRANTS);
-    assert!(was_offered && !net.has_applied(edge, purge), "the script has missed its aim");
-    let back = net[edge].now();
+    assert!(was_offered && !net.has_applied(server, purge), "the script has missed its aim");
+    let back = net[server].now();
     net.heal();
     net.isolate(&[twin, 2]);
-    net.run_until(secs(5), |net| net[edge].host.confirmed() > Some(left));
-    assert!(net[edge].host.confirmed() >= Some(back));
+    net.run_until(secs(5), |net| net[server].host.confirmed() > Some(left));
+    assert!(net[server].host.confirmed() >= Some(back));
 }
 
 /// Its own intake has vouched for a few frames more, and has since sealed many that push those out of its history.
 #[test]
-fn an_edge_that_leaves_a_split_before_its_intake_takes_the_others_for_no_fork() {
+fn a_server_that_leaves_a_split_before_its_intake_takes_the_others_for_no_fork() {
     let mut net = Net::new(3);
-    let edge = net.add_edge("north");
-    [0, edge].into_iter().for_each(|near| (1..3).for_each(|far| net.set_delay(near, far, ms(100))));
+    let server = net.add_server("north");
+    [0, server].into_iter().for_each(|near| (1..3).for_each(|far| net.set_delay(near, far, ms(100))));
     net.run(secs(3));
     net.run_with_purges(secs(2), 0, ms(2));
-    net.isolate(&[0, edge]);
+    net.isolate(&[0, server]);
     net.run_with_purges(secs(2), 0, ms(2));
     net.run(secs(70));
     net.heal();
     net.isolate(&[0]);
-    net.run_until(secs(5), |net| net.is_serving(edge));
-    net.run_while(secs(12), |net| net.is_serving(edge));
-    assert_eq!(net[edge].host.last_resorts(), []);
+    net.run_until(secs(5), |net| net.is_serving(server));
+    net.run_while(secs(12), |net| net.is_serving(server));
+    assert_eq!(net[server].host.last_resorts(), []);
 }

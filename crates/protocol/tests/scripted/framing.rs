@@ -36,7 +36,7 @@ fn nothing_is_accepted_before_the_opening_is_saved() {
 #[test]
 fn refused_frames_are_written_off() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net.isolate(&[0]);
     let refused = net.run_with_purges(ms(900), 0, ms(2));
     net.run(ms(10));
@@ -53,18 +53,18 @@ fn refused_frames_are_written_off() {
     net.settle();
     let purge = net.acknowledged_purge(0);
     net.run_until(secs(5), |net| net.is_done(purge));
-    assert_eq!(net[edge].host.last_resorts(), []);
+    assert_eq!(net[server].host.last_resorts(), []);
 }
 
-fn purges_applied(net: &Net, edge: NodeId) -> usize {
+fn purges_applied(net: &Net, server: NodeId) -> usize {
     let purges =
         |(_, told): &(_, Told)| if let Told::Apply { frame, .. } = told { frame.purges().len() } else { 0 };
-    net[edge].host.told.iter().map(purges).sum()
+    net[server].host.told.iter().map(purges).sum()
 }
 
 /// A child that has such a purge would otherwise refill from a shield that never gets it.
 #[test]
-fn refused_purges_that_one_edge_has_applied_reach_every_edge_after_the_heal() {
+fn refused_purges_that_one_server_has_applied_reach_every_server_after_the_heal() {
     // The longer split outlasts the intake's history.
     for split in [secs(5), secs(70)] {
         let mut net = Net::new(3);
@@ -76,7 +76,7 @@ fn refused_purges_that_one_edge_has_applied_reach_every_edge_after_the_heal() {
         net.heal();
         let purge = net.acknowledged_purge(0);
         net.run_until(secs(10), |net| net.is_done(purge) && net.is_serving(child));
-        assert_eq!([child, shield].map(|edge| purges_applied(&net, edge)), [refused.len() + 1; 2]);
+        assert_eq!([child, shield].map(|server| purges_applied(&net, server)), [refused.len() + 1; 2]);
     }
 }
 
@@ -104,9 +104,9 @@ fn a_shield_that_will_never_get_a_childs_refused_purge_hears_of_a_later_write_of
     net.heal();
     net.run(secs(10));
 
-    assert_eq!([child, shield].map(|edge| purges_applied(&net, edge)), [1, 0]);
-    let applied = |edge: NodeId, is_wanted: fn(&Frame) -> bool| {
-        let mut dates = net[edge].host.told.iter().filter_map(|(_, told)| match told {
+    assert_eq!([child, shield].map(|server| purges_applied(&net, server)), [1, 0]);
+    let applied = |server: NodeId, is_wanted: fn(&Frame) -> bool| {
+        let mut dates = net[server].host.told.iter().filter_map(|(_, told)| match told {
             Told::Apply { frame, dates } if is_wanted(frame) => Some((frame.span(), dates.heard_by)),
             _ => None,
         });
@@ -117,7 +117,7 @@ fn a_shield_that_will_never_get_a_childs_refused_purge_hears_of_a_later_write_of
     assert!(covered.after < purge.through && purge.through < covered.through && purged_by < written_off);
 }
 
-/// A log that holds the first write-off need not hold the refused frame, so edges could not prove one that followed it.
+/// A log that holds the first write-off need not hold the refused frame, so servers could not prove one that followed it.
 #[test]
 fn no_write_off_follows_a_frame_that_an_earlier_one_has_covered() {
     let mut net = Net::new(3);
@@ -266,17 +266,17 @@ fn a_failed_disk_refuses_waiting_requests_and_later_ones() {
 #[test]
 fn an_intake_that_wakes_from_a_freeze_pushes_before_any_peer_has_answered() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     [1, 2].into_iter().for_each(|peer| net.set_delay(0, peer, ms(100)));
     net.run(secs(2));
     net[0].is_paused = true;
     net.run(secs(5));
     net[0].is_paused = false;
     net.run(ms(30));
-    let before = net.status(edge).counters.purges_received;
+    let before = net.status(server).counters.purges_received;
     net.submit(0, 1);
     net.run(ms(30));
-    assert_eq!(net.status(edge).counters.purges_received, before + 1);
+    assert_eq!(net.status(server).counters.purges_received, before + 1);
 }
 
 /// A witness holds a request's record from before it is saved, and must not list a lost purge as acknowledged.

@@ -7,7 +7,7 @@ use larkspur_protocol::Tuning;
 use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
 
 fn role_changes(net: &Net, city: &[NodeId]) -> u64 {
-    city.iter().map(|&edge| net.status(edge).counters.role_changes).sum()
+    city.iter().map(|&server| net.status(server).counters.role_changes).sum()
 }
 
 #[test]
@@ -15,16 +15,16 @@ fn a_head_that_hears_no_other_city_abdicates_before_its_city_stops_serving() {
     let mut net = Net::new(3);
     let city @ [head, ..] = net.add_city::<3>("north");
     (0..3).for_each(|intake| net.cut(head, intake));
-    net.run_while(secs(12), |net| city.iter().all(|&edge| net.is_serving(edge)));
+    net.run_while(secs(12), |net| city.iter().all(|&server| net.is_serving(server)));
     assert!(!net.is_head(head));
 }
 
-/// An edge that gets no chunks, and has just been healed of a gap of 2,000 frames, `pause` after the last of them.
+/// A server that gets no chunks, and has just been healed of a gap of 2,000 frames, `pause` after the last of them.
 fn back_from_a_long_gap(pause: Duration) -> (Net, NodeId, Vec<Ticket>) {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    // Cut off for long enough to forget its goal, the edge will learn of the whole gap at once.
-    net.isolate(&[edge]);
+    let [server] = net.add_city("north");
+    // Cut off for long enough to forget its goal, the server will learn of the whole gap at once.
+    net.isolate(&[server]);
     net.run(secs(4));
     let frame = |_| {
         net.run(ms(2));
@@ -34,21 +34,21 @@ fn back_from_a_long_gap(pause: Duration) -> (Net, NodeId, Vec<Ticket>) {
     net.run(pause);
     net.heal();
     net.drop_if(|packet| packet.kind() == kind::CHUNK_PIECE);
-    (net, edge, missed)
+    (net, server, missed)
 }
 
 #[test]
 fn the_fresh_frames_of_a_long_gap_do_not_wait_for_catch_up() {
-    let (mut net, edge, missed) = back_from_a_long_gap(Duration::ZERO);
-    net.run_until(secs(1), |net| missed.iter().rev().take(500).all(|&purge| !net.lacks(edge, purge)));
-    assert!(net.lacks(edge, missed[1000]), "the rest is left to catch-up");
+    let (mut net, server, missed) = back_from_a_long_gap(Duration::ZERO);
+    net.run_until(secs(1), |net| missed.iter().rev().take(500).all(|&purge| !net.lacks(server, purge)));
+    assert!(net.lacks(server, missed[1000]), "the rest is left to catch-up");
 }
 
 #[test]
 fn the_stale_frames_of_a_long_gap_are_left_to_catch_up() {
-    let (mut net, edge, missed) = back_from_a_long_gap(secs(4));
+    let (mut net, server, missed) = back_from_a_long_gap(secs(4));
     net.run(secs(3));
-    assert!(net.lacks(edge, missed[missed.len() - 500]));
+    assert!(net.lacks(server, missed[missed.len() - 500]));
 }
 
 #[test]
@@ -71,15 +71,15 @@ fn a_city_that_was_frozen_as_a_whole_keeps_its_head_and_its_tree() {
     let mut net = Net::starting(3, Tuning { fan_out: 2, ..Tuning::default() });
     let city @ [head, ..] = net.add_city::<7>("north");
     net.run(secs(1));
-    let tree = |net: &Net| city.map(|edge| net.status(edge).parents);
+    let tree = |net: &Net| city.map(|server| net.status(server).parents);
     let (before, changes) = (tree(&net), role_changes(&net, &city));
 
     // The members freeze with asks unanswered, and the head wakes to find that nobody has spoken for 5 s.
     net.isolate(&[head]);
     net.run(ms(45));
-    city.iter().for_each(|&edge| net[edge].is_paused = true);
+    city.iter().for_each(|&server| net[server].is_paused = true);
     net.run(secs(5));
     net.heal();
-    city.iter().for_each(|&edge| net[edge].is_paused = false);
+    city.iter().for_each(|&server| net[server].is_paused = false);
     net.run_while(secs(1), |net| role_changes(net, &city) == changes && tree(net)[2..] == before[2..]);
 }

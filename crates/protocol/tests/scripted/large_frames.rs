@@ -15,11 +15,11 @@ fn large_frames(disk: &Disk) -> BTreeSet<Position> {
 }
 
 #[test]
-fn whole_chunks_of_them_reach_a_new_disk_and_an_edge_that_missed_them_empties_its_cache() {
+fn whole_chunks_of_them_reach_a_new_disk_and_a_server_that_missed_them_empties_its_cache() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net.isolate(&[edge]);
-    // So that the edge has stopped serving, and is owed nothing at each step.
+    let [server] = net.add_city("north");
+    net.isolate(&[server]);
+    // So that the server has stopped serving, and is owed nothing at each step.
     net.run(secs(10));
     let mut tickets = Vec::new();
     for _ in 0..9 {
@@ -44,7 +44,7 @@ fn whole_chunks_of_them_reach_a_new_disk_and_an_edge_that_missed_them_empties_it
 
     (0..3).for_each(|intake| net.restart(intake));
     net.heal();
-    net.run_until(secs(20), |net| net.is_serving(edge) && large_frames(&net[2].host.disk) == stored);
-    assert_eq!(net[edge].host.last_resorts(), [Skip::PastRetention]);
+    net.run_until(secs(20), |net| net.is_serving(server) && large_frames(&net[2].host.disk) == stored);
+    assert_eq!(net[server].host.last_resorts(), [Skip::PastRetention]);
     net.run_until(secs(20), |net| tickets.iter().all(|&ticket| net.is_done(ticket)));
 }

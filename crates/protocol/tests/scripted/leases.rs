@@ -1,4 +1,4 @@
-//! What keeps an edge confirmed, and what that costs.
+//! What keeps a server confirmed, and what that costs.
 
 use larkspur_protocol::Terms;
 
@@ -18,42 +18,42 @@ pub fn with_deposed_head() -> (Net, NodeId) {
 }
 
 #[test]
-fn an_edge_that_is_always_a_little_behind_stays_confirmed() {
+fn a_server_that_is_always_a_little_behind_stays_confirmed() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net.filter(move |packet| match packet.to == edge && packet.carries_frames() {
+    let [server] = net.add_city("north");
+    net.filter(move |packet| match packet.to == server && packet.carries_frames() {
         true => Fate::Delay(ms(1500)),
         false => Fate::Deliver,
     });
     for _ in 0..300 {
         net.submit(0, 1);
-        net.run_while(ms(50), |net| net.is_serving(edge));
+        net.run_while(ms(50), |net| net.is_serving(server));
     }
 }
 
 #[test]
 fn a_head_leaves_the_nearest_intake_when_that_has_lost_its_majority() {
     let mut net = Net::new(3);
-    let edge = net.add_edge("north");
-    (1..3).for_each(|intake| net.set_delay(edge, intake, ms(40)));
+    let server = net.add_server("north");
+    (1..3).for_each(|intake| net.set_delay(server, intake, ms(40)));
     net.run(secs(2));
     (1..3).for_each(|intake| net.cut(0, intake));
     net.drop_if(|packet| packet.kind() == kind::FORWARD);
-    net.run_while(secs(12), |net| net.is_serving(edge));
+    net.run_while(secs(12), |net| net.is_serving(server));
 }
 
 #[test]
 fn a_head_that_changes_intake_more_often_than_a_round_trip_stays_confirmed() {
     let mut net = Net::new(3);
-    let edge = net.add_edge("north");
-    [200, 220, 400].into_iter().enumerate().for_each(|(intake, it)| net.set_delay(edge, intake, ms(it)));
+    let server = net.add_server("north");
+    [200, 220, 400].into_iter().enumerate().for_each(|(intake, it)| net.set_delay(server, intake, ms(it)));
     net.run(secs(3));
     // The two nearer intakes lag by turns.
     [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(a, b)| net.set_delay(a, b, ms(225)));
     net.drop_if(|packet| {
         packet.kind() == kind::REPORT && packet.sent.as_millis() / 130 % 2 == packet.to as u128
     });
-    net.run_while(secs(20), |net| net.is_serving(edge));
+    net.run_while(secs(20), |net| net.is_serving(server));
 }
 
 #[test]
@@ -81,16 +81,16 @@ fn a_restart_on_a_log_that_has_the_table_does_not_hold_up_a_short_bound() {
 }
 
 #[test]
-fn a_done_purge_stays_applied_at_an_edge_that_lacks_a_later_version() {
+fn a_done_purge_stays_applied_at_a_server_that_lacks_a_later_version() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let purge = net.acknowledged_purge(0);
     net.run(secs(9));
-    net[edge].host.table.is_held = true;
+    net[server].host.table.is_held = true;
     net.acknowledged_change(0, b"a");
     net.run(secs(1));
     // The purge has left the timeline. With the city's row too old to go by `done`, only its version counts.
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run(secs(3));
     let receipt =
         net[0].intake().unwrap().receipt(net[0].now(), net.outcome(purge).unwrap().unwrap(), None, 0);
@@ -130,22 +130,22 @@ fn the_shortest_lease_outlasts_an_intake_that_dies_or_cannot_sync() {
 #[test]
 fn the_shortest_lease_outlasts_the_head_of_a_city_that_is_far_from_the_intakes() {
     let mut net = Net::new(3);
-    let edges @ [head, root] = net.add_city("north");
+    let servers @ [head, root] = net.add_city("north");
     let [neighbour] = net.add_city("south");
     for (intake, next) in [(0, 1), (1, 2), (2, 0)] {
         net.set_delay(intake, next, ms(110));
-        [head, root, neighbour].into_iter().for_each(|edge| net.set_delay(edge, intake, ms(100)));
+        [head, root, neighbour].into_iter().for_each(|server| net.set_delay(server, intake, ms(100)));
     }
-    edges.into_iter().for_each(|edge| net.set_delay(edge, neighbour, ms(10)));
+    servers.into_iter().for_each(|server| net.set_delay(server, neighbour, ms(10)));
     net.run_with_purges(secs(5), 1, ms(20));
     net.crash(head);
     assert_shortest_lease_holds(&mut net, root);
 }
 
-fn assert_shortest_lease_holds(net: &mut Net, edge: NodeId) {
+fn assert_shortest_lease_holds(net: &mut Net, server: NodeId) {
     for _ in 0..200 {
         net.run_with_purges(ms(20), 1, ms(20));
-        let age = net[edge].now() - net[edge].host.confirmed().unwrap();
+        let age = net[server].now() - net[server].host.confirmed().unwrap();
         assert!(age < larkspur_types::lease_term(larkspur_types::LEAST_STALENESS_BOUND), "{age:?}");
     }
 }
@@ -153,7 +153,7 @@ fn assert_shortest_lease_holds(net: &mut Net, edge: NodeId) {
 #[test]
 fn a_storm_of_asks_is_answered_in_short_turns_which_push_purges_first() {
     let mut net = Net::new(1);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let sent = net.record(|net| net.run(secs(1)));
     let asks = sent.iter().rfind(|packet| packet.kind() == kind::LEASE_ASKS).unwrap();
     let answered = |net: &Net| net.status(0).counters.lease_asks + net.status(0).counters.short_lease_asks;
@@ -165,6 +165,6 @@ fn a_storm_of_asks_is_answered_in_short_turns_which_push_purges_first() {
     });
     assert!(answered(&net) - before < 100);
     assert_eq!(net.status(0).counters.signatures_made, signed + 1);
-    net.run_while(secs(1), |net| net.is_serving(edge));
+    net.run_while(secs(1), |net| net.is_serving(server));
     assert!(answered(&net) - before >= 2000);
 }

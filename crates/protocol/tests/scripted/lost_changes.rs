@@ -1,7 +1,7 @@
 //! A bare majority may lack a change to the publishers, so tokens and the table wait for the rest or for the operator.
 
 use larkspur_protocol::{IntakeState, TableRefusal};
-use larkspur_types::{VERSIONS_IN_A_LEAP, ends_leap, reports_loss};
+use larkspur_types::{VERSIONS_IN_A_JUMP, ends_jump, reports_loss};
 
 use crate::bare_majorities::{all_accept, await_service};
 use crate::network::{Disk, Net, NodeId, ms, secs};
@@ -56,16 +56,16 @@ fn known_issue_a_bare_majority_of_sound_disks_takes_no_change_after_a_power_cut(
 }
 
 #[test]
-fn an_edge_that_has_had_a_lost_change_holds_up_a_bare_majority_through_any_intake_and_after_a_restart() {
+fn a_server_that_has_had_a_lost_change_holds_up_a_bare_majority_through_any_intake_and_after_a_restart() {
     for is_restarted in [false, true] {
         let mut net = Net::new(3);
-        let [edge] = net.add_city("north");
+        let [server] = net.add_city("north");
         lose_change_to_a_copy(&mut net, |net| {
-            net.cut(0, edge);
+            net.cut(0, server);
             if is_restarted {
-                let claim = net.status(edge).table_claim.unwrap();
-                net.restart(edge);
-                net[edge].edge_mut().unwrap().recall_table(claim);
+                let claim = net.status(server).table_claim.unwrap();
+                net.restart(server);
+                net[server].server_mut().unwrap().recall_table(claim);
             }
         });
         net.run_while(secs(15), |net| !net.takes_tokens(0) && !net.takes_tokens(2));
@@ -77,19 +77,19 @@ fn an_edge_that_has_had_a_lost_change_holds_up_a_bare_majority_through_any_intak
 }
 
 #[test]
-fn intakes_that_have_gone_on_stop_when_an_edge_shows_a_later_table() {
+fn intakes_that_have_gone_on_stop_when_a_server_shows_a_later_table() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net.checks_promises = false;
-    lose_change_to_a_copy(&mut net, |net| net.isolate(&[edge]));
+    lose_change_to_a_copy(&mut net, |net| net.isolate(&[server]));
     net.run_until(secs(7), |net| net.state(0) == IntakeState::Accepting);
     net.heal();
     net.run_until(secs(3), |net| [0, 2].iter().all(|&it| net.state(it) == IntakeState::LacksTable));
     let refused = net.submit(0, 1);
     assert!(matches!(net.outcome(refused), Some(Err(_))));
-    net.run_until(secs(8), |net| !net.is_serving(edge));
+    net.run_until(secs(8), |net| !net.is_serving(server));
     net.restart(1);
-    net.run_until(secs(5), |net| net.all_have(2) && all_accept(net, 0..3) && net.is_serving(edge));
+    net.run_until(secs(5), |net| net.all_have(2) && all_accept(net, 0..3) && net.is_serving(server));
 }
 
 fn give_up(net: &mut Net, intake: NodeId) {
@@ -97,18 +97,18 @@ fn give_up(net: &mut Net, intake: NodeId) {
     net.run_until(secs(5), |net| net.takes_tokens(intake) && !net.intake_status(intake).is_table_frozen);
 }
 
-/// The next change leaps, unless most disks are bad or given up. The report of a loss has then done so before it.
-fn assert_leaps(net: &mut Net, intake: NodeId, are_most_bad: bool) {
+/// The next change jumps, unless most disks are bad or given up. The report of a loss has then done so before it.
+fn assert_jumps(net: &mut Net, intake: NodeId, are_most_bad: bool) {
     let (before, after) = (net.table(intake).version, net.acknowledged_change(intake, b"b"));
-    assert!(after > VERSIONS_IN_A_LEAP);
-    assert_eq!((reports_loss(1, before), ends_leap(after)), (are_most_bad, !are_most_bad));
+    assert!(after > VERSIONS_IN_A_JUMP);
+    assert_eq!((reports_loss(1, before), ends_jump(after)), (are_most_bad, !are_most_bad));
 }
 
 #[test]
 fn one_word_from_the_operator_thaws_the_table_and_lets_an_empty_disk_count() {
     for is_wiped in [false, true] {
         let mut net = Net::new(5);
-        let [edge] = net.add_city("north");
+        let [server] = net.add_city("north");
         net.acknowledged_change(0, b"a");
         net.run(secs(1));
         (3..5).for_each(|intake| net.crash(intake));
@@ -119,12 +119,12 @@ fn one_word_from_the_operator_thaws_the_table_and_lets_an_empty_disk_count() {
         net.run(secs(5));
         assert_eq!(all_accept(&net, 0..3), !is_wiped);
         give_up(&mut net, 1);
-        await_service(&mut net, &[0, 1, 2], edge);
-        assert_leaps(&mut net, 2, is_wiped);
+        await_service(&mut net, &[0, 1, 2], server);
+        assert_jumps(&mut net, 2, is_wiped);
 
         // The word is spent.
         (0..3).for_each(|intake| net.restart(intake));
-        await_service(&mut net, &[0, 1, 2], edge);
+        await_service(&mut net, &[0, 1, 2], server);
         assert!(is_refused_as_frozen(&mut net, 1));
     }
 }
@@ -133,7 +133,7 @@ fn one_word_from_the_operator_thaws_the_table_and_lets_an_empty_disk_count() {
 fn the_operators_word_may_go_to_an_intake_that_never_stopped() {
     for is_wiped in [false, true] {
         let mut net = Net::new(3);
-        let [edge] = net.add_city("north");
+        let [server] = net.add_city("north");
         net.acknowledged_change(0, b"a");
         net.run(secs(1));
         net.crash(2);
@@ -143,10 +143,10 @@ fn the_operators_word_may_go_to_an_intake_that_never_stopped() {
         net.restart(1);
         net.run(secs(10));
         give_up(&mut net, 0);
-        await_service(&mut net, &[0, 1], edge);
-        assert_leaps(&mut net, 0, is_wiped);
+        await_service(&mut net, &[0, 1], server);
+        assert_jumps(&mut net, 0, is_wiped);
         net.run(secs(5));
-        assert_eq!(net[edge].host.last_resorts(), []);
+        assert_eq!(net[server].host.last_resorts(), []);
     }
 }
 
@@ -167,8 +167,8 @@ fn one_word_suffices_when_an_intake_has_lost_its_table_and_the_other_has_an_olde
         give_up(&mut net, told);
         net.run(secs(5));
         assert!(all_accept(&net, 0..2));
-        // The version that ends the leap is passed over, and the next reports the loss.
-        assert_eq!(net.acknowledged_change(0, b"z") % VERSIONS_IN_A_LEAP, 3);
+        // The version that ends the jump is passed over, and the next reports the loss.
+        assert_eq!(net.acknowledged_change(0, b"z") % VERSIONS_IN_A_JUMP, 3);
     }
 }
 
@@ -192,12 +192,12 @@ fn a_change_that_was_given_up_returns_with_its_intake_unless_a_later_one_was_mad
 }
 
 #[test]
-fn an_edge_with_a_change_that_was_given_up_has_the_loss_reported() {
+fn a_server_with_a_change_that_was_given_up_has_the_loss_reported() {
     for is_in_reach in [true, false] {
         let mut net = Net::new(3);
-        let [edge] = net.add_city("north");
+        let [server] = net.add_city("north");
         net.checks_promises = false;
-        lose_change_to_a_copy(&mut net, |net| net.isolate(&Vec::from_iter((!is_in_reach).then_some(edge))));
+        lose_change_to_a_copy(&mut net, |net| net.isolate(&Vec::from_iter((!is_in_reach).then_some(server))));
         net.run(secs(5));
         give_up(&mut net, 0);
         let base = if is_in_reach { 1 } else { net.acknowledged_change(0, b"c") };
@@ -208,8 +208,8 @@ fn an_edge_with_a_change_that_was_given_up_has_the_loss_reported() {
     }
 }
 
-/// The first version past a leap that reports a loss.
-const REPORT: u64 = VERSIONS_IN_A_LEAP + 2;
+/// The first version past a jump that reports a loss.
+const REPORT: u64 = VERSIONS_IN_A_JUMP + 2;
 
 /// Intakes 0 and 1 alone save a second change, and die. Returns every disk from before that.
 fn save_without_the_third(net: &mut Net) -> [Disk; 3] {
@@ -340,11 +340,11 @@ fn so_does_a_server_of_an_earlier_network_that_the_founders_hear() {
 #[test]
 fn a_version_has_not_spread_while_most_servers_are_still_installing_it() {
     let mut net = Net::new(3);
-    let edges: [_; 3] = net.add_city("north");
-    edges.iter().for_each(|&edge| net[edge].host.table.is_held = true);
+    let servers: [_; 3] = net.add_city("north");
+    servers.iter().for_each(|&server| net[server].host.table.is_held = true);
     let version = net.acknowledged_change(0, b"a");
-    for (edge, has_spread) in edges.into_iter().zip([false, true]) {
-        net[edge].host.table.is_held = false;
+    for (server, has_spread) in servers.into_iter().zip([false, true]) {
+        net[server].host.table.is_held = false;
         net.run(secs(2));
         assert_eq!(net.with_intake(0, |intake, now, _| intake.has_spread(now, version)), has_spread);
     }
@@ -361,12 +361,14 @@ fn recall_list(net: &mut Net, intake: NodeId, list: &[u8]) {
     });
 }
 
-/// Every intake is off, on a copy from before the second version, which three edges have. Returns those, and their list.
-fn put_back_every_disk(to_edges_ms: u64) -> (Net, [NodeId; 3], Vec<u8>) {
+/// Every intake is off, on a copy from before the second version, which three servers have. Returns those, and their list.
+fn put_back_every_disk(to_servers_ms: u64) -> (Net, [NodeId; 3], Vec<u8>) {
     let mut net = Net::new(3);
-    let edges = net.add_city("north");
+    let servers = net.add_city("north");
     net.checks_promises = false;
-    (0..3).for_each(|intake| edges.iter().for_each(|&edge| net.set_delay(intake, edge, ms(to_edges_ms))));
+    (0..3).for_each(|intake| {
+        servers.iter().for_each(|&server| net.set_delay(intake, server, ms(to_servers_ms)))
+    });
     net.acknowledged_change(0, b"a");
     net.run(secs(2));
     let (copies, list) =
@@ -378,7 +380,7 @@ fn put_back_every_disk(to_edges_ms: u64) -> (Net, [NodeId; 3], Vec<u8>) {
         net[intake].host.disk = copy;
     }
     net.run(secs(20));
-    (net, edges, list)
+    (net, servers, list)
 }
 
 fn reboot(net: &mut Net, intakes: impl IntoIterator<Item = NodeId>, list: &[u8]) {
@@ -393,24 +395,24 @@ fn takes_no_token_on_the_copies(net: &Net) -> bool {
 }
 
 #[test]
-fn intakes_that_have_all_rebooted_hear_the_edges_before_they_take_a_token() {
-    for to_edges_ms in [1, 40, 150] {
+fn intakes_that_have_all_rebooted_hear_the_servers_before_they_take_a_token() {
+    for to_servers_ms in [1, 40, 150] {
         for is_listed in [true, false] {
-            let (mut net, _, list) = put_back_every_disk(to_edges_ms);
+            let (mut net, _, list) = put_back_every_disk(to_servers_ms);
             let empty = postcard::to_stdvec::<[u8]>(&[]).unwrap();
             reboot(&mut net, 0..3, if is_listed { &list } else { &empty });
             net.run_while(secs(10), takes_no_token_on_the_copies);
-            assert!((0..3).all(|intake| net.takes_tokens(intake)), "{to_edges_ms} ms, {is_listed}");
+            assert!((0..3).all(|intake| net.takes_tokens(intake)), "{to_servers_ms} ms, {is_listed}");
         }
     }
 }
 
 #[test]
-fn copies_on_rebooted_machines_take_no_token_with_no_edge_in_reach_even_after_a_restart_or_beside_an_empty_disk()
+fn copies_on_rebooted_machines_take_no_token_with_no_server_in_reach_even_after_a_restart_or_beside_an_empty_disk()
  {
     for is_one_empty in [false, true] {
-        let (mut net, edges, list) = put_back_every_disk(1);
-        net.isolate(&edges);
+        let (mut net, servers, list) = put_back_every_disk(1);
+        net.isolate(&servers);
         reboot(&mut net, 0..3, &list);
         if is_one_empty {
             net[2].host.disk = Disk::empty(3);
@@ -431,11 +433,11 @@ fn copies_on_rebooted_machines_take_no_token_with_no_edge_in_reach_even_after_a_
 fn after_a_power_cut_half_the_servers_or_an_operators_word_will_do_and_one_reboot_needs_neither() {
     for (dead, rebooted, waits) in [(2, 3, false), (3, 3, true), (4, 2, false)] {
         let mut net = Net::new(3);
-        let edges: [_; 4] = net.add_city("north");
+        let servers: [_; 4] = net.add_city("north");
         net.acknowledged_change(0, b"a");
         net.run(secs(2));
         let list = list_of_servers(&mut net, 0);
-        edges[4 - dead..].iter().for_each(|&edge| net.crash(edge));
+        servers[4 - dead..].iter().for_each(|&server| net.crash(server));
         reboot(&mut net, 0..rebooted, &list);
         net.run(secs(8));
         assert_eq!([0, 1, 2].map(|intake| net.takes_tokens(intake)), [!waits; 3], "{dead} are dead");
@@ -448,10 +450,10 @@ fn after_a_power_cut_half_the_servers_or_an_operators_word_will_do_and_one_reboo
 #[test]
 #[should_panic(expected = "the revoked token works")]
 fn known_issue_servers_that_have_no_memory_of_a_change_cannot_show_that_the_disks_are_copies() {
-    let (mut net, edges, list) = put_back_every_disk(1);
-    edges.into_iter().for_each(|edge| net.crash(edge));
+    let (mut net, servers, list) = put_back_every_disk(1);
+    servers.into_iter().for_each(|server| net.crash(server));
     net.run(secs(1));
-    edges.into_iter().for_each(|edge| net.restart(edge));
+    servers.into_iter().for_each(|server| net.restart(server));
     reboot(&mut net, 0..3, &list);
     net.run_until(secs(10), |net| (0..3).any(|intake| net.takes_tokens(intake)));
     assert!(takes_no_token_on_the_copies(&net), "the revoked token works");

@@ -14,10 +14,10 @@ fn has_given_up(net: &Net, stream: usize) -> bool {
 }
 
 #[test]
-fn an_edge_empties_its_cache_for_a_purge_that_was_only_on_a_wiped_disk_and_a_damaged_one() {
+fn a_server_empties_its_cache_for_a_purge_that_was_only_on_a_wiped_disk_and_a_damaged_one() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net.isolate(&[2, edge]);
+    let [server] = net.add_city("north");
+    net.isolate(&[2, server]);
     net.acknowledged_purge(0);
     net.run(ms(100));
     net[0].host.disk = Disk::empty(3);
@@ -25,46 +25,46 @@ fn an_edge_empties_its_cache_for_a_purge_that_was_only_on_a_wiped_disk_and_a_dam
     restart_without(&mut net, 1, |sequence| sequence == 1);
     net.run(ms(10));
     net.heal();
-    net.run_until(secs(10), |net| net[edge].host.last_resorts().contains(&Skip::PastRetention));
+    net.run_until(secs(10), |net| net[server].host.last_resorts().contains(&Skip::PastRetention));
     net.settle();
     assert!(!has_given_up(&net, 1) && !has_given_up(&net, 2), "the other streams lost nothing");
 }
 
-/// Intakes 0 and 1 alone save a purge, and die. Returns the edge that has missed it.
+/// Intakes 0 and 1 alone save a purge, and die. Returns the server that has missed it.
 fn save_on_two(net: &mut Net) -> NodeId {
-    let [edge] = net.add_city("north");
-    net.isolate(&[2, edge]);
+    let [server] = net.add_city("north");
+    net.isolate(&[2, server]);
     net.acknowledged_purge(0);
     net.run(ms(100));
     (0..2).for_each(|intake| net.crash(intake));
     net.run(ms(100));
     net.heal();
-    edge
+    server
 }
 
 #[test]
 fn so_it_does_if_the_wiped_intake_has_been_started_twice() {
     let mut net = Net::new(3);
-    let edge = save_on_two(&mut net);
+    let server = save_on_two(&mut net);
     net[0].host.disk = Disk::empty(3);
     for _ in 0..2 {
         net.restart(0);
         net.run(secs(3));
     }
     restart_without(&mut net, 1, |sequence| sequence == 1);
-    net.run_until(secs(10), |net| net[edge].host.last_resorts().contains(&Skip::PastRetention));
+    net.run_until(secs(10), |net| net[server].host.last_resorts().contains(&Skip::PastRetention));
 }
 
 #[test]
 fn and_if_the_other_disk_is_gone_and_the_survivors_are_trusted() {
     let mut net = Net::new(3);
-    let edge = save_on_two(&mut net);
+    let server = save_on_two(&mut net);
     for index in 1..3 {
         net[usize::from(index)].intake_config =
             Some(IntakeConfig { trust_disks: true, ..IntakeConfig::new(index) });
         restart_without(&mut net, index.into(), |sequence| sequence == 1);
     }
-    net.run_until(secs(10), |net| net[edge].host.last_resorts().contains(&Skip::PastRetention));
+    net.run_until(secs(10), |net| net[server].host.last_resorts().contains(&Skip::PastRetention));
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn an_intake_takes_no_more_frames_than_its_disk_can_wait_for() {
     net.run_until(secs(10), |net| net.status(2).counters.purges_received == 6_000_000);
 }
 
-/// The survivors see the same whether or not the lost disks alone had saved a purge. The rig fails an edge that is
+/// The survivors see the same whether or not the lost disks alone had saved a purge. The rig fails a server that is
 /// confirmed with neither that purge nor a sweep.
 #[test]
 fn the_loss_of_most_disks_costs_a_sweep_and_empties_no_cache() {
@@ -132,9 +132,9 @@ fn the_loss_of_most_disks_costs_a_sweep_and_empties_no_cache() {
         net.run(ms(rng.u64(0..4000)));
         net.restart(rng.usize(0..intakes));
         net.run(secs(20));
-        for edge in [north, south] {
-            assert!(net.is_serving(edge) && net[edge].host.sweeps() > 0, "seed {seed}");
-            assert_eq!(net[edge].host.last_resorts(), [], "seed {seed}");
+        for server in [north, south] {
+            assert!(net.is_serving(server) && net[server].host.sweeps() > 0, "seed {seed}");
+            assert_eq!(net[server].host.last_resorts(), [], "seed {seed}");
         }
     }
 }

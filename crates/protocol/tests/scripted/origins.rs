@@ -1,4 +1,4 @@
-//! When a change of origin is done. The network fails any script in which an edge has an origin lease without such a change.
+//! When a change of origin is done. The network fails any script in which a server has an origin lease without such a change.
 
 mod departures;
 mod graces;
@@ -6,21 +6,21 @@ mod retirements;
 
 use std::time::Duration;
 
-use larkspur_protocol::{Credentials, EdgeId, IntakeState, RosterChange};
+use larkspur_protocol::{Credentials, IntakeState, RosterChange, ServerId};
 
 use crate::network::{Disk, Net, NodeId, address, intake_keys, kind, ms, secs};
 use crate::rosters::{add, remove};
 
 const MINUTE: Duration = secs(60);
 
-/// Returns two edges, each alone in its city and with a lease.
+/// Returns two servers, each alone in its city and with a lease.
 fn network(intakes: usize) -> (Net, [NodeId; 2]) {
     let mut net = Net::new(intakes);
     net.acknowledged_change(0, b"a");
-    let edges = ["north", "south"].map(|city| net.add_city::<1>(city)[0]);
-    net.run_until(secs(1), |net| edges.iter().all(|&edge| net.has_origin_lease(edge)));
+    let servers = ["north", "south"].map(|city| net.add_city::<1>(city)[0]);
+    net.run_until(secs(1), |net| servers.iter().all(|&server| net.has_origin_lease(server)));
     net.step = ms(5);
-    (net, edges)
+    (net, servers)
 }
 
 #[track_caller]
@@ -29,55 +29,55 @@ fn assert_change_is_done_within(net: &mut Net, at: NodeId, limit: Duration) {
     net.run_until(limit, |net| net.routes_done() >= version);
 }
 
-/// Makes a change that waits for the edge, and then lets it hear.
+/// Makes a change that waits for the server, and then lets it hear.
 #[track_caller]
-fn assert_change_waits_for(net: &mut Net, at: NodeId, edge: NodeId) {
+fn assert_change_waits_for(net: &mut Net, at: NodeId, server: NodeId) {
     let version = net.acknowledged_change(at, b"b");
     net.run_while(secs(40), |net| net.routes_done() < version);
-    assert!(net.table_done() >= version && net.has_origin_lease(edge), "the script has missed its aim");
+    assert!(net.table_done() >= version && net.has_origin_lease(server), "the script has missed its aim");
     net.heal();
     net.run_until(secs(5), |net| net.routes_done() >= version);
 }
 
-/// Cuts the edge off with a new lease, which as few intakes as possible have noted.
-fn cut_off_with_a_lease_from(net: &mut Net, edge: NodeId, unaware: &[NodeId]) {
-    net.leave(edge);
+/// Cuts the server off with a new lease, which as few intakes as possible have noted.
+fn cut_off_with_a_lease_from(net: &mut Net, server: NodeId, unaware: &[NodeId]) {
+    net.leave(server);
     net.run(secs(1));
     net.isolate(unaware);
-    net.restart(edge);
-    net.run_until(secs(5), |net| net.has_origin_lease(edge));
+    net.restart(server);
+    net.run_until(secs(5), |net| net.has_origin_lease(server));
     net.heal();
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run(secs(2));
 }
 
 #[test]
-fn a_change_is_done_within_a_second_when_every_edge_answers() {
+fn a_change_is_done_within_a_second_when_every_server_answers() {
     for intakes in [1, 3, 5] {
         assert_change_is_done_within(&mut network(intakes).0, 0, secs(1));
     }
 }
 
 #[test]
-fn an_edge_that_is_cut_off_asks_origins_for_an_hour_and_is_waited_for_80_minutes_at_most() {
-    let (mut net, [edge, other]) = network(3);
+fn a_server_that_is_cut_off_asks_origins_for_an_hour_and_is_waited_for_80_minutes_at_most() {
+    let (mut net, [server, other]) = network(3);
     net.step = ms(20);
     // Its renewal is nearly due.
     net.run(secs(58));
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     let version = net.acknowledged_change(0, b"b");
-    net.run_while(60 * MINUTE, |net| net.has_origin_lease(edge) && net.has_origin_lease(other));
+    net.run_while(60 * MINUTE, |net| net.has_origin_lease(server) && net.has_origin_lease(other));
     let intake = net[0].intake().unwrap();
     let (places, wait) = (intake.misrouting(version), intake.misrouting_for(version));
     assert!(places.len() == 1 && (12 * MINUTE..20 * MINUTE).contains(&wait), "{places:?} for {wait:?}");
-    net.run_until(MINUTE, |net| !net.has_origin_lease(edge));
+    net.run_until(MINUTE, |net| !net.has_origin_lease(server));
     net.run_until(19 * MINUTE, |net| net.routes_done() >= version);
 }
 
 #[test]
 fn a_clock_that_races_ends_no_wait() {
-    let (mut net, [edge, _]) = network(3);
-    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    let (mut net, [server, _]) = network(3);
+    cut_off_with_a_lease_from(&mut net, server, &[2]);
     net[0].jump_clock(200 * MINUTE);
     net[0].set_clock_rate(5.0);
     net.step = ms(20);
@@ -86,62 +86,62 @@ fn a_clock_that_races_ends_no_wait() {
 }
 
 #[test]
-fn an_edge_whose_cache_has_its_own_origins_is_not_waited_for() {
-    let (mut net, [edge, _]) = network(3);
-    net.leave(edge);
-    net[edge].uses_origins = false;
-    net.restart(edge);
+fn a_server_whose_cache_has_its_own_origins_is_not_waited_for() {
+    let (mut net, [server, _]) = network(3);
+    net.leave(server);
+    net[server].uses_origins = false;
+    net.restart(server);
     net.settle();
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     assert_change_is_done_within(&mut net, 0, secs(10));
 }
 
 #[test]
-fn an_edge_gets_no_lease_until_a_majority_has_it_on_disk() {
-    let (mut net, [edge, _]) = network(3);
-    net.leave(edge);
+fn a_server_gets_no_lease_until_a_majority_has_it_on_disk() {
+    let (mut net, [server, _]) = network(3);
+    net.leave(server);
     [1, 2].into_iter().for_each(|intake| net[intake].host.disk.is_held = true);
-    net.restart(edge);
-    net.run_while(secs(8), |net| !net.has_origin_lease(edge));
-    assert!(net.is_serving(edge), "the script has missed its aim");
+    net.restart(server);
+    net.run_while(secs(8), |net| !net.has_origin_lease(server));
+    assert!(net.is_serving(server), "the script has missed its aim");
     net[2].host.disk.is_held = false;
-    net.run_until(secs(1), |net| net.has_origin_lease(edge));
+    net.run_until(secs(1), |net| net.has_origin_lease(server));
 }
 
 #[test]
 fn intakes_that_come_back_empty_or_old_one_by_one_still_wait() {
     for is_wiped in [true, false] {
-        let (mut net, [edge, _]) = network(3);
+        let (mut net, [server, _]) = network(3);
         let old = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
-        cut_off_with_a_lease_from(&mut net, edge, &[2]);
+        cut_off_with_a_lease_from(&mut net, server, &[2]);
         for (intake, old) in old.into_iter().enumerate() {
             net.crash(intake);
             net[intake].host.disk = if is_wiped { Disk::empty(3) } else { old };
             net.restart(intake);
             net.run(secs(12));
         }
-        assert_change_waits_for(&mut net, 0, edge);
+        assert_change_waits_for(&mut net, 0, server);
     }
 }
 
 #[test]
 fn so_do_intakes_that_all_lose_power_with_one_disk() {
-    let (mut net, [edge, _]) = network(3);
-    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    let (mut net, [server, _]) = network(3);
+    cut_off_with_a_lease_from(&mut net, server, &[2]);
     (0..3).for_each(|intake| net.crash(intake));
     net[0].host.disk = Disk::empty(3);
     (0..3).for_each(|intake| net.restart(intake));
     net.run(secs(3));
-    assert_change_waits_for(&mut net, 0, edge);
+    assert_change_waits_for(&mut net, 0, server);
 }
 
 #[test]
 fn so_do_intakes_that_have_all_been_added_since() {
-    let (mut net, [edge, _]) = network(3);
+    let (mut net, [server, _]) = network(3);
     net.step = ms(1);
-    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    cut_off_with_a_lease_from(&mut net, server, &[2]);
     net.heal();
-    net[edge].is_paused = true;
+    net[server].is_paused = true;
     let mut last = 2;
     for (old, city) in ["a", "b", "c"].into_iter().enumerate() {
         last = add(&mut net, last, city);
@@ -149,8 +149,8 @@ fn so_do_intakes_that_have_all_been_added_since() {
     }
     let version = net.acknowledged_change(last, b"b");
     net.run_while(secs(20), |net| net.routes_done() < version);
-    net[edge].config.seeds = vec![address(last)];
-    net.restart(edge);
+    net[server].config.seeds = vec![address(last)];
+    net.restart(server);
     net.run_until(secs(15), |net| net.routes_done() >= version);
 }
 
@@ -174,11 +174,11 @@ fn a_dead_intake_is_replaced_without_a_wait_however_slowly_the_new_one_copies() 
 #[test]
 fn a_change_of_voters_just_after_a_power_cut_costs_no_wait_and_forgets_no_lease() {
     for is_addition in [true, false] {
-        let (mut net, [edge, _]) = network(3);
+        let (mut net, [server, _]) = network(3);
         net.step = ms(1);
-        cut_off_with_a_lease_from(&mut net, edge, &[2]);
+        cut_off_with_a_lease_from(&mut net, server, &[2]);
         net.heal();
-        net[edge].is_paused = true;
+        net[server].is_paused = true;
         (0..3).for_each(|intake| net.crash(intake));
         hold_up_copies(&mut net);
         (0..3).for_each(|intake| net.restart(intake));
@@ -191,13 +191,13 @@ fn a_change_of_voters_just_after_a_power_cut_costs_no_wait_and_forgets_no_lease(
         net.run(secs(1));
         let version = net.acknowledged_change(2, b"b");
         net.run_while(secs(15), |net| net.routes_done() < version);
-        net[edge].is_paused = false;
+        net[server].is_paused = false;
         net.run_until(secs(5), |net| net.routes_done() >= version);
     }
 }
 
 #[test]
-fn restarts_of_the_intakes_cost_a_change_only_seconds_while_every_edge_is_in_touch() {
+fn restarts_of_the_intakes_cost_a_change_only_seconds_while_every_server_is_in_touch() {
     let (mut net, _) = network(3);
     for intakes in [&[0][..], &[1], &[2], &[0, 1, 2]] {
         intakes.iter().for_each(|&intake| net.restart(intake));
@@ -209,8 +209,8 @@ fn restarts_of_the_intakes_cost_a_change_only_seconds_while_every_edge_is_in_tou
 
 #[test]
 fn intakes_may_be_replaced_as_soon_as_each_has_copied_the_leases() {
-    let (mut net, [edge, _]) = network(3);
-    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    let (mut net, [server, _]) = network(3);
+    cut_off_with_a_lease_from(&mut net, server, &[2]);
     for intake in 0..3 {
         net.crash(intake);
         net[intake].host.disk = Disk::empty(3);
@@ -219,16 +219,16 @@ fn intakes_may_be_replaced_as_soon_as_each_has_copied_the_leases() {
         net.run_until(secs(1), |net| !net.intake_status(intake).is_copying_origin_leases);
     }
     net.run(ms(200));
-    assert_change_waits_for(&mut net, 0, edge);
+    assert_change_waits_for(&mut net, 0, server);
 }
 
 #[test]
 fn with_one_of_three_dead_another_may_restart_on_a_proven_file_but_not_on_an_old_one() {
     for is_old in [false, true] {
-        let (mut net, [edge, _]) = network(3);
+        let (mut net, [server, _]) = network(3);
         net.crash(2);
         let old = net[1].host.disk.origin_leases.clone();
-        net.restart(edge);
+        net.restart(server);
         net.run(secs(2));
         if is_old {
             net[1].host.disk.origin_leases = old;
@@ -243,14 +243,14 @@ fn with_one_of_three_dead_another_may_restart_on_a_proven_file_but_not_on_an_old
 
 #[test]
 fn a_new_process_copies_hundreds_of_leases_in_seconds_under_loss() {
-    let (mut net, [edge, _]) = network(3);
+    let (mut net, [server, _]) = network(3);
     net.step = ms(1);
     // Each is a process that dies with a lease.
     for number in 0..400 {
-        let keys = intake_keys().enrol(EdgeId::named(&format!("edge-{number}")));
-        net[edge].config.credentials = Credentials::Edge(keys);
-        net.restart(edge);
-        net.run_until(secs(5), |net| net.has_origin_lease(edge));
+        let keys = intake_keys().enrol(ServerId::named(&format!("edge-{number}")));
+        net[server].config.credentials = Credentials::Server(keys);
+        net.restart(server);
+        net.run_until(secs(5), |net| net.has_origin_lease(server));
     }
     let mut random = fastrand::Rng::with_seed(1);
     net.drop_if(move |packet| packet.kind() == kind::ORIGINS && random.u8(..10) == 0);
@@ -284,10 +284,10 @@ fn an_intake_that_missed_a_goodbye_or_a_change_brings_back_no_wait() {
 
 #[test]
 fn no_change_is_done_just_after_every_log_is_lost() {
-    let (mut net, [edge, _]) = network(3);
+    let (mut net, [server, _]) = network(3);
     assert_change_is_done_within(&mut net, 0, secs(1));
     net.run(secs(1));
-    net.crash(edge);
+    net.crash(server);
     (0..3).for_each(|intake| net.crash(intake));
     net.forget_network();
     for intake in 0..3 {
@@ -305,8 +305,8 @@ fn no_change_is_done_just_after_every_log_is_lost() {
 #[test]
 fn only_a_network_whose_table_was_begun_afresh_knows_of_no_earlier_leases() {
     for is_restored in [false, true] {
-        let (mut net, [edge, other]) = network(3);
-        [edge, other, 0, 1, 2].into_iter().for_each(|node| net.crash(node));
+        let (mut net, [server, other]) = network(3);
+        [server, other, 0, 1, 2].into_iter().for_each(|node| net.crash(node));
         net.forget_network();
         for intake in 0..3 {
             net[intake].host.disk = Disk::empty(3);
@@ -315,7 +315,7 @@ fn only_a_network_whose_table_was_begun_afresh_knows_of_no_earlier_leases() {
         net.run(secs(15));
         net.acknowledged_change(0, b"a");
         net.run(secs(1));
-        // An edge may show only later that the table is a restored one.
+        // A server may show only later that the table is a restored one.
         for resumed_at in [0, if is_restored { net.table(0).version + 1 } else { 0 }] {
             (0..3).for_each(|intake| {
                 net.with_intake(intake, |intake, now, _| intake.notice_table(now, resumed_at))
@@ -331,50 +331,50 @@ fn only_a_network_whose_table_was_begun_afresh_knows_of_no_earlier_leases() {
 
 #[test]
 fn a_late_goodbye_or_ask_speaks_only_for_its_own_process() {
-    let (mut net, [edge, _]) = network(3);
-    net.hold_if(move |packet| packet.from == edge);
+    let (mut net, [server, _]) = network(3);
+    net.hold_if(move |packet| packet.from == server);
     net.run(secs(1));
-    net.leave(edge);
+    net.leave(server);
     net.heal();
-    net.restart(edge);
-    net.run_until(secs(5), |net| net.has_origin_lease(edge));
-    net[edge].is_paused = true;
+    net.restart(server);
+    net.run_until(secs(5), |net| net.has_origin_lease(server));
+    net[server].is_paused = true;
     net.release();
     let version = net.acknowledged_change(0, b"b");
     net.run_while(secs(20), |net| net.routes_done() < version);
-    net[edge].is_paused = false;
+    net[server].is_paused = false;
     net.run(secs(1));
 
     // Nor does a killed process come back to be waited for.
-    net.hold_if(move |packet| packet.from == edge);
+    net.hold_if(move |packet| packet.from == server);
     net.run(secs(1));
     net.heal();
-    net.restart(edge);
+    net.restart(server);
     net.run(secs(3));
-    net.leave(edge);
+    net.leave(server);
     net.release();
     assert_change_is_done_within(&mut net, 0, secs(10));
 }
 
 #[test]
-fn a_replacement_under_the_same_name_does_not_speak_for_an_edge_at_another_address() {
-    let (mut net, [edge, _]) = network(3);
-    let twin = net.add_edge("north");
-    net[twin].config.credentials = net[edge].config.credentials.clone();
+fn a_replacement_under_the_same_name_does_not_speak_for_a_server_at_another_address() {
+    let (mut net, [server, _]) = network(3);
+    let twin = net.add_server("north");
+    net[twin].config.credentials = net[server].config.credentials.clone();
     net.restart(twin);
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run_until(secs(5), |net| net.has_origin_lease(twin));
-    assert_change_waits_for(&mut net, 0, edge);
+    assert_change_waits_for(&mut net, 0, server);
 }
 
 #[test]
-fn an_edge_that_finds_its_clock_has_lost_time_gives_up_its_lease() {
-    let (mut net, [edge, _]) = network(3);
-    net.isolate(&[edge]);
-    net[edge].lose_time();
-    net.run_while(secs(5), |net| !net.has_origin_lease(edge));
+fn a_server_that_finds_its_clock_has_lost_time_gives_up_its_lease() {
+    let (mut net, [server, _]) = network(3);
+    net.isolate(&[server]);
+    net[server].lose_time();
+    net.run_while(secs(5), |net| !net.has_origin_lease(server));
     net.heal();
-    net.run_until(secs(5), |net| net.has_origin_lease(edge));
+    net.run_until(secs(5), |net| net.has_origin_lease(server));
 }
 
 /// Any intake may crash, reboot, be cut off or be replaced, while at most a minority loses its disk.
@@ -483,15 +483,15 @@ fn two_quick_crashes_and_an_addition_while_an_intake_is_down_hold_up_no_change_o
 }
 
 /// An intake is added and another removed, while intakes crash, reboot and are cut off, and one gets an old disk.
-/// A change must then wait for the edge that was paused before all that, and for nothing else.
+/// A change must then wait for the server that was paused before all that, and for nothing else.
 fn waits_for_nobody(&seed: &u64) -> bool {
     let (mut random, intakes) = (fastrand::Rng::with_seed(seed), 3 + seed as usize % 3);
-    let (mut net, [edge, _]) = network(intakes);
+    let (mut net, [server, _]) = network(intakes);
     net.checks_promises = false;
     let mut old_disk = Some(net[1].host.disk.clone());
-    cut_off_with_a_lease_from(&mut net, edge, &[2]);
+    cut_off_with_a_lease_from(&mut net, server, &[2]);
     net.heal();
-    net[edge].is_paused = true;
+    net[server].is_paused = true;
     let addition = RosterChange::Add { city: "oslo".into(), address: address(net.ids().end) };
     net.with_intake(0, |intake, now, _| intake.change_roster(now, addition)).unwrap();
     net.run(secs(1));
@@ -526,7 +526,7 @@ fn waits_for_nobody(&seed: &u64) -> bool {
     net.run(secs(20));
     let version = net.acknowledged_change(2, b"b");
     net.run_while(secs(12), |net| net.routes_done() < version);
-    net[edge].is_paused = false;
+    net[server].is_paused = false;
     net.time_until(secs(12), |net| net.routes_done() >= version).is_none()
 }
 
@@ -547,7 +547,7 @@ fn known_issue_a_reboot_across_a_removal_costs_the_whole_wait() {
 
 #[test]
 fn no_change_of_origin_stays_done_on_the_way_back_from_a_mistaken_start() {
-    let (mut net, [edge, other]) = network(3);
+    let (mut net, [server, other]) = network(3);
     net.leave(other);
     assert_change_is_done_within(&mut net, 0, secs(1));
     net.run(secs(1));
@@ -568,19 +568,19 @@ fn no_change_of_origin_stays_done_on_the_way_back_from_a_mistaken_start() {
         net.run_until(secs(15), |net| (0..3).all(|intake| net.state(intake) == IntakeState::Accepting));
     };
     start_on(&mut net, [(); 3].map(|()| Disk::empty(3)));
-    net.run_until(secs(30), |net| net.is_serving(edge) && net.has_origin_lease(edge));
-    net.isolate(&[edge]);
+    net.run_until(secs(30), |net| net.is_serving(server) && net.has_origin_lease(server));
+    net.isolate(&[server]);
     start_on(&mut net, real);
     net.run_while(secs(20), |net| net.routes_done() < version);
-    assert!(net.table_done() >= version && net.has_origin_lease(edge), "the script has missed its aim");
+    assert!(net.table_done() >= version && net.has_origin_lease(server), "the script has missed its aim");
 }
 
 #[test]
 fn empty_intakes_that_are_handed_a_kept_table_take_it_for_no_first_networks() {
-    let (mut net, [edge, _]) = network(3);
+    let (mut net, [server, _]) = network(3);
     let version = net.acknowledged_change(0, b"b");
     net.settle();
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     (0..3).for_each(|intake| net.crash(intake));
     net.forget_network();
     net[0].host.disk = net[0].host.disk.without_log();
@@ -594,7 +594,7 @@ fn empty_intakes_that_are_handed_a_kept_table_take_it_for_no_first_networks() {
 }
 
 #[test]
-fn a_receipt_counts_an_awaited_edge_that_has_left_the_list_and_shows_no_address() {
+fn a_receipt_counts_an_awaited_server_that_has_left_the_list_and_shows_no_address() {
     let (mut net, [dead, _]) = network(3);
     let neighbours = net.add_city::<1>("north");
     net.run_until(secs(5), |net| net.has_origin_lease(neighbours[0]));

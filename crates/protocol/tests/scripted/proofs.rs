@@ -11,10 +11,10 @@ fn all_accept(net: &Net, mut intakes: Range<NodeId>) -> bool {
 }
 
 #[test]
-fn a_bare_majority_of_proven_disks_goes_on_at_once_and_no_edge_notices() {
+fn a_bare_majority_of_proven_disks_goes_on_at_once_and_no_server_notices() {
     for (intakes, restarted) in [(3, 1), (3, 2), (5, 3), (7, 1), (7, 2), (7, 4)] {
         let mut net = Net::new(intakes);
-        let [edge] = net.add_city("north");
+        let [server] = net.add_city("north");
         let majority = intakes / 2 + 1;
         net.acknowledged_change(0, b"a");
         (majority..intakes).for_each(|intake| net.crash(intake));
@@ -22,13 +22,13 @@ fn a_bare_majority_of_proven_disks_goes_on_at_once_and_no_edge_notices() {
         for lifetime in [0, 3, 25, 30, 60, 500].map(ms) {
             net.submit(0, 1);
             (0..restarted).for_each(|intake| net.restart_process(intake));
-            net.run_while(lifetime, |net| net.is_serving(edge));
+            net.run_while(lifetime, |net| net.is_serving(server));
         }
         assert!(all_accept(&net, 0..majority));
         net.acknowledged_purge(0);
         net.acknowledged_change(0, b"b");
-        net.run_while(secs(10), |net| net.is_serving(edge));
-        assert_eq!((net[edge].host.sweeps(), net[edge].host.last_resorts()), (0, vec![]));
+        net.run_while(secs(10), |net| net.is_serving(server));
+        assert_eq!((net[server].host.sweeps(), net[server].host.last_resorts()), (0, vec![]));
     }
 }
 
@@ -69,12 +69,12 @@ fn a_folder_that_is_put_back_or_emptied_on_the_same_boot_is_known_for_old() {
 #[test]
 fn a_log_that_has_lost_a_frame_is_not_proven() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     save_without_the_third(&mut net);
     net[0].host.disk.frames.pop();
     [0, 2].into_iter().for_each(|intake| net.restart_process(intake));
     net.run_while(secs(2), |net| net.state(0) == IntakeState::AwaitingPeers);
-    net.run_until(secs(5), |net| net[edge].host.sweeps() > 0);
+    net.run_until(secs(5), |net| net[server].host.sweeps() > 0);
 }
 
 #[test]
@@ -125,13 +125,13 @@ fn a_replaced_machine_is_not_proven_beside_one_that_saw_its_successor() {
 #[test]
 fn a_running_intake_that_shows_less_than_its_peers_have_noted_recovers_again_and_sweeps() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let epoch = net.intake_status(0).epoch;
-    net[1].host.disk.marks.mileages.counts[0].0 += 1000;
+    net[1].host.disk.marks.write_counts.counts[0].0 += 1000;
     net.restart_process(1);
     net.run_until(secs(3), |net| net.intake_status(0).epoch > epoch && all_accept(net, 0..3));
     net.run(secs(1));
-    assert_eq!(net[edge].host.sweeps(), 1);
+    assert_eq!(net[server].host.sweeps(), 1);
 }
 
 #[test]

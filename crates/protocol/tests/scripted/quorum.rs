@@ -73,14 +73,14 @@ fn a_request_waits_briefly_for_a_majority_to_return() {
 #[test]
 fn it_is_pushed_as_soon_as_a_majority_is_heard_again() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    (1..3).for_each(|intake| [0, edge].into_iter().for_each(|near| net.set_delay(near, intake, ms(100))));
+    let [server] = net.add_city("north");
+    (1..3).for_each(|intake| [0, server].into_iter().for_each(|near| net.set_delay(near, intake, ms(100))));
     net.run(secs(1));
-    net.isolate(&[0, edge]);
+    net.isolate(&[0, server]);
     net.run(secs(4));
     net.heal();
     let purge = net.submit(0, 1);
-    net.run_until(ms(150), |net| !net.lacks(edge, purge));
+    net.run_until(ms(150), |net| !net.lacks(server, purge));
 }
 
 #[test]
@@ -120,22 +120,22 @@ fn a_starting_intake_holds_requests_only_if_it_is_the_only_one() {
 #[test]
 fn every_start_claims_the_next_epoch_even_on_an_old_or_empty_disk() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let backup = net[0].host.disk.clone();
     for (epoch, disk) in (2..).zip([backup.clone(), backup, Disk::empty(3)]) {
         restart_with(&mut net, 0, disk);
         net.run_until(secs(3), |net| accepts(net, 0));
         let purge = net.acknowledged_purge(0);
         assert!(net.intake_status(0).epoch >= epoch);
-        net.run_until(secs(1), |net| !net.lacks(edge, purge));
+        net.run_until(secs(1), |net| !net.lacks(server, purge));
     }
 }
 
 #[test]
 fn an_intake_that_lost_its_disk_copies_every_acknowledged_purge_before_it_votes() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net.isolate(&[2, edge]);
+    let [server] = net.add_city("north");
+    net.isolate(&[2, server]);
     let purge = net.acknowledged_purge(0);
     // No repeat of it may still be on its way.
     net.run(ms(200));
@@ -316,15 +316,15 @@ fn of_two_processes_that_claim_an_index_together_one_gets_it() {
 }
 
 #[test]
-fn purges_reach_an_edge_that_remembers_a_network_whose_disks_are_all_lost() {
-    // The edge is heard before the first epoch opens, or only after.
+fn purges_reach_a_server_that_remembers_a_network_whose_disks_are_all_lost() {
+    // The server is heard before the first epoch opens, or only after.
     for unheard in [ms(0), secs(2)] {
         let mut net = Net::new(3);
-        let [edge] = net.add_city("north");
+        let [server] = net.add_city("north");
         net.run_with_purges(secs(10), 0, ms(500));
         (0..3).for_each(|intake| restart_with(&mut net, intake, Disk::empty(3)));
         net.forget_network();
-        net.isolate(&[edge]);
+        net.isolate(&[server]);
         net.run(unheard);
         net.heal();
         if !unheard.is_zero() {
@@ -332,7 +332,7 @@ fn purges_reach_an_edge_that_remembers_a_network_whose_disks_are_all_lost() {
         }
         net.run_until(secs(5), |net| accepts(net, 0));
         let purge = net.acknowledged_purge(0);
-        net.run_until(secs(2), |net| !net.lacks(edge, purge));
+        net.run_until(secs(2), |net| !net.lacks(server, purge));
     }
 }
 
@@ -417,14 +417,14 @@ fn the_process_that_recovered_in_an_epoch_is_heard_after_a_rival_with_a_later_cl
 #[test]
 fn an_intake_with_a_full_disk_refuses_purges_and_votes_again_when_there_is_room() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net[0].host.disk.is_held = true;
     net.with_intake(0, |intake, _, _| intake.handle_disk_full());
     let refused = net.submit(0, 1);
     assert_eq!(net.outcome(refused), Some(Err(Refusal::DiskFailed)));
     for _ in 0..12 {
         net.acknowledged_purge(1);
-        net.run_while(secs(1), |net| net.is_serving(edge));
+        net.run_while(secs(1), |net| net.is_serving(server));
     }
 
     net[0].host.disk.is_held = false;

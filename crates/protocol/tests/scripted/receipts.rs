@@ -1,17 +1,17 @@
 //! When a receipt may say `done`. The network fails any script in which it says so too early.
 
-use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, IntakeState, PurgeId, Symptom};
+use larkspur_protocol::{Credentials, EdgeKeys, IntakeState, PurgeId, ServerId, Symptom};
 use larkspur_types::STALENESS_BOUND;
 
 use crate::leases::with_deposed_head;
 use crate::network::{Net, NodeId, Ticket, address, intake_keys, kind, ms, secs};
 
-/// Runs until the receipt is done, which must be only after `edge` has stopped serving its old copy.
+/// Runs until the receipt is done, which must be only after `server` has stopped serving its old copy.
 #[track_caller]
-fn assert_waits_for(net: &mut Net, edge: NodeId, purge: Ticket) {
-    assert!(net.is_serving(edge) && net.lacks(edge, purge), "the script has missed its aim");
+fn assert_waits_for(net: &mut Net, server: NodeId, purge: Ticket) {
+    assert!(net.is_serving(server) && net.lacks(server, purge), "the script has missed its aim");
     net.run_until(STALENESS_BOUND + secs(1), |net| net.is_done(purge));
-    assert!(!net.is_serving(edge));
+    assert!(!net.is_serving(server));
 }
 
 #[track_caller]
@@ -25,25 +25,25 @@ fn assert_receipts_are_prompt(net: &mut Net) {
 /// A head and a member whose asks go through `relay`, the head of another city.
 fn city_behind(net: &mut Net, relay: NodeId) -> [NodeId; 2] {
     ["remote"; 2].map(|city| {
-        let edge = net.add_edge(city);
-        net[edge].config.seeds = vec![address(relay)];
-        net.restart(edge);
-        (0..3).for_each(|intake| net.cut(edge, intake));
+        let server = net.add_server(city);
+        net[server].config.seeds = vec![address(relay)];
+        net.restart(server);
+        (0..3).for_each(|intake| net.cut(server, intake));
         net.settle();
-        edge
+        server
     })
 }
 
 #[test]
-fn an_edge_stalls_receipts_only_under_the_name_that_revokes_it() {
+fn a_server_stalls_receipts_only_under_the_name_that_revokes_it() {
     for (name, stalls) in [("thief", true), ("another", false)] {
         let mut net = Net::new(3);
-        let [edge] = net.add_city("north");
-        let id = EdgeId::named("thief");
-        net[edge].config.credentials =
-            Credentials::Edge(EdgeKeys { name: name.into(), ..intake_keys().enrol(id) });
-        net.restart(edge);
-        net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+        let [server] = net.add_city("north");
+        let id = ServerId::named("thief");
+        net[server].config.credentials =
+            Credentials::Server(EdgeKeys { name: name.into(), ..intake_keys().enrol(id) });
+        net.restart(server);
+        net[server].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
         net.run(secs(1));
         let purge = net.acknowledged_purge(0);
         let purge = net.outcome(purge).unwrap().unwrap();
@@ -59,7 +59,7 @@ fn an_edge_stalls_receipts_only_under_the_name_that_revokes_it() {
 }
 
 #[test]
-fn a_receipt_is_prompt_when_every_edge_answers() {
+fn a_receipt_is_prompt_when_every_server_answers() {
     let mut net = Net::new(3);
     let [relay, _] = net.add_city("north");
     city_behind(&mut net, relay);
@@ -67,19 +67,19 @@ fn a_receipt_is_prompt_when_every_edge_answers() {
 }
 
 #[test]
-fn a_receipt_waits_for_any_edge_that_is_cut_off() {
+fn a_receipt_waits_for_any_server_that_is_cut_off() {
     for place in 0..4 {
         let mut net = Net::new(3);
         let near = net.add_city::<2>("north");
-        let edge = [near, city_behind(&mut net, near[0])].concat()[place];
-        net.isolate(&[edge]);
+        let server = [near, city_behind(&mut net, near[0])].concat()[place];
+        net.isolate(&[server]);
         let purge = net.acknowledged_purge(0);
-        assert_waits_for(&mut net, edge, purge);
+        assert_waits_for(&mut net, server, purge);
     }
 }
 
 #[test]
-fn receipts_are_prompt_again_once_a_dead_edges_lease_has_run_out() {
+fn receipts_are_prompt_again_once_a_dead_servers_lease_has_run_out() {
     let mut net = Net::new(3);
     let [_, member] = net.add_city("north");
     net.crash(member);
@@ -90,26 +90,26 @@ fn receipts_are_prompt_again_once_a_dead_edges_lease_has_run_out() {
 #[test]
 fn progress_is_lowered_to_what_is_synced() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    // Intakes 0 and 1 stop answering for intake 2 and its edge.
-    net.isolate(&[2, edge]);
+    let [server] = net.add_city("north");
+    // Intakes 0 and 1 stop answering for intake 2 and its server.
+    net.isolate(&[2, server]);
     net.run(STALENESS_BOUND + secs(1));
     net[1].host.disk.is_held = true;
     let purge = net.submit(0, 1);
     net.run(ms(200));
 
-    // Intake 1 has the purge in memory alone, so its answer lets the edge serve without it.
+    // Intake 1 has the purge in memory alone, so its answer lets the server serve without it.
     net.heal();
-    net.drop_if(move |packet| packet.carries_frames() && [2, edge].contains(&packet.to));
+    net.drop_if(move |packet| packet.carries_frames() && [2, server].contains(&packet.to));
     net.cut(0, 2);
-    net.cut(0, edge);
-    net.cut(1, edge);
+    net.cut(0, server);
+    net.cut(1, server);
     net.drop_if(|packet| packet.kind() == kind::FORWARD);
-    net.run_until(secs(1), |net| net.is_serving(edge));
+    net.run_until(secs(1), |net| net.is_serving(server));
 
     net[1].host.disk.is_held = false;
     net.run_until(ms(100), |net| net.outcome(purge).is_some_and(|outcome| outcome.is_ok()));
-    assert_waits_for(&mut net, edge, purge);
+    assert_waits_for(&mut net, server, purge);
 }
 
 #[test]
@@ -156,35 +156,35 @@ fn a_leaver_whose_member_died_long_ago_delays_no_receipt() {
 #[test]
 fn restarted_intakes_wait_out_the_leases_that_their_predecessors_gave() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    net.isolate(&[edge]);
+    let [server] = net.add_city("north");
+    net.isolate(&[server]);
     (0..3).for_each(|intake| net.restart(intake));
     net.settle();
     let purge = net.acknowledged_purge(0);
-    assert_waits_for(&mut net, edge, purge);
+    assert_waits_for(&mut net, server, purge);
     net.run(secs(1));
     assert_receipts_are_prompt(&mut net);
 }
 
 #[test]
-fn a_receipt_waits_for_an_edge_that_is_cut_off_with_its_intake() {
+fn a_receipt_waits_for_a_server_that_is_cut_off_with_its_intake() {
     let mut net = Net::new(3);
-    let edge = net.add_edge("north");
-    (0..2).for_each(|intake| net.cut(edge, intake));
+    let server = net.add_server("north");
+    (0..2).for_each(|intake| net.cut(server, intake));
     net.settle();
-    net.isolate(&[2, edge]);
+    net.isolate(&[2, server]);
     let purge = net.acknowledged_purge(0);
-    assert_waits_for(&mut net, edge, purge);
+    assert_waits_for(&mut net, server, purge);
 }
 
 #[test]
-fn a_receipt_is_done_after_the_bound_even_if_an_edge_never_applies_the_purge() {
+fn a_receipt_is_done_after_the_bound_even_if_a_server_never_applies_the_purge() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
-    // The edge goes on asking, so it stays a leaseholder that lags.
-    net.drop_if(move |packet| packet.to == edge && packet.carries_frames());
+    let [server] = net.add_city("north");
+    // The server goes on asking, so it stays a leaseholder that lags.
+    net.drop_if(move |packet| packet.to == server && packet.carries_frames());
     let purge = net.acknowledged_purge(0);
-    assert_waits_for(&mut net, edge, purge);
+    assert_waits_for(&mut net, server, purge);
 }
 
 #[test]
@@ -216,11 +216,11 @@ fn a_replaced_intake_that_gets_its_index_back_waits_out_the_leases_on_its_succes
     net.cut(0, 2);
     net.run(ms(500));
     net.isolate(&[0]);
-    let (successor, edge) = (net.add_intake(0), net.add_edge("north"));
+    let (successor, server) = (net.add_intake(0), net.add_server("north"));
     net.cut(0, successor);
-    [0, 1, successor].into_iter().for_each(|intake| net.cut(edge, intake));
+    [0, 1, successor].into_iter().for_each(|intake| net.cut(server, intake));
     net.run(secs(3));
-    // The edge's lease comes to rest on intake 2 and the successor alone.
+    // The server's lease comes to rest on intake 2 and the successor alone.
     net.cut(1, 2);
     net.run(secs(11));
     net.drop_if(|packet| packet.to == 2 && packet.carries_frames());
@@ -228,18 +228,18 @@ fn a_replaced_intake_that_gets_its_index_back_waits_out_the_leases_on_its_succes
     net.run(ms(200));
     net.crash(successor);
 
-    let keep_from_the_edge = |net: &mut Net| {
+    let keep_from_the_server = |net: &mut Net| {
         net.heal();
         no_detours(net);
         net.drop_if(|packet| packet.to == 2 && packet.carries_frames());
-        [(edge, 0), (edge, 1), (1, 2)].into_iter().for_each(|(a, b)| net.cut(a, b));
+        [(server, 0), (server, 1), (1, 2)].into_iter().for_each(|(a, b)| net.cut(a, b));
     };
     // The old process copies the purge from intake 1 before it hears of intake 2.
-    keep_from_the_edge(&mut net);
+    keep_from_the_server(&mut net);
     net.cut(0, 2);
     net.run(secs(3));
-    keep_from_the_edge(&mut net);
-    assert_waits_for(&mut net, edge, purge);
+    keep_from_the_server(&mut net);
+    assert_waits_for(&mut net, server, purge);
     assert_eq!((net.state(0), net.intake_status(0).epoch), (IntakeState::Accepting, 3));
 }
 
@@ -267,7 +267,7 @@ fn a_receipt_takes_little_more_than_the_round_trip_to_the_farthest_head() {
 fn an_intake_that_is_stopped_holds_up_receipts_only_for_a_head_that_it_could_not_hand_over() {
     for is_cut_off in [false, true] {
         let mut net = Net::new(3);
-        let head = net.add_edge("north");
+        let head = net.add_server("north");
         (1..3).for_each(|intake| net.set_delay(head, intake, ms(30)));
         net.run(secs(2));
         if is_cut_off {
@@ -281,13 +281,13 @@ fn an_intake_that_is_stopped_holds_up_receipts_only_for_a_head_that_it_could_not
 }
 
 fn add_unguarded_cache(net: &mut Net) -> NodeId {
-    let [edge, _neighbour] = net.add_city("north");
-    let keys = intake_keys().enrol(EdgeId::named("bare"));
-    net[edge].config.credentials = Credentials::Edge(EdgeKeys { name: "bare".into(), ..keys });
-    net.restart(edge);
-    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    let [server, _neighbour] = net.add_city("north");
+    let keys = intake_keys().enrol(ServerId::named("bare"));
+    net[server].config.credentials = Credentials::Server(EdgeKeys { name: "bare".into(), ..keys });
+    net.restart(server);
+    net[server].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     net.run(secs(1));
-    edge
+    server
 }
 
 fn saved_purge(net: &mut Net) -> PurgeId {
@@ -305,24 +305,24 @@ fn an_unguarded_cache_holds_later_receipts_until_it_is_mended() {
     let mut net = Net::new(3);
     let earlier = saved_purge(&mut net);
     net.run(secs(1));
-    let edge = add_unguarded_cache(&mut net);
+    let server = add_unguarded_cache(&mut net);
     let purge = saved_purge(&mut net);
     net.run_while(secs(30), |net| is_held(net, purge) && !is_held(net, earlier));
     let receipt = net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None, 0));
     assert_eq!((receipt.applied, receipt.pending, receipt.unguarded), (1, 1, 1));
-    net[edge].edge_mut().unwrap().set_symptoms([]);
+    net[server].server_mut().unwrap().set_symptoms([]);
     net.run_until(ms(600), |net| !is_held(net, purge));
 }
 
 #[test]
 fn a_receipt_that_was_done_before_a_hold_counts_nobody_as_pending() {
     let mut net = Net::new(3);
-    let edge = add_unguarded_cache(&mut net);
-    net[edge].edge_mut().unwrap().set_symptoms([]);
+    let server = add_unguarded_cache(&mut net);
+    net[server].server_mut().unwrap().set_symptoms([]);
     net.run(secs(10));
     let earlier = saved_purge(&mut net);
     net.run(secs(1));
-    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net[server].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     net.run(secs(1));
     let later = saved_purge(&mut net);
     let counts = [earlier, later].map(|purge| {
@@ -339,15 +339,15 @@ fn a_receipt_that_was_done_before_a_hold_counts_nobody_as_pending() {
 fn a_suspect_cache_holds_receipts_but_not_beyond_the_lease_of_an_agent_that_dies() {
     for dies in [false, true] {
         let mut net = Net::new(3);
-        let [edge, _neighbour] = net.add_city("north");
+        let [server, _neighbour] = net.add_city("north");
         net.run(secs(11));
-        net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheSuspect]);
+        net[server].server_mut().unwrap().set_symptoms([Symptom::CacheSuspect]);
         let purge = saved_purge(&mut net);
         net.run_while(secs(2), |net| is_held(net, purge));
         if dies {
-            net.crash(edge);
+            net.crash(server);
         } else {
-            net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheDown]);
+            net[server].server_mut().unwrap().set_symptoms([Symptom::CacheDown]);
         }
         net.run_until(if dies { secs(10) } else { ms(600) }, |net| !is_held(net, purge));
     }
@@ -357,13 +357,13 @@ fn a_suspect_cache_holds_receipts_but_not_beyond_the_lease_of_an_agent_that_dies
 fn nobody_is_named_as_holding_receipts_once_they_go_on() {
     for unguarded_ms in (0..8).map(|step| step * 60) {
         let mut net = Net::new(1);
-        let edge = add_unguarded_cache(&mut net);
+        let server = add_unguarded_cache(&mut net);
         // The lease of the process that it replaced runs out.
         net.run(secs(10));
         let purge = net.acknowledged_purge(0);
         let purge = net.outcome(purge).unwrap().unwrap();
         net.run(ms(unguarded_ms));
-        net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheDown]);
+        net[server].server_mut().unwrap().set_symptoms([Symptom::CacheDown]);
         net.run_until(ms(600), |net| net[0].intake().unwrap().receipt(net[0].now(), purge, None, 0).done);
         let receipt = net.with_intake(0, |intake, now, _| intake.receipt(now, purge, None, 0));
         assert_eq!((receipt.pending, receipt.unguarded), (0, 0), "after {unguarded_ms} ms");
@@ -374,11 +374,11 @@ fn nobody_is_named_as_holding_receipts_once_they_go_on() {
 #[test]
 fn it_holds_them_from_its_first_word_and_holds_no_change_to_the_table() {
     let mut net = Net::new(3);
-    let edge = add_unguarded_cache(&mut net);
-    net[edge].edge_mut().unwrap().set_symptoms([]);
+    let server = add_unguarded_cache(&mut net);
+    net[server].server_mut().unwrap().set_symptoms([]);
     net.run(secs(10));
     assert_receipts_are_prompt(&mut net);
-    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net[server].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     let (purge, version) = (saved_purge(&mut net), net.acknowledged_change(0, b"a"));
     net.run_while(secs(2), |net| is_held(net, purge));
     assert_eq!(net.table_done(), version);
@@ -395,32 +395,32 @@ fn assert_holder_is_named(net: &mut Net, intake: NodeId, purge: PurgeId) {
 fn its_hold_outlasts_its_agent_until_that_server_or_an_operator_ends_it_and_leaves_nothing_behind() {
     type Step = fn(&mut Net, NodeId);
     let cases: [(Step, Step); 3] = [
-        (|net, edge| net.crash(edge), |net, edge| net.restart(edge)),
+        (|net, server| net.crash(server), |net, server| net.restart(server)),
         (
-            |net, edge| net.isolate(&[edge]),
-            |net, edge| {
-                net[edge].edge_mut().unwrap().set_symptoms([]);
+            |net, server| net.isolate(&[server]),
+            |net, server| {
+                net[server].server_mut().unwrap().set_symptoms([]);
                 net.heal();
             },
         ),
         (
-            |net, edge| net.crash(edge),
+            |net, server| net.crash(server),
             |net, _| {
                 for intake in 0..3 {
-                    net.with_intake(intake, |it, _, _| it.set_revoked([EdgeId::named("bare")].into()));
+                    net.with_intake(intake, |it, _, _| it.set_revoked([ServerId::named("bare")].into()));
                 }
             },
         ),
     ];
     for (silence, end) in cases {
         let mut net = Net::new(3);
-        let edge = add_unguarded_cache(&mut net);
+        let server = add_unguarded_cache(&mut net);
         let purge = saved_purge(&mut net);
         net.run(secs(15));
-        silence(&mut net, edge);
+        silence(&mut net, server);
         net.run_while(secs(40), |net| is_held(net, purge));
         assert_holder_is_named(&mut net, 0, purge);
-        end(&mut net, edge);
+        end(&mut net, server);
         net.run_until(secs(3), |net| !is_held(net, purge));
         net.run(secs(1));
         assert!((0..3).all(|intake| net.intake_status(intake).cities[0].unguarded.is_empty()));
@@ -432,10 +432,10 @@ fn its_hold_outlasts_its_agent_until_that_server_or_an_operator_ends_it_and_leav
 fn a_silent_agents_hold_reaches_intakes_that_missed_it_or_have_restarted() {
     let mut net = Net::new(3);
     net.isolate(&[0]);
-    let edge = add_unguarded_cache(&mut net);
+    let server = add_unguarded_cache(&mut net);
     net.run(secs(5));
     let purge = saved_purge(&mut net);
-    net.crash(edge);
+    net.crash(server);
     net.run(secs(15));
     net.heal();
     for intake in 0..3 {
@@ -444,7 +444,7 @@ fn a_silent_agents_hold_reaches_intakes_that_missed_it_or_have_restarted() {
         net.restart(intake);
     }
     net.run_while(secs(15), |net| is_held(net, purge));
-    net.restart(edge);
+    net.restart(server);
     net.run(secs(3));
     assert!((0..3).all(|it| net.with_intake(it, |intake, now, _| intake.receipt(now, purge, None, 0).done)));
 }
@@ -453,18 +453,18 @@ fn a_silent_agents_hold_reaches_intakes_that_missed_it_or_have_restarted() {
 fn an_intake_that_was_away_when_a_hold_ended_does_not_bring_it_back() {
     let restart = |net: &mut Net, intake: NodeId, holds| {
         net.restart(intake);
-        net.with_intake(intake, |intake, _, _| intake.recall_holds(holds));
+        net.with_intake(intake, |intake, _, _| intake.recall_receipt_blocks(holds));
         net.run(secs(10));
     };
     for others_restart in [false, true] {
         let mut net = Net::new(3);
-        let edge = add_unguarded_cache(&mut net);
+        let server = add_unguarded_cache(&mut net);
         net.run(secs(2));
         let outdated = net[0].intake().unwrap().holds();
         net.crash(0);
-        net[edge].edge_mut().unwrap().set_symptoms([]);
+        net[server].server_mut().unwrap().set_symptoms([]);
         net.run(secs(3));
-        net.crash(edge);
+        net.crash(server);
         for intake in (1..3).filter(|_| others_restart) {
             let holds = net[intake].intake().unwrap().holds();
             restart(&mut net, intake, holds);
@@ -482,22 +482,22 @@ fn an_intake_that_was_away_when_a_hold_ended_does_not_bring_it_back() {
 #[test]
 fn a_former_agents_hold_that_an_intake_brings_back_does_not_end_the_present_one() {
     let mut net = Net::new(3);
-    let edge = add_unguarded_cache(&mut net);
+    let server = add_unguarded_cache(&mut net);
     net.run(secs(2));
     let outdated = net[0].intake().unwrap().holds();
     net.crash(0);
     for _ in 0..2 {
-        net.restart(edge);
-        net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+        net.restart(server);
+        net[server].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
         net.run(secs(11));
     }
-    net.crash(edge);
+    net.crash(server);
     // This intake learns of the present hold again, but not that the former one has ended.
     net.restart(1);
     net.run(secs(12));
     net.hold_if(|packet| packet.to == 0);
     net.restart(0);
-    net.with_intake(0, |intake, _, _| intake.recall_holds(outdated));
+    net.with_intake(0, |intake, _, _| intake.recall_receipt_blocks(outdated));
     net.run(secs(1));
     net.heal();
     net.run(secs(10));
@@ -506,27 +506,27 @@ fn a_former_agents_hold_that_an_intake_brings_back_does_not_end_the_present_one(
     for intake in 0..3 {
         assert!(!net.with_intake(intake, |intake, now, _| intake.receipt(now, purge, None, 0)).done);
     }
-    net.restart(edge);
+    net.restart(server);
     net.run_until(secs(15), |net| !is_held(net, purge));
 }
 
 #[test]
 fn it_outlasts_a_restart_of_its_agent_and_late_asks_of_the_former_process() {
     let mut net = Net::new(3);
-    let edge = add_unguarded_cache(&mut net);
-    net[edge].edge_mut().unwrap().set_symptoms([]);
+    let server = add_unguarded_cache(&mut net);
+    net[server].server_mut().unwrap().set_symptoms([]);
     net.run(secs(2));
-    net.hold_if(move |packet| packet.from == edge);
+    net.hold_if(move |packet| packet.from == server);
     net.run(secs(2));
     net.heal();
-    net.restart(edge);
-    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.restart(server);
+    net[server].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     net.run(secs(1));
     let purge = saved_purge(&mut net);
     net.release();
     net.run_while(secs(12), |net| is_held(net, purge));
-    net.restart(edge);
-    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.restart(server);
+    net[server].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     net.run_while(secs(12), |net| is_held(net, purge));
 }
 
@@ -571,7 +571,7 @@ fn a_restarted_intake_listens_only_briefly() {
 
 /// Its own timers began at its start, so they would end later.
 #[test]
-fn a_restarted_intake_says_done_as_soon_as_the_others_have_outwaited_a_dead_edge() {
+fn a_restarted_intake_says_done_as_soon_as_the_others_have_outwaited_a_dead_server() {
     let mut net = Net::new(3);
     let [_, dead] = net.add_city("north");
     net.crash(dead);

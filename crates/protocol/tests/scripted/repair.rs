@@ -87,34 +87,34 @@ fn a_long_outage_that_the_parent_shared_is_not_pulled_from_it() {
 #[test]
 fn a_repair_that_runs_out_of_budget_has_sent_the_newest_frames() {
     let mut net = Net::starting(1, Tuning { push: false, repair_mbit_s: 1, ..Tuning::default() });
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net.run(secs(1));
     let purges = Vec::from_iter((0..50).map(|_| net.submit(0, 140)));
-    net.run_until(secs(1), |net| purges.iter().any(|&purge| !net.lacks(edge, purge)));
-    assert!(net.lacks(edge, purges[0]) && !net.lacks(edge, purges[49]));
+    net.run_until(secs(1), |net| purges.iter().any(|&purge| !net.lacks(server, purge)));
+    assert!(net.lacks(server, purges[0]) && !net.lacks(server, purges[49]));
 }
 
 #[test]
 fn repairs_keep_to_their_budget() {
     let tuning = Tuning { push: false, repair_mbit_s: 1, ..Tuning::default() };
     let mut net = Net::starting(1, tuning);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let purge = net.submit(0, 10_000);
     net.run(ms(200));
     let sent = net.status(0).counters.repair_bytes_sent;
     assert!((1..30_000).contains(&sent), "{sent} bytes");
-    net.run_until(secs(2), |net| !net.lacks(edge, purge));
+    net.run_until(secs(2), |net| !net.lacks(server, purge));
 }
 
 #[test]
 fn with_the_push_off_gossip_delivers_everything() {
     let mut net = Net::starting(3, Tuning { push: false, ..Tuning::default() });
-    let edges = [net.add_city::<3>("north"), net.add_city("south")].concat();
+    let servers = [net.add_city::<3>("north"), net.add_city("south")].concat();
     let purges = net.run_with_purges(secs(1), 0, ms(5));
     net.run(ms(400));
-    for edge in edges {
-        assert!(purges.iter().all(|&purge| !net.lacks(edge, purge)));
-        assert_eq!(net.status(edge).counters.frames_pushed, 0);
+    for server in servers {
+        assert!(purges.iter().all(|&purge| !net.lacks(server, purge)));
+        assert_eq!(net.status(server).counters.frames_pushed, 0);
     }
 }
 

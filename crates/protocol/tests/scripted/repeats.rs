@@ -40,10 +40,10 @@ impl Repeat {
         Self::try_ask(net, intake, &[(1, after_s)]).expect("it is saved").remove(0)
     }
 
-    /// When the edge applied each of its purges again, in true time.
-    fn arrivals(&self, net: &Net, edge: NodeId) -> Vec<Duration> {
+    /// When the server applied each of its purges again, in true time.
+    fn arrivals(&self, net: &Net, server: NodeId) -> Vec<Duration> {
         let mut arrivals = Vec::new();
-        for (at, told) in &net[edge].host.told {
+        for (at, told) in &net[server].host.told {
             let Told::Apply { frame, .. } = told else { continue };
             let numbers = frame
                 .purges()
@@ -62,63 +62,63 @@ impl Repeat {
         net[node].intake().is_some_and(|intake| intake.receipt(net[node].now(), self.id, None, 0).is_repeated)
     }
 
-    fn check(&self, net: &Net, edge: NodeId) {
-        let arrivals = self.arrivals(net, edge);
+    fn check(&self, net: &Net, server: NodeId) {
+        let arrivals = self.arrivals(net, server);
         assert!(
             arrivals.iter().all(|&at| at >= self.due),
             "it came at {:?}, before {:?}",
             arrivals[0],
             self.due
         );
-        if net.is_serving(edge) && arrivals.len() < self.purges.clone().count() {
+        if net.is_serving(server) && arrivals.len() < self.purges.clone().count() {
             assert!(!net.ids().any(|node| self.is_done_at(net, node)), "{:?}: a false receipt", net.now());
         }
     }
 
     /// Runs until every running intake calls it done. Returns how late it came, each time that it did.
-    fn finish(&self, net: &mut Net, edge: NodeId) -> Vec<Duration> {
+    fn finish(&self, net: &mut Net, server: NodeId) -> Vec<Duration> {
         let deadline = net.now().max(self.due) + secs(60);
         while !net.ids().all(|node| net[node].intake().is_none() || self.is_done_at(net, node)) {
-            assert!(net.now() < deadline, "it was never done: {:?}", self.arrivals(net, edge));
+            assert!(net.now() < deadline, "it was never done: {:?}", self.arrivals(net, server));
             net.run(ms(20));
-            self.check(net, edge);
+            self.check(net, server);
         }
-        net.run_until(secs(10), |net| net.is_serving(edge));
-        self.check(net, edge);
-        self.arrivals(net, edge).into_iter().map(|at| at - self.due).collect()
+        net.run_until(secs(10), |net| net.is_serving(server));
+        self.check(net, server);
+        self.arrivals(net, server).into_iter().map(|at| at - self.due).collect()
     }
 
     #[track_caller]
-    fn comes_once(&self, net: &mut Net, edge: NodeId, within: Duration) {
-        let late = self.finish(net, edge)[0];
+    fn comes_once(&self, net: &mut Net, server: NodeId, within: Duration) {
+        let late = self.finish(net, server)[0];
         println!("{late:?} late");
         assert!(late < within, "it came {late:?} late");
         net.run(secs(10));
-        assert_eq!(self.arrivals(net, edge).len(), self.purges.clone().count());
+        assert_eq!(self.arrivals(net, server).len(), self.purges.clone().count());
     }
 }
 
 fn network(intakes: usize) -> (Net, NodeId) {
     let mut net = Net::new(intakes);
-    let [edge] = net.add_city("north");
-    (net, edge)
+    let [server] = net.add_city("north");
+    (net, server)
 }
 
 #[test]
 fn requests_of_any_size_and_wait_share_frames_and_each_comes_once() {
-    let (mut net, edge) = network(3);
+    let (mut net, server) = network(3);
     let requests =
         [(1, 9), (132, 1), (133, 2), (134, 1), (135, 2), (136, 3), (1, 1), (10_000, 2), (1, 20), (270, 4)];
     let repeats = Repeat::try_ask(&mut net, 0, &requests).unwrap();
     for _ in 0..60 {
         net.run(ms(100));
-        repeats.iter().for_each(|repeat| repeat.check(&net, edge));
+        repeats.iter().for_each(|repeat| repeat.check(&net, server));
     }
     // A long wait holds up no other's receipt.
     let done = Vec::from_iter(repeats.iter().map(|repeat| repeat.is_done_at(&net, 2)));
     assert_eq!(done, requests.map(|(_, after_s)| after_s < 6));
     for (repeat, (_, after_s)) in repeats.iter().zip(requests) {
-        repeat.comes_once(&mut net, edge, ms(400) + secs(after_s.into()) / 10);
+        repeat.comes_once(&mut net, server, ms(400) + secs(after_s.into()) / 10);
     }
 }
 
@@ -138,17 +138,17 @@ fn it_outlives_its_intake() {
         },
     ];
     for fault in faults {
-        let (mut net, edge) = network(3);
+        let (mut net, server) = network(3);
         let repeat = Repeat::ask(&mut net, 0, 5);
         fault(&mut net);
-        repeat.comes_once(&mut net, edge, secs(3));
+        repeat.comes_once(&mut net, server, secs(3));
     }
 }
 
 #[test]
 fn power_cuts_do_not_begin_a_wait_again_nor_send_a_finished_one_again() {
     for intakes in [1, 3] {
-        let (mut net, edge) = network(intakes);
+        let (mut net, server) = network(intakes);
         let (long, short) = (Repeat::ask(&mut net, 0, 60), Repeat::ask(&mut net, intakes - 1, 1));
         for _ in 0..3 {
             // Enough for several chunks.
@@ -157,8 +157,8 @@ fn power_cuts_do_not_begin_a_wait_again_nor_send_a_finished_one_again() {
             (0..intakes).for_each(|intake| net.restart(intake));
             net.settle();
         }
-        long.comes_once(&mut net, edge, secs(25));
-        short.comes_once(&mut net, edge, secs(1));
+        long.comes_once(&mut net, server, secs(25));
+        short.comes_once(&mut net, server, secs(1));
         (0..intakes).for_each(|intake| net.restart(intake));
         let reads = net[0].host.log_reads;
         net.settle();
@@ -175,17 +175,17 @@ fn no_clock_makes_it_early() {
         |net| net.ids().for_each(|node| net[node].set_clock_rate(1.1)),
     ];
     for fault in faults {
-        let (mut net, edge) = network(3);
+        let (mut net, server) = network(3);
         let repeat = Repeat::ask(&mut net, 0, 30);
         net.run(secs(1));
         fault(&mut net);
-        assert!(repeat.finish(&mut net, edge)[0] < secs(10));
+        assert!(repeat.finish(&mut net, server)[0] < secs(10));
     }
 }
 
 #[test]
 fn a_repeat_that_died_with_its_intake_is_sent_again() {
-    let (mut net, edge) = network(5);
+    let (mut net, server) = network(5);
     let repeat = Repeat::ask(&mut net, 0, 2);
     net.run(ms(2150));
     // Only one other intake hears it from now on.
@@ -201,7 +201,7 @@ fn a_repeat_that_died_with_its_intake_is_sent_again() {
     net.restart(0);
     net.run_until(secs(5), |net| net.state(0) == IntakeState::Accepting);
     net.restart(4);
-    assert_eq!(repeat.finish(&mut net, edge).len(), 1);
+    assert_eq!(repeat.finish(&mut net, server).len(), 1);
 }
 
 #[test]
@@ -209,10 +209,10 @@ fn one_that_a_sweep_has_covered_has_no_false_receipt_and_comes_once_its_holder_i
     let faults: [fn(&mut Net); 3] =
         [|_| (), |net| net.crash(1), |net| (0..3).for_each(|intake| net.restart(intake))];
     for fault in faults {
-        let (mut net, edge) = network(3);
-        let repeat = lose_with_one_disk(&mut net, edge, |net| Repeat::ask(net, 0, 60));
+        let (mut net, server) = network(3);
+        let repeat = lose_with_one_disk(&mut net, server, |net| Repeat::ask(net, 0, 60));
         // The first purge is sent again too, as soon as its holder is back.
-        let has_come = |net: &Net| repeat.arrivals(net, edge).last() >= Some(&repeat.due);
+        let has_come = |net: &Net| repeat.arrivals(net, server).last() >= Some(&repeat.due);
         let is_open = |net: &Net| !net.ids().any(|node| repeat.is_done_at(net, node));
         net.run_while(secs(15), is_open);
         [0, 2].into_iter().for_each(|intake| net.restart_process(intake));
@@ -237,11 +237,11 @@ fn fork(waits: [u16; 2], lasts: Duration) -> (Net, NodeId, [Repeat; 2]) {
         while purge(net).unwrap().position.sequence() < 5 {}
         Repeat::ask(net, 0, after_s)
     };
-    let (mut net, edge) = network(3);
+    let (mut net, server) = network(3);
     set_clock(&mut net, secs(1000));
     net.restart(0);
     net.settle();
-    let forgotten = lose_with_one_disk(&mut net, edge, |net| {
+    let forgotten = lose_with_one_disk(&mut net, server, |net| {
         let taken = net.now();
         net.restart(0);
         net.run_until(secs(7), |net| all_accept(net, 0..2));
@@ -256,7 +256,7 @@ fn fork(waits: [u16; 2], lasts: Duration) -> (Net, NodeId, [Repeat; 2]) {
         later.id,
         "the script has missed its aim"
     );
-    (net, edge, [forgotten, later])
+    (net, server, [forgotten, later])
 }
 
 #[test]
@@ -264,16 +264,16 @@ fn one_on_a_forgotten_branch_has_no_false_receipt_and_comes_once_its_holder_is_b
     let faults: [fn(&mut Net); 3] =
         [|_| (), |net| net.crash(1), |net| (0..3).for_each(|intake| net.restart(intake))];
     for fault in faults {
-        let (mut net, edge, [forgotten, later]) = fork([60, 1], ms(100));
+        let (mut net, server, [forgotten, later]) = fork([60, 1], ms(100));
         let is_open = |net: &Net| !net.ids().any(|node| forgotten.is_done_at(net, node));
-        later.finish(&mut net, edge);
+        later.finish(&mut net, server);
         assert!(is_open(&net), "a false receipt");
         [0, 2].into_iter().for_each(|intake| net.restart_process(intake));
         net.run_while(secs(10), is_open);
         net.restart(1);
         net.run_while(secs(10), is_open);
         fault(&mut net);
-        assert!(!forgotten.finish(&mut net, edge).is_empty());
+        assert!(!forgotten.finish(&mut net, server).is_empty());
     }
 }
 
@@ -281,25 +281,25 @@ fn one_on_a_forgotten_branch_has_no_false_receipt_and_comes_once_its_holder_is_b
 #[test]
 fn a_forgotten_branchs_memos_do_not_speak_for_a_later_request_in_the_same_place() {
     for wait in [1, 60] {
-        let (mut net, edge, [_, later]) = fork([wait, 30], secs(20));
+        let (mut net, server, [_, later]) = fork([wait, 30], secs(20));
         net.restart(1);
-        assert!(!later.finish(&mut net, edge).is_empty());
+        assert!(!later.finish(&mut net, server).is_empty());
     }
 }
 
 #[test]
 fn receipts_cover_both_after_many_skips_even_at_an_intake_that_missed_them() {
-    let (mut net, edge) = network(3);
+    let (mut net, server) = network(3);
     let mut repeats = vec![Repeat::ask(&mut net, 0, 1)];
     net.crash(2);
     for after_s in [1, 40, 40, 1] {
         net.restart(0);
-        await_service(&mut net, &[0, 1], edge);
+        await_service(&mut net, &[0, 1], server);
         repeats.push(Repeat::ask(&mut net, 0, after_s));
     }
     net.restart_process(1);
     net.restart(2);
-    repeats.iter().for_each(|repeat| assert!(!repeat.finish(&mut net, edge).is_empty()));
+    repeats.iter().for_each(|repeat| assert!(!repeat.finish(&mut net, server).is_empty()));
 }
 
 /// Set `SEEDS` for more.
@@ -307,7 +307,7 @@ fn receipts_cover_both_after_many_skips_even_at_an_intake_that_missed_them() {
 fn under_random_faults_none_is_early_or_lost_and_no_receipt_is_false() {
     for seed in 0..std::env::var("SEEDS").map_or(6, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
-        let ((mut net, edge), mut rng) = (network(5), fastrand::Rng::with_seed(seed));
+        let ((mut net, server), mut rng) = (network(5), fastrand::Rng::with_seed(seed));
         let mut repeats = vec![Repeat::ask(&mut net, 0, 15)];
         for _ in 0..10 {
             let request = (rng.u64(1..300), rng.u16(1..12));
@@ -322,13 +322,13 @@ fn under_random_faults_none_is_early_or_lost_and_no_receipt_is_false() {
                     net[victim].host.disk = Disk::empty(5);
                 }
                 3 => net.isolate(&[taker, other]),
-                4 => net.isolate(&[edge]),
+                4 => net.isolate(&[server]),
                 5 => net[victim].set_clock_rate(4.0),
                 _ => net[victim].is_paused = true,
             }
             for _ in 0..rng.u32(1..100) {
                 net.run(ms(50));
-                repeats.iter().for_each(|repeat| repeat.check(&net, edge));
+                repeats.iter().for_each(|repeat| repeat.check(&net, server));
             }
             net.heal();
             net[victim].set_clock_rate(1.0);
@@ -340,7 +340,7 @@ fn under_random_faults_none_is_early_or_lost_and_no_receipt_is_false() {
             }
             net.settle();
         }
-        repeats.iter().for_each(|repeat| _ = repeat.finish(&mut net, edge));
+        repeats.iter().for_each(|repeat| _ = repeat.finish(&mut net, server));
     }
 }
 
@@ -355,7 +355,7 @@ fn it_outlives_logs_that_wrap_during_its_wait() {
         },
     ];
     for fault in faults {
-        let (mut net, edge) = network(3);
+        let (mut net, server) = network(3);
         let repeats = Repeat::try_ask(&mut net, 0, &[(1, 20), (5000, 20)]).unwrap();
         // The second time, the copies go too.
         for _ in 0..2 {
@@ -367,13 +367,13 @@ fn it_outlives_logs_that_wrap_during_its_wait() {
             net.run_with_purges(secs(1), 1, ms(20));
         }
         fault(&mut net);
-        repeats.iter().for_each(|repeat| repeat.comes_once(&mut net, edge, secs(20)));
+        repeats.iter().for_each(|repeat| repeat.comes_once(&mut net, server, secs(20)));
     }
 }
 
 #[test]
 fn an_intake_that_restarts_between_dropping_a_request_and_copying_it_gives_no_false_receipt() {
-    let (mut net, edge) = network(3);
+    let (mut net, server) = network(3);
     let repeat = Repeat::ask(&mut net, 0, 30);
     net.run_with_purges(secs(3), 0, ms(20));
     net.crash(2);
@@ -381,7 +381,7 @@ fn an_intake_that_restarts_between_dropping_a_request_and_copying_it_gives_no_fa
     disk.marks.discarded = disk.once_held.clone();
     net.restart(2);
     net.run_until(secs(40), |net| {
-        repeat.check(net, edge);
+        repeat.check(net, server);
         repeat.is_done_at(net, 0)
     });
 }

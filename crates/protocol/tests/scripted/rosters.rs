@@ -78,14 +78,14 @@ fn has_quick_receipts(net: &mut Net, intake: NodeId) {
 #[test]
 fn three_grow_to_five_of_which_two_may_then_die() {
     let mut net = network(3);
-    let edges = [net.add_city::<3>("north"), net.add_city("south")].concat();
+    let servers = [net.add_city::<3>("north"), net.add_city("south")].concat();
     let added = ["oslo", "dakar"].map(|city| add(&mut net, 0, city));
     added.into_iter().for_each(|intake| has_quick_receipts(&mut net, intake));
     [0, 1].into_iter().for_each(|intake| net.crash(intake));
     net.acknowledged_change(added[1], b"b");
     let purge = net.acknowledged_purge(added[0]);
-    net.run_while(secs(10), |net| edges.iter().all(|&edge| net.is_serving(edge)));
-    assert!(net.is_done(purge) && edges.iter().all(|&edge| net[edge].host.last_resorts().is_empty()));
+    net.run_while(secs(10), |net| servers.iter().all(|&server| net.is_serving(server)));
+    assert!(net.is_done(purge) && servers.iter().all(|&server| net[server].host.last_resorts().is_empty()));
 }
 
 #[test]
@@ -104,10 +104,10 @@ fn every_intake_moves_and_then_all_restart_with_no_cache_emptied() {
         net.settle();
         let purge = net.acknowledged_purge(moved[0]);
         net.run_until(secs(11), |net| net.is_done(purge));
-        assert!([head, member].iter().all(|&edge| net[edge].host.last_resorts().is_empty()));
+        assert!([head, member].iter().all(|&server| net[server].host.last_resorts().is_empty()));
 
-        // A new edge needs one name, and of any intake.
-        let fresh = net.add_edge("south");
+        // A new server needs one name, and of any intake.
+        let fresh = net.add_server("south");
         let config = &mut net[fresh].config;
         config.roster = Roster::founding([("somewhere".into(), address(moved[0]))]);
         config.intakes = config.roster.addresses();
@@ -155,11 +155,11 @@ fn the_voters_change_again_only_when_the_leases_from_before_have_run_out() {
 #[test]
 fn a_purge_that_the_leavers_saved_outlives_them() {
     let mut net = network(5);
-    let [edge] = net.add_city("north");
-    net.isolate(&[0, 1, edge]);
+    let [server] = net.add_city("north");
+    net.isolate(&[0, 1, server]);
     let purge = net.acknowledged_purge(4);
     net.heal();
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run(ms(200));
     for leaver in [4, 3, 2] {
         remove(&mut net, 0, leaver);
@@ -167,7 +167,7 @@ fn a_purge_that_the_leavers_saved_outlives_them() {
     [0, 1].into_iter().for_each(|intake| net.restart(intake));
     net.heal();
     net.settle();
-    assert!(!net.lacks(edge, purge) && net[edge].host.last_resorts().is_empty());
+    assert!(!net.lacks(server, purge) && net[server].host.last_resorts().is_empty());
 }
 
 #[test]
@@ -220,9 +220,9 @@ fn one_of_the_first_intakes_can_be_replaced_by_a_machine_that_knows_only_its_ind
 }
 
 #[test]
-fn intakes_that_are_all_wiped_learn_the_roster_from_an_edge() {
+fn intakes_that_are_all_wiped_learn_the_roster_from_a_server() {
     let mut net = network(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let added = add(&mut net, 1, "oslo");
     remove(&mut net, 1, 0);
     net.run(secs(1));
@@ -234,7 +234,7 @@ fn intakes_that_are_all_wiped_learn_the_roster_from_an_edge() {
     }
     net.run_until(secs(10), |net| [1, 2, added].iter().all(|&it| net.state(it) == IntakeState::Accepting));
     net.acknowledged_change(1, b"b");
-    net.run_until(secs(10), |net| net.is_serving(edge));
+    net.run_until(secs(10), |net| net.is_serving(server));
     add(&mut net, 1, "dakar");
     assert_eq!(roster(&net, 1).voters().count(), 4);
 }
@@ -256,20 +256,20 @@ fn a_removal_that_would_leave_no_working_majority_is_refused_and_a_dead_intake_c
 #[test]
 fn an_intake_that_is_added_after_a_sweep_costs_no_copy() {
     let mut net = network(3);
-    let ([edge], [away]) = (net.add_city("north"), net.add_city("south"));
+    let ([server], [away]) = (net.add_city("north"), net.add_city("south"));
     net.crash(2);
     net.restart(0);
     net.run(secs(25));
     net.restart(2);
     net.settle();
-    let bookmark = net[away].edge().unwrap().bookmark();
+    let bookmark = net[away].server().unwrap().bookmark();
     net[away].is_paused = true;
     let added = add(&mut net, 0, "oslo");
     let purge = net.acknowledged_purge(added);
     net.resume(away, bookmark);
     net.run(secs(5));
-    assert!([edge, away].iter().all(|&edge| net.is_serving(edge) && !net.lacks(edge, purge)));
-    assert_eq!([edge, away].map(|edge| net[edge].host.last_resorts()), [vec![], vec![]]);
+    assert!([server, away].iter().all(|&server| net.is_serving(server) && !net.lacks(server, purge)));
+    assert_eq!([server, away].map(|server| net[server].host.last_resorts()), [vec![], vec![]]);
 }
 
 #[test]
@@ -308,7 +308,7 @@ fn a_replaced_machines_address_is_recorded_and_a_config_can_still_name_another()
 fn muddle(seed: u64) {
     let (mut net, mut rng) = (network(3), fastrand::Rng::with_seed(seed));
     net.step = ms(2);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let mut intakes = vec![0, 1, 2];
     for city in ["a", "b", "c"] {
         let (node, _) = start_adding(&mut net, 0, city);
@@ -346,7 +346,7 @@ fn muddle(seed: u64) {
         matches!(net.state(intake), IntakeState::Accepting | IntakeState::Unlisted)
     };
     net.run_until(secs(30), |net| {
-        net.is_serving(edge) && intakes.iter().all(|intake| is_working(net, intake))
+        net.is_serving(server) && intakes.iter().all(|intake| is_working(net, intake))
     });
 }
 
@@ -369,7 +369,7 @@ fn a_change_goes_through_whoever_crashes_at_whatever_moment() {
     {
         let mut net = network(3);
         let (newcomer, _) = start_adding(&mut net, 0, "oslo");
-        let [edge] = [net.add_edge("north")];
+        let [server] = [net.add_server("north")];
         let purges = net.run_with_purges(ms(after_ms), 1, ms(20));
         victims.iter().for_each(|&victim| net.restart(victim));
         net.run_until(secs(10), |net| {
@@ -377,21 +377,21 @@ fn a_change_goes_through_whoever_crashes_at_whatever_moment() {
         });
         net.settle();
         net.acknowledged_purge(newcomer);
-        let is_lost = |&purge: &_| matches!(net.outcome(purge), Some(Ok(_))) && net.lacks(edge, purge);
-        assert!(!purges.iter().any(is_lost) && net[edge].host.last_resorts().is_empty());
+        let is_lost = |&purge: &_| matches!(net.outcome(purge), Some(Ok(_))) && net.lacks(server, purge);
+        assert!(!purges.iter().any(is_lost) && net[server].host.last_resorts().is_empty());
     }
 }
 
 #[test]
 fn an_intake_that_was_added_in_a_split_has_its_late_purges_dated() {
     let mut net = network(3);
-    let [edge] = net.add_city("north");
-    net.isolate(&[edge]);
+    let [server] = net.add_city("north");
+    net.isolate(&[server]);
     let added = add(&mut net, 0, "new");
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run_until(secs(5), |net| net.state(added) == IntakeState::Accepting);
     net.run(secs(1));
-    assert_dated_despite_the_split(&mut net, edge, added, secs(1));
+    assert_dated_despite_the_split(&mut net, server, added, secs(1));
 }
 
 #[test]
@@ -406,12 +406,12 @@ fn an_intake_that_is_given_its_index_restarts_from_its_own_log() {
 }
 
 #[test]
-fn an_edge_that_remembers_other_intakes_follows_a_restored_network_and_stops_none() {
+fn a_server_that_remembers_other_intakes_follows_a_restored_network_and_stops_none() {
     let mut net = network(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let added = add(&mut net, 0, "oslo");
     net.run(secs(1));
-    let remembered = net.status(edge);
+    let remembered = net.status(server);
     net.ids().for_each(|node| net.crash(node));
     net.run(ms(100));
     net.forget_network();
@@ -420,12 +420,16 @@ fn an_edge_that_remembers_other_intakes_follows_a_restored_network_and_stops_non
         net.restart(intake);
     }
     net.settle();
-    net.restart(edge);
-    let now = net[edge].now();
-    net[edge].edge_mut().unwrap().recall_roster(now, remembered.network, remembered.signed_roster.unwrap());
-    assert!(roster(&net, edge).has(added as u8 - 1));
+    net.restart(server);
+    let now = net[server].now();
+    net[server].server_mut().unwrap().recall_roster(
+        now,
+        remembered.network,
+        remembered.signed_roster.unwrap(),
+    );
+    assert!(roster(&net, server).has(added as u8 - 1));
     net.settle();
-    assert!([0, 1, 2, edge].into_iter().all(|node| roster(&net, node).members.len() == 3));
+    assert!([0, 1, 2, server].into_iter().all(|node| roster(&net, node).members.len() == 3));
 }
 
 #[test]
@@ -462,7 +466,7 @@ fn an_intake_that_missed_a_recorded_replacement_goes_on_with_it() {
     net.run_until(secs(25), |net| net.state(4) == IntakeState::Accepting);
 }
 
-/// Intakes 1 and 2 are moved. Their old machines then start from earlier copies, cut off with the edge that is returned.
+/// Intakes 1 and 2 are moved. Their old machines then start from earlier copies, cut off with the server that is returned.
 fn revive_former_voters(net: &mut Net) -> NodeId {
     net.run(secs(1));
     let copies = [1, 2].map(|intake| net[intake].host.disk.clone());
@@ -481,27 +485,27 @@ fn revive_former_voters(net: &mut Net) -> NodeId {
         net[old].host.disk = copy;
         net.restart(old);
     }
-    let edge = net.add_edge("south");
+    let server = net.add_server("south");
     net.heal();
-    net.isolate(&[1, 2, edge]);
+    net.isolate(&[1, 2, server]);
     net.run(secs(10));
-    edge
+    server
 }
 
 #[test]
-fn snapshots_of_former_voters_serve_only_a_new_edge_and_only_until_the_heal() {
+fn snapshots_of_former_voters_serve_only_a_new_server_and_only_until_the_heal() {
     let mut net = network(3);
     let [north] = net.add_city("north");
-    let edge = revive_former_voters(&mut net);
+    let server = revive_former_voters(&mut net);
     // They cannot tell this from a power cut.
-    assert!(net.is_serving(edge) && net.intake_status(1).is_table_frozen);
+    assert!(net.is_serving(server) && net.intake_status(1).is_table_frozen);
     let (theirs, purge) = (net.acknowledged_purge(1), net.acknowledged_purge(0));
     net.heal();
     net.run_until(secs(3), |net| (1..3).all(|old| net.state(old) == IntakeState::Unlisted));
     net.run_while(secs(10), |net| net.is_serving(north));
-    assert!(net.is_serving(edge) && net.has_applied(edge, purge) && net.has_applied(north, theirs));
-    // No present intake takes their branch, so the edge that has counted on it begins again.
-    assert_eq!([north, edge].map(|edge| net[edge].host.last_resorts().len()), [0, 1]);
+    assert!(net.is_serving(server) && net.has_applied(server, purge) && net.has_applied(north, theirs));
+    // No present intake takes their branch, so the server that has counted on it begins again.
+    assert_eq!([north, server].map(|server| net[server].host.last_resorts().len()), [0, 1]);
 }
 
 /// The heal comes long after the push, which would otherwise carry the frames across by chance.
@@ -526,7 +530,7 @@ fn purges_that_former_voters_have_acknowledged_reach_the_present_network_at_the_
             purges.filter(|purge| purge.to_bytes() == number.to_le_bytes()).count()
         };
         let is_over = |net: &Net, old: NodeId| {
-            net[old].intake().is_none_or(|it| it.standing() == Standing::Removed && !it.owes_bequest())
+            net[old].intake().is_none_or(|it| it.standing() == Standing::Removed && !it.owes_handoff())
         };
         net.run_until(secs(8), |net| (1..3).all(|old| is_over(net, old)));
         (1..3).for_each(|old| net.crash(old));
@@ -540,20 +544,20 @@ fn purges_that_former_voters_have_acknowledged_reach_the_present_network_at_the_
 
 #[test]
 #[should_panic(expected = "the cache is emptied")]
-fn known_issue_an_edge_that_snapshots_of_former_voters_have_served_empties_its_cache() {
+fn known_issue_a_server_that_snapshots_of_former_voters_have_served_empties_its_cache() {
     let mut net = network(3);
     net.add_city::<1>("north");
-    let edge = revive_former_voters(&mut net);
+    let server = revive_former_voters(&mut net);
     [1, 0].into_iter().for_each(|intake| _ = net.acknowledged_purge(intake));
     net.heal();
     net.run(secs(13));
-    assert_eq!(net[edge].host.last_resorts(), [], "the cache is emptied");
+    assert_eq!(net[server].host.last_resorts(), [], "the cache is emptied");
 }
 
 #[test]
-fn a_restore_to_the_first_intakes_does_not_wait_for_one_that_only_the_edges_remember() {
+fn a_restore_to_the_first_intakes_does_not_wait_for_one_that_only_the_servers_remember() {
     let mut net = network(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let added = add(&mut net, 0, "oslo");
     net.run(secs(1));
     [0, 1, 2, added].into_iter().for_each(|intake| net.crash(intake));
@@ -564,7 +568,7 @@ fn a_restore_to_the_first_intakes_does_not_wait_for_one_that_only_the_edges_reme
         net.restart(intake);
     }
     net.run_until(secs(12), |net| net.state(0) == IntakeState::Accepting);
-    net.run_until(secs(3), |net| net.is_serving(edge));
+    net.run_until(secs(3), |net| net.is_serving(server));
 }
 
 #[test]
@@ -593,9 +597,9 @@ fn intakes_that_have_an_index_and_have_lost_their_logs_find_the_roster() {
     }
 }
 
-/// Every intake dies, and the first three start on empty disks at once. Returns the edge.
+/// Every intake dies, and the first three start on empty disks at once. Returns the server.
 fn restore_after_a_move(net: &mut Net, keeps_index: bool) -> NodeId {
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let added = add(net, 0, "oslo");
     remove(net, 0, 2);
     net.run(secs(1));
@@ -608,24 +612,24 @@ fn restore_after_a_move(net: &mut Net, keeps_index: bool) -> NodeId {
         if keeps_index {
             machine.config.roster = Roster::unknown(index);
             machine.config.intakes = machine.config.roster.addresses();
-            machine.config.seeds = vec![address(edge)];
+            machine.config.seeds = vec![address(server)];
         }
         machine.host.disk = Disk::empty(machine.config.intakes.len());
         net.restart(intake);
     }
-    edge
+    server
 }
 
 #[test]
 fn a_restore_to_intakes_of_which_one_was_removed_does_not_go_by_a_lease_from_the_lost_ones() {
     let mut net = network(3);
-    let edge = restore_after_a_move(&mut net, false);
+    let server = restore_after_a_move(&mut net, false);
     net.run_until(secs(12), |net| (0..3).all(|intake| net.state(intake) == IntakeState::Accepting));
-    net.run_until(secs(3), |net| net.is_serving(edge));
+    net.run_until(secs(3), |net| net.is_serving(server));
 }
 
 #[test]
-fn intakes_that_were_restored_under_the_edges_roster_can_change_it() {
+fn intakes_that_were_restored_under_the_servers_roster_can_change_it() {
     let mut net = network(3);
     restore_after_a_move(&mut net, true);
     net.settle();

@@ -33,7 +33,7 @@ impl World {
             }
             far.iter().for_each(|&other| net.set_delay(head, other, ms(15)));
         }
-        (1..8).for_each(|head| assert_eq!(net.add_edge(&format!("city-{head}")), head));
+        (1..8).for_each(|head| assert_eq!(net.add_server(&format!("city-{head}")), head));
         net.run(secs(10));
         Self { net, hub, bypass, far }
     }
@@ -72,8 +72,8 @@ impl World {
     }
 }
 
-pub fn measured_kbit_s(net: &Net, edge: NodeId) -> Option<u32> {
-    let events = net[edge].edge().unwrap().events().read(&mut EventCursor::default()).1;
+pub fn measured_kbit_s(net: &Net, server: NodeId) -> Option<u32> {
+    let events = net[server].server().unwrap().events().read(&mut EventCursor::default()).1;
     events.fold(None, |last, (_, it)| if let Event::LinkChanged { kbit_s } = it { kbit_s } else { last })
 }
 
@@ -107,7 +107,7 @@ fn a_transit_city_that_falls_behind_is_left_within_a_second_and_not_tried_again_
 #[test]
 fn no_route_goes_round_a_streams_own_intake_when_that_falls_behind() {
     let mut world = World::new(1);
-    let changes = |net: &Net| (1..8).map(|edge| net.status(edge).counters.route_changes).sum::<u64>();
+    let changes = |net: &Net| (1..8).map(|server| net.status(server).counters.route_changes).sum::<u64>();
     let before = changes(&world.net);
     for step in 0..300 {
         world.net[0].reads_after = ms(step.min(80));
@@ -119,12 +119,12 @@ fn no_route_goes_round_a_streams_own_intake_when_that_falls_behind() {
 #[test]
 fn no_route_changes_and_no_link_seems_thin_while_every_feeder_is_behind() {
     let mut world = World::new(1);
-    let changes = |net: &Net| (1..8).map(|edge| net.status(edge).counters.route_changes).sum::<u64>();
+    let changes = |net: &Net| (1..8).map(|server| net.status(server).counters.route_changes).sum::<u64>();
     let (before, mut random) = (changes(&world.net), fastrand::Rng::with_seed(1));
     for step in 0..500 {
-        (1..8).for_each(|edge| {
-            world.net[edge].reads_after =
-                ms((step * (8 - edge as u64) / 2).min(400 - step / 2).max(step.min(20) * 4))
+        (1..8).for_each(|server| {
+            world.net[server].reads_after =
+                ms((step * (8 - server as u64) / 2).min(400 - step / 2).max(step.min(20) * 4))
         });
         world.burst(ms(10));
         if step == 100 {
@@ -132,7 +132,7 @@ fn no_route_changes_and_no_link_seems_thin_while_every_feeder_is_behind() {
             world.net.drop_if(move |packet| packet.to > 0 && random.f32() < 0.4);
         }
     }
-    assert!((1..8).all(|edge| measured_kbit_s(&world.net, edge).is_none()));
+    assert!((1..8).all(|server| measured_kbit_s(&world.net, server).is_none()));
     assert_eq!(changes(&world.net), before);
 }
 
@@ -186,7 +186,7 @@ fn a_far_longer_path_is_not_taken_for_a_queue_even_with_loss() {
     net.filter(move |_| if random.u8(..10) == 0 { Fate::Drop } else { Fate::Delay(ms(200)) });
     net.run(secs(3));
     for head in far {
-        let mut events = net[head].edge().unwrap().events().read(&mut EventCursor::default()).1;
+        let mut events = net[head].server().unwrap().events().read(&mut EventCursor::default()).1;
         assert!(!events.any(|(_, it)| matches!(it, Event::LinkChanged { .. })));
     }
 }
@@ -222,7 +222,7 @@ fn a_thin_city_feeds_others_only_while_nobody_else_can() {
 fn a_thin_city_takes_all_streams_from_its_nearest_hub_and_their_second_ways_from_another_city() {
     let mut net = Net::starting(3, Tuning::default());
     let ([first, second], standby, stub) =
-        (net.add_city("hub"), net.add_edge("standby"), net.add_edge("stub"));
+        (net.add_city("hub"), net.add_server("standby"), net.add_server("stub"));
     for intake in 0..3 {
         net.set_delay(intake, stub, ms(20));
         [first, second, standby].into_iter().for_each(|node| net.set_delay(intake, node, ms(25)));
@@ -241,7 +241,7 @@ fn a_thin_city_takes_all_streams_from_its_nearest_hub_and_their_second_ways_from
 #[test]
 fn a_thin_city_pulls_from_a_near_city_and_not_from_its_far_parent() {
     let mut net = Net::starting(1, Tuning { parents: 1, ..Tuning::default() });
-    let [hub, stub] = ["hub", "stub"].map(|city| net.add_edge(city));
+    let [hub, stub] = ["hub", "stub"].map(|city| net.add_server(city));
     [(0, stub, 100), (0, hub, 110), (hub, stub, 5)]
         .into_iter()
         .for_each(|(a, b, it)| net.set_delay(a, b, ms(it)));
@@ -290,7 +290,8 @@ fn a_city_does_not_return_to_a_parent_from_which_it_has_just_been_cut() {
         .net
         .filter(move |it| Fate::Delay(ms(if (it.kind(), it.from) == (kind::PUSH, bypass) { 80 } else { 0 })));
     let returns = |net: &Net| {
-        let events = |&head: &NodeId| net[head].edge().unwrap().events().read(&mut EventCursor::default()).1;
+        let events =
+            |&head: &NodeId| net[head].server().unwrap().events().read(&mut EventCursor::default()).1;
         let is_to_hub =
             |it: &Event| matches!(it, Event::RouteChanged { parent, .. } if *parent == Some(address(hub)));
         far.iter().flat_map(events).filter(|(_, it)| is_to_hub(it)).count()
@@ -318,7 +319,7 @@ fn a_city_that_has_room_only_for_the_purges_keeps_up() {
 fn a_burst_that_outruns_a_link_starts_no_catch_up_and_costs_no_lease() {
     let mut net = Net::new(3);
     let city = net.add_city::<4>("thin");
-    city.iter().for_each(|&edge| (0..3).for_each(|intake| net.set_delay(edge, intake, ms(10))));
+    city.iter().for_each(|&server| (0..3).for_each(|intake| net.set_delay(server, intake, ms(10))));
     net.checks_promises = false;
     crate::catch_up_sources::share_link(&mut net, 4.4, ms(50));
     net.run(secs(8));
@@ -328,7 +329,7 @@ fn a_burst_that_outruns_a_link_starts_no_catch_up_and_costs_no_lease() {
         net.run(ms(1));
         if step % 100 == 0 {
             assert!(
-                city.iter().all(|&edge| net.is_serving(edge) && !net.status(edge).catching_up),
+                city.iter().all(|&server| net.is_serving(server) && !net.status(server).catching_up),
                 "at {step} ms"
             );
             most_behind = most_behind.max(tickets.iter().filter(|&&it| net.lacks(city[3], it)).count());
@@ -336,7 +337,7 @@ fn a_burst_that_outruns_a_link_starts_no_catch_up_and_costs_no_lease() {
     }
     net.run(ms(200));
     assert!(most_behind > 1024, "the script has missed its aim");
-    assert!(city.iter().all(|&edge| tickets.iter().all(|&it| !net.lacks(edge, it))));
+    assert!(city.iter().all(|&server| tickets.iter().all(|&it| !net.lacks(server, it))));
 }
 
 #[test]
@@ -405,7 +406,7 @@ fn no_citys_death_cuts_another_off_from_the_push() {
 fn among_equally_near_cities_no_parent_feeds_many_more_than_it_has_places_for() {
     let (mut net, places) =
         (Net::starting(1, Tuning::default()), usize::from(Tuning::default().wide_fan_out));
-    let heads = Vec::from_iter((0..60).map(|city| net.add_edge(&format!("city-{city}"))));
+    let heads = Vec::from_iter((0..60).map(|city| net.add_server(&format!("city-{city}"))));
     net.run(secs(8));
     net.run_with_purges(secs(4), 0, ms(10));
     let parents = Vec::from_iter(heads.iter().flat_map(|&head| net.status(head).parents));
@@ -503,7 +504,7 @@ fn a_city_tells_all_its_children_at_once_when_its_route_changes() {
 /// How many asks a head sends in two seconds.
 fn asks(cities: usize) -> usize {
     let mut net = Net::starting(3, Tuning::default());
-    let heads = Vec::from_iter((0..cities).map(|city| net.add_edge(&format!("city-{city}"))));
+    let heads = Vec::from_iter((0..cities).map(|city| net.add_server(&format!("city-{city}"))));
     net.run(secs(8));
     let sent = net.record(|net| drop(net.run_with_purges(secs(2), 0, ms(10))));
     sent.iter().filter(|it| heads.contains(&it.from) && it.kind() == kind::ASK).count() / cities

@@ -1,4 +1,4 @@
-//! An edge checks one signature for a run of frames, and a lying relay gains nothing by that.
+//! A server checks one signature for a run of frames, and a lying relay gains nothing by that.
 
 use larkspur_frame::signature::Signature;
 use larkspur_protocol::{Credentials, Frame, Position, Signer};
@@ -47,11 +47,11 @@ impl MissedRun {
         self.give_to(self.head, frame, signature);
     }
 
-    fn give_to(&mut self, edge: NodeId, frame: &Frame, signature: Option<Signature>) {
+    fn give_to(&mut self, server: NodeId, frame: &Frame, signature: Option<Signature>) {
         let mut batches = Batches::new(usize::MAX);
         batches.add_whole(frame.borrowed(), |_| signature);
         let batch = batches.finish().next().unwrap();
-        self.net.inject(edge, &[&self.header[..], &[kind::REPAIR, 0], &batch].concat());
+        self.net.inject(server, &[&self.header[..], &[kind::REPAIR, 0], &batch].concat());
     }
 
     fn give_truly_signed(&mut self) {
@@ -69,10 +69,10 @@ impl MissedRun {
         std::iter::successors(self.frames.last().cloned(), next).skip(1).take(length).collect()
     }
 
-    fn has_exactly_the_run(&self, edge: NodeId) -> bool {
+    fn has_exactly_the_run(&self, server: NodeId) -> bool {
         let first = self.frames[0].position;
         let is_since = |it: &&Frame| it.stream == 0 && it.position >= first;
-        let mut applied = Vec::from_iter(self.net[edge].host.applied().filter(is_since).cloned());
+        let mut applied = Vec::from_iter(self.net[server].host.applied().filter(is_since).cloned());
         applied.sort_by_key(|it| it.position);
         applied == self.frames
     }
@@ -128,7 +128,7 @@ fn a_flood_in_the_same_turn_pushes_no_true_run_out_of_quarantine() {
 
 /// The member loses the datagram with the one signature that the head has checked, and every sum that could rebuild it.
 #[test]
-fn an_edge_passes_on_no_signature_that_it_has_not_checked_and_can_still_prove_its_run() {
+fn a_server_passes_on_no_signature_that_it_has_not_checked_and_can_still_prove_its_run() {
     let mut run = MissedRun::new();
     for (place, frame) in run.frames.clone().iter().enumerate() {
         run.give(frame, Some(if place == 11 { run.signature(frame) } else { FALSE[0] }));
@@ -154,7 +154,7 @@ fn an_edge_passes_on_no_signature_that_it_has_not_checked_and_can_still_prove_it
 /// The member gets the head's run, which has one signature, less the datagram of the tenth frame, all sums and
 /// all digests.
 #[test]
-fn an_edge_that_loses_one_frame_of_a_run_pulls_no_other() {
+fn a_server_that_loses_one_frame_of_a_run_pulls_no_other() {
     for is_lied_to in [false, true] {
         let mut run = MissedRun::new();
         run.give_truly_signed();
@@ -189,15 +189,15 @@ fn an_edge_that_loses_one_frame_of_a_run_pulls_no_other() {
 #[test]
 fn a_copy_of_a_run_is_dropped_unread() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let sent = net.record(|net| _ = net.run_with_purges(ms(300), 0, ms(1)));
     net.run(ms(50));
-    let duplicated = net.status(edge).counters.frames_duplicated;
+    let duplicated = net.status(server).counters.frames_duplicated;
     work::drain(|_, _| {});
-    for packet in sent.iter().filter(|it| (it.to, it.kind()) == (edge, kind::PUSH)) {
-        net.inject(edge, &packet.bytes);
+    for packet in sent.iter().filter(|it| (it.to, it.kind()) == (server, kind::PUSH)) {
+        net.inject(server, &packet.bytes);
     }
-    let (copies, mut read) = (net.status(edge).counters.frames_duplicated - duplicated, 0);
+    let (copies, mut read) = (net.status(server).counters.frames_duplicated - duplicated, 0);
     work::drain(|kind, count| read += count * u64::from(kind == Work::OfferedFrame));
     assert!(copies > 100 && read < copies * 2 / 3, "{read} of {copies} were read");
 }
@@ -220,11 +220,11 @@ fn a_run_whose_signed_frame_dies_with_its_intake_still_arrives() {
     }
     net.run(ms(3));
     assert!(served.contains(&head) && !net.has_applied(head, first), "the script has missed its aim");
-    let edges = [head, member, far];
-    net.run_until(ms(150), |net| edges.iter().all(|&it| net.has_applied(it, first)));
+    let servers = [head, member, far];
+    net.run_until(ms(150), |net| servers.iter().all(|&it| net.has_applied(it, first)));
     net.run(secs(12));
     assert!(!net.has_applied(head, last), "the signed frame has outlived its intake");
-    assert!(edges.iter().all(|&it| net.is_serving(it) && net[it].host.last_resorts().is_empty()));
+    assert!(servers.iter().all(|&it| net.is_serving(it) && net[it].host.last_resorts().is_empty()));
 }
 
 /// A liar mixes true and false frames and signatures, while grants come and honest peers bring no frame.
@@ -232,11 +232,11 @@ fn a_run_whose_signed_frame_dies_with_its_intake_still_arrives() {
 fn no_mixture_of_lies_within_turns_applies_a_false_frame_or_loses_a_true_one() {
     for seed in 0..20 {
         let (mut run, mut random) = (MissedRun::new(), fastrand::Rng::with_seed(seed));
-        let (edges, sequel) = ([run.head, run.member], run.sequel(3));
+        let (servers, sequel) = ([run.head, run.member], run.sequel(3));
         run.net.heal();
         run.net.drop_if(move |packet| {
-            edges.contains(&packet.to)
-                && !edges.contains(&packet.from)
+            servers.contains(&packet.to)
+                && !servers.contains(&packet.from)
                 && (packet.carries_frames() || packet.is_catch_up())
         });
         let odds = random.u8(2..30);
@@ -255,13 +255,16 @@ fn no_mixture_of_lies_within_turns_applies_a_false_frame_or_loses_a_true_one() {
                 3 => sequel[random.usize(..3)].clone(),
                 _ => real,
             };
-            run.give_to(edges[random.usize(..2)], &frame, signature);
+            run.give_to(servers[random.usize(..2)], &frame, signature);
             if random.u8(..8) == 0 {
                 run.net.run(ms(random.u64(1..40)));
             }
         }
         run.net.heal();
         run.net.run(secs(2));
-        assert!(edges.iter().all(|&it| run.has_exactly_the_run(it) && run.net.is_serving(it)), "seed {seed}");
+        assert!(
+            servers.iter().all(|&it| run.has_exactly_the_run(it) && run.net.is_serving(it)),
+            "seed {seed}"
+        );
     }
 }

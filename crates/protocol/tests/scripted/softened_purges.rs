@@ -8,9 +8,9 @@ use larkspur_types::Time;
 use crate::clocks::{SLEWED, WILD, lateness, network};
 use crate::network::{Net, NodeId, Told, kind, ms, secs};
 
-/// For how long before `issued`, a time on the edge's clock, the purge has bodies checked that it should drop.
-fn softened(net: &Net, edge: NodeId, purge: u64, issued: Time) -> Duration {
-    let dates = net[edge].host.told.iter().filter_map(|(_, told)| match told {
+/// For how long before `issued`, a time on the server's clock, the purge has bodies checked that it should drop.
+fn softened(net: &Net, server: NodeId, purge: u64, issued: Time) -> Duration {
+    let dates = net[server].host.told.iter().filter_map(|(_, told)| match told {
         Told::Apply { frame, dates } if frame.purges().any(|it| it.to_bytes() == purge.to_le_bytes()) => {
             Some(dates.drop_by)
         }
@@ -19,7 +19,7 @@ fn softened(net: &Net, edge: NodeId, purge: u64, issued: Time) -> Duration {
     issued - dates.max().expect("the purge was applied")
 }
 
-/// Until a grant comes, the edge cannot tell this from a frame that was a second on its way.
+/// Until a grant comes, the server cannot tell this from a frame that was a second on its way.
 #[test]
 fn a_fast_clock_that_no_grant_corrects_does_not_soften_a_prompt_purge() {
     for (rate, seconds) in [(1.08, 17), (1.1, 4), (3.0, 3)] {
@@ -36,7 +36,7 @@ fn a_fast_clock_that_no_grant_corrects_does_not_soften_a_prompt_purge() {
     }
 }
 
-/// Cuts an edge off for 12 s, with a purge in the middle. One clock has the first rate before it, and the second after.
+/// Cuts a server off for 12 s, with a purge in the middle. One clock has the first rate before it, and the second after.
 fn softened_in_a_split(is_intakes: bool, rates: [f64; 2], is_busy: bool) -> Duration {
     let (mut net, _, south) = network();
     let culprit = if is_intakes { 0 } else { south };
@@ -70,7 +70,7 @@ fn a_clock_that_errs_one_way_in_a_split_softens_no_purge() {
     assert_eq!(softened_in_a_split(false, [1.0, 0.3], true), Duration::ZERO);
 }
 
-/// The edge hears just what it would if its clock were true and the purge earlier, and must then spare those bodies.
+/// The server hears just what it would if its clock were true and the purge earlier, and must then spare those bodies.
 /// So the guarantees assume that no clock does this. The copies are still checked with the origin, as every script verifies.
 #[test]
 fn a_clock_that_gains_and_then_loses_in_one_split_softens_a_purge_by_no_more_than_it_gained() {
@@ -125,10 +125,10 @@ fn a_clock_that_loses_in_a_split_in_which_the_intake_restarts_softens_no_purge()
 
 /// A new process has no reading from before the purge, and the stream's clock has crossed a restart by wall clocks.
 #[test]
-fn a_step_of_every_intakes_wall_clock_softens_no_purge_that_a_stopped_edge_has_missed() {
+fn a_step_of_every_intakes_wall_clock_softens_no_purge_that_a_stopped_server_has_missed() {
     for returning in [0..3, 1..3] {
         let (mut net, _, south) = network();
-        let bookmark = net[south].edge().unwrap().bookmark();
+        let bookmark = net[south].server().unwrap().bookmark();
         net.excused.push(south);
         net.isolate(&[south]);
         let (issued, purge) = (net[south].now(), net.acknowledged_purge(0));
@@ -146,12 +146,12 @@ fn a_step_of_every_intakes_wall_clock_softens_no_purge_that_a_stopped_edge_has_m
     }
 }
 
-/// Stops every intake and sets its wall clock ahead. Once these are back, the edge must date the purge no earlier than
+/// Stops every intake and sets its wall clock ahead. Once these are back, the server must date the purge no earlier than
 /// `issued`.
 #[track_caller]
 fn assert_step_softens_nothing(
     mut net: Net,
-    edge: NodeId,
+    server: NodeId,
     (issued, purge): (Time, u64),
     back: Range<NodeId>,
 ) {
@@ -163,8 +163,8 @@ fn assert_step_softens_nothing(
     back.for_each(|intake| net.restart_process(intake));
     net.run(secs(5));
     net.heal();
-    net.run_until(secs(30), |net| net.has_applied(edge, purge));
-    assert_eq!(softened(&net, edge, purge, issued), Duration::ZERO);
+    net.run_until(secs(30), |net| net.has_applied(server, purge));
+    assert_eq!(softened(&net, server, purge, issued), Duration::ZERO);
 }
 
 /// Seed 9500589 of `chaos`: a grant reads the stream's clock after the frame is sealed, and before it is saved.
@@ -224,7 +224,7 @@ fn nor_do_they_if_its_own_intake_stays_down() {
     assert_two_steps_soften_nothing(1..3);
 }
 
-/// Only wall clocks may have timed the restart. It still spares what was fetched after the edge heard of it.
+/// Only wall clocks may have timed the restart. It still spares what was fetched after the server heard of it.
 #[test]
 fn a_purge_whose_intake_restarted_while_it_was_kept_away_drops_every_copy_until_it_is_heard_of() {
     let (mut net, _, south) = network();

@@ -15,7 +15,7 @@ const INTAKES: usize = 3;
 fn city() -> (Net, [NodeId; 3]) {
     let mut net = Net::new(INTAKES);
     let city = net.add_city("thin");
-    city.iter().for_each(|&edge| (0..INTAKES).for_each(|intake| net.set_delay(edge, intake, ms(10))));
+    city.iter().for_each(|&server| (0..INTAKES).for_each(|intake| net.set_delay(server, intake, ms(10))));
     (net, city)
 }
 
@@ -92,7 +92,7 @@ fn parents_stop_pushing_across_a_thin_link_to_a_feeder_that_is_gone() {
 #[test]
 fn a_far_stub_is_in_a_hurry_only_on_its_first_ways() {
     let (mut net, city) = city();
-    city.iter().for_each(|&edge| (0..INTAKES).for_each(|intake| net.set_delay(edge, intake, ms(130))));
+    city.iter().for_each(|&server| (0..INTAKES).for_each(|intake| net.set_delay(server, intake, ms(130))));
     share_link(&mut net, 3.0, ms(50));
     let subscriptions = last_subscriptions(&net.record(|net| {
         net.run_until(secs(20), |net| measured_kbit_s(net, city[0]).is_some());

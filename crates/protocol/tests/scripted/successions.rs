@@ -57,17 +57,17 @@ fn a_graceful_stop_soon_after_a_crash_delays_no_receipt() {
     }
 }
 
-/// Intake 6 and its edge rest on answers from processes that crash, and whose successors never hear of them.
+/// Intake 6 and its server rest on answers from processes that crash, and whose successors never hear of them.
 #[test]
 fn a_graceful_stop_does_not_cut_short_the_wait_after_a_crash() {
-    let (mut net, edge) = with_edge_cut_off_beside_its_intake();
+    let (mut net, server) = with_server_cut_off_beside_its_intake();
     for intake in 1..5 {
         net.restart(intake);
         net.run_until(secs(5), |net| net.state(intake) == IntakeState::Accepting);
         net.run(ms(100));
     }
     (1..5).for_each(|intake| restart_cleanly(&mut net, intake));
-    assert_waits_out(&mut net, edge);
+    assert_waits_out(&mut net, server);
 }
 
 #[test]
@@ -84,28 +84,28 @@ fn a_succession_is_void_once_another_process_has_had_the_index() {
     assert!(!has_prompt_receipts(&mut net));
 }
 
-fn with_edge_cut_off_beside_its_intake() -> (Net, NodeId) {
+fn with_server_cut_off_beside_its_intake() -> (Net, NodeId) {
     let mut net = Net::new(7);
-    let edge = net.add_edge("north");
+    let server = net.add_server("north");
     net.drop_if(|packet| packet.kind() == kind::FORWARD);
-    (0..6).for_each(|intake| net.cut(edge, intake));
+    (0..6).for_each(|intake| net.cut(server, intake));
     net.run(secs(10));
-    net.isolate(&[6, edge]);
-    (net, edge)
+    net.isolate(&[6, server]);
+    (net, server)
 }
 
 #[test]
-fn successors_wait_for_an_edge_that_was_cut_off_with_its_intake() {
-    let (mut net, edge) = with_edge_cut_off_beside_its_intake();
+fn successors_wait_for_a_server_that_was_cut_off_with_its_intake() {
+    let (mut net, server) = with_server_cut_off_beside_its_intake();
     (1..5).for_each(|intake| restart_cleanly(&mut net, intake));
-    assert_waits_out(&mut net, edge);
+    assert_waits_out(&mut net, server);
 }
 
 #[track_caller]
-fn assert_waits_out(net: &mut Net, edge: NodeId) {
+fn assert_waits_out(net: &mut Net, server: NodeId) {
     let purge = net.acknowledged_purge(0);
     net.run(ms(600));
-    assert!(net.is_serving(edge) && net.lacks(edge, purge), "the script has missed its aim");
+    assert!(net.is_serving(server) && net.lacks(server, purge), "the script has missed its aim");
     net.run_until(secs(11), |net| net.is_done(purge));
-    assert!(!net.is_serving(edge));
+    assert!(!net.is_serving(server));
 }

@@ -1,11 +1,11 @@
-//! A node that has an edge's keys, and so can send datagrams, has none of an intake's powers.
+//! A node that has a server's keys, and so can send datagrams, has none of an intake's powers.
 
 mod backlogs;
 mod unsigned;
 
 use larkspur_catch_up::SwarmMessage;
 use larkspur_protocol::{
-    Credentials, EdgeId, EdgeKeys, Frame, IntakeKeys, Payload, Position, Signer, Symptom,
+    Credentials, EdgeKeys, Frame, IntakeKeys, Payload, Position, ServerId, Signer, Symptom,
 };
 use larkspur_push::batch::Batches;
 use larkspur_types::STALENESS_BOUND;
@@ -14,14 +14,14 @@ use larkspur_wire::{Body, Message, Outbox};
 use crate::catch_up::miss_a_minute;
 use crate::network::{Net, NodeId, Packet, intake_keys, kind, ms, secs};
 
-/// The same three intakes and two edges at the same addresses and in the same network, under the best key that an edge has.
+/// The same three intakes and two servers at the same addresses and in the same network, under the best key that a server has.
 fn impostors() -> Net {
-    let keys = IntakeKeys::new(&intake_keys().generations()[1].unwrap().edge_secret(EdgeId(3)));
+    let keys = IntakeKeys::new(&intake_keys().generations()[1].unwrap().server_secret(ServerId(3)));
     let mut net = Net::new(3);
-    let edges = [net.add_edge("north"), net.add_edge("north")];
+    let servers = [net.add_server("north"), net.add_server("north")];
     for node in net.ids() {
-        net[node].config.credentials = match edges.contains(&node) {
-            true => Credentials::Edge(keys.enrol(EdgeId(node as u64))),
+        net[node].config.credentials = match servers.contains(&node) {
+            true => Credentials::Server(keys.enrol(ServerId(node as u64))),
             false => Credentials::Intake(keys.clone()),
         };
         net.restart(node);
@@ -33,8 +33,8 @@ fn impostors() -> Net {
 
 fn honest() -> (Net, [NodeId; 2]) {
     let mut net = Net::new(3);
-    let edges = net.add_city("north");
-    (net, edges)
+    let servers = net.add_city("north");
+    (net, servers)
 }
 
 /// Returns how many messages the nodes took for forged.
@@ -47,7 +47,7 @@ fn replay(net: &mut Net, packets: &[Packet], kinds: &[u8]) -> u64 {
 }
 
 #[test]
-fn an_edge_can_neither_vote_on_the_publishers_nor_hand_out_a_table() {
+fn a_server_can_neither_vote_on_the_publishers_nor_hand_out_a_table() {
     let forged = impostors().record(|net| {
         net.acknowledged_change(0, b"a new origin");
         net.acknowledged_change(1, b"a new token");
@@ -87,7 +87,7 @@ fn a_relay_can_change_no_byte_of_a_table() {
 }
 
 #[test]
-fn an_edge_cannot_use_up_the_tables_versions() {
+fn a_server_cannot_use_up_the_tables_versions() {
     let mut impostors = impostors();
     (0..5).for_each(|_| _ = impostors.acknowledged_change(0, b"x"));
     impostors.run(secs(1));
@@ -102,7 +102,7 @@ fn an_edge_cannot_use_up_the_tables_versions() {
 }
 
 #[test]
-fn an_edge_that_asks_for_the_secrets_gets_no_answer() {
+fn a_server_that_asks_for_the_secrets_gets_no_answer() {
     let large = vec![b's'; 200_000];
     let mut requests = impostors().record(|net| _ = net.acknowledged_change(0, &large));
     requests.retain(|packet| packet.from < 3);
@@ -116,22 +116,22 @@ fn an_edge_that_asks_for_the_secrets_gets_no_answer() {
 }
 
 #[test]
-fn edges_bound_their_history_with_the_intakes_snapshots() {
+fn servers_bound_their_history_with_the_intakes_snapshots() {
     let (mut net, [head, member]) = honest();
     for _ in 0..5000 {
         net.acknowledged_change(0, b"x");
     }
     net.run(secs(61));
-    let late = net.add_edge("north");
+    let late = net.add_server("north");
     net.run_until(secs(2), |net| net.all_have(5000));
-    for edge in [head, member, late] {
-        assert!(net.status(edge).state_bytes < 250_000, "{} bytes", net.status(edge).state_bytes);
-        assert_eq!(net.table(edge).snapshots_installed, 1);
+    for server in [head, member, late] {
+        assert!(net.status(server).state_bytes < 250_000, "{} bytes", net.status(server).state_bytes);
+        assert_eq!(net.table(server).snapshots_installed, 1);
     }
 }
 
 #[test]
-fn an_edge_cannot_draw_an_intakes_traffic_by_claiming_its_place() {
+fn a_server_cannot_draw_an_intakes_traffic_by_claiming_its_place() {
     let (mut later, [head, thief]) = honest();
     let mut claims = later.record(|net| {
         net.restart(0);
@@ -170,7 +170,7 @@ fn frames_from_before_the_intake_key_was_replaced_raise_no_alarm() {
 
 /// With the fingerprint key, a false purge could be of all that a publisher has.
 #[test]
-fn a_stolen_edge_cannot_empty_other_caches_with_false_purges() {
+fn a_stolen_server_cannot_empty_other_caches_with_false_purges() {
     let forged = impostors().record(|net| {
         net.acknowledged_purge(0);
         net.run(ms(100));
@@ -184,15 +184,15 @@ fn a_stolen_edge_cannot_empty_other_caches_with_false_purges() {
     assert!(!has_purges, "an edge has applied a purge that no intake made");
 }
 
-/// Six edges under loss, one of which has just been sent twenty frames that no log holds, so far `ahead` of the stream.
+/// Six servers under loss, one of which has just been sent twenty frames that no log holds, so far `ahead` of the stream.
 fn with_stray_frames(ahead: u64, are_signed: bool) -> (Net, Vec<NodeId>) {
     let (mut net, [head, member]) = honest();
-    let edges = [[head, member], net.add_city("south"), net.add_city("east")].concat();
+    let servers = [[head, member], net.add_city("south"), net.add_city("east")].concat();
     let (mut random, mut batches) = (fastrand::Rng::with_seed(ahead), Batches::new(1000));
     (net.checks_promises, net.step) = (!are_signed, ms(5));
     net.drop_if(move |_| random.u8(..10) == 0);
     let of_liar = net.record(|net| net.run(secs(1))).into_iter().find(|it| it.from == member).unwrap();
-    let last = net[head].edge().unwrap().bookmark().unwrap().positions[0];
+    let last = net[head].server().unwrap().bookmark().unwrap().positions[0];
     let signer =
         Signer { network: net.status(0).network.0, credentials: &Credentials::Intake(intake_keys()) };
     for position in (0..20).map(|number| Position(last.0 + ahead + number)) {
@@ -204,48 +204,48 @@ fn with_stray_frames(ahead: u64, are_signed: bool) -> (Net, Vec<NodeId>) {
         net.inject(head, &[of_liar.header(), &[kind::REPAIR, 0], &batch].concat());
     }
     assert!(net.status(head).state_bytes > before, "the script has missed its aim");
-    (net, edges)
+    (net, servers)
 }
 
-/// How often edges have applied those frames, and intakes have refused them.
-fn effects(net: &Net, edges: &[NodeId]) -> (usize, u64) {
-    let applied = edges.iter().flat_map(|&edge| net[edge].host.applied());
+/// How often servers have applied those frames, and intakes have refused them.
+fn effects(net: &Net, servers: &[NodeId]) -> (usize, u64) {
+    let applied = servers.iter().flat_map(|&server| net[server].host.applied());
     let refused = (0..3).map(|intake| net.status(intake).counters.false_frames).sum();
     (applied.filter(|frame| *frame.payload == [9; 8]).count(), refused)
 }
 
-fn assert_purges_arrive(net: &mut Net, edges: &[NodeId]) {
+fn assert_purges_arrive(net: &mut Net, servers: &[NodeId]) {
     let purge = net.submit(0, 1);
-    net.run_until(secs(2), |net| edges.iter().all(|&edge| net.has_applied(edge, purge)));
+    net.run_until(secs(2), |net| servers.iter().all(|&server| net.has_applied(server, purge)));
 }
 
 #[test]
 fn a_forged_frame_with_no_signature_is_neither_applied_nor_passed_on() {
     for ahead in [2, 1 << 30] {
-        let (mut net, edges) = with_stray_frames(ahead, false);
+        let (mut net, servers) = with_stray_frames(ahead, false);
         net.run_with_purges(secs(150), 1, ms(20));
-        assert_eq!(effects(&net, &edges), (0, 0), "{ahead} ahead");
-        assert_purges_arrive(&mut net, &edges);
+        assert_eq!(effects(&net, &servers), (0, 0), "{ahead} ahead");
+        assert_purges_arrive(&mut net, &servers);
     }
 }
 
-/// No vouch ever reaches them, so each edge forgets them after a minute, and must not then get them back from another.
+/// No vouch ever reaches them, so each server forgets them after a minute, and must not then get them back from another.
 #[test]
 fn signed_frames_that_were_never_saved_die_out() {
     for ahead in [2, 1 << 30] {
-        let (mut net, edges) = with_stray_frames(ahead, true);
+        let (mut net, servers) = with_stray_frames(ahead, true);
         net.run_with_purges(secs(20), 1, ms(20));
-        let early = effects(&net, &edges);
+        let early = effects(&net, &servers);
         assert!(early.0 > 20, "the script has missed its aim");
         net.run_with_purges(secs(130), 1, ms(20));
-        assert_eq!(effects(&net, &edges), early, "{ahead} ahead");
-        assert_purges_arrive(&mut net, &edges);
+        assert_eq!(effects(&net, &servers), early, "{ahead} ahead");
+        assert_purges_arrive(&mut net, &servers);
     }
 }
 
 /// A feeder tells its members where the logs are, so a stolen one can answer in their place.
 #[test]
-fn an_edge_cannot_empty_a_returning_ones_cache_by_saying_that_the_logs_lack_its_backlog() {
+fn a_server_cannot_empty_a_returning_ones_cache_by_saying_that_the_logs_lack_its_backlog() {
     let (mut net, [_, member]) = honest();
     miss_a_minute(&mut net, &[member]);
     net.drop_if(move |packet| packet.to == member && packet.is_catch_up());
@@ -268,21 +268,21 @@ fn an_edge_cannot_empty_a_returning_ones_cache_by_saying_that_the_logs_lack_its_
     assert_eq!(net[member].host.last_resorts(), []);
 }
 
-/// An edge that has no cache at all calls it unguarded. Returns its honest neighbour.
+/// A server that has no cache at all calls it unguarded. Returns its honest neighbour.
 fn with_a_false_claim() -> (Net, NodeId) {
     let (mut net, [neighbour, thief]) = honest();
-    let id = EdgeId::named("stolen");
+    let id = ServerId::named("stolen");
     net[thief].config.credentials =
-        Credentials::Edge(EdgeKeys { name: "stolen".into(), ..intake_keys().enrol(id) });
+        Credentials::Server(EdgeKeys { name: "stolen".into(), ..intake_keys().enrol(id) });
     net.restart(thief);
-    net[thief].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net[thief].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     net.run(secs(1));
     (net, neighbour)
 }
 
 fn revoke_the_thief(net: &mut Net) {
     for intake in 0..3 {
-        net.with_intake(intake, |intake, _, _| intake.set_revoked([EdgeId::named("stolen")].into()));
+        net.with_intake(intake, |intake, _, _| intake.set_revoked([ServerId::named("stolen")].into()));
     }
 }
 
@@ -299,7 +299,7 @@ fn is_done_beside_a_false_claim(is_revoked: bool) -> bool {
 
 #[test]
 #[should_panic(expected = "one edge's word holds up a receipt")]
-fn known_issue_a_stolen_edge_can_hold_up_every_receipt() {
+fn known_issue_a_stolen_server_can_hold_up_every_receipt() {
     assert!(is_done_beside_a_false_claim(false), "one edge's word holds up a receipt");
 }
 
@@ -329,7 +329,7 @@ fn a_false_claim_delays_no_purge_or_change_and_each_receipt_names_whom_to_revoke
 }
 
 #[test]
-fn a_revoked_edge_holds_up_no_receipt() {
+fn a_revoked_server_holds_up_no_receipt() {
     assert!(is_done_beside_a_false_claim(true));
 }
 

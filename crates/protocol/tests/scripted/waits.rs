@@ -9,7 +9,7 @@ use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
 fn two_cities() -> (Net, [NodeId; 3], [NodeId; 3]) {
     let mut net = Net::new(3);
     let (north, south) = (net.add_city("north"), net.add_city("south"));
-    south.iter().for_each(|&edge| (0..2).for_each(|intake| net.set_delay(edge, intake, ms(30))));
+    south.iter().for_each(|&server| (0..2).for_each(|intake| net.set_delay(server, intake, ms(30))));
     net.run(secs(10));
     (net, north, south)
 }
@@ -56,7 +56,7 @@ fn a_cut_off_server_is_never_counted_as_applied_while_others_change_their_intake
         net.isolate(&[lone]);
         let purge = net.acknowledged_purge(0);
         net.run(ms(100));
-        north.iter().for_each(|&edge| net.cut_one_way(left, edge));
+        north.iter().for_each(|&server| net.cut_one_way(left, server));
         net.run_while(secs(4), |net| {
             let mut receipts = (0..3).map(|intake| receipt(net, intake, purge));
             receipts.all(|it| it.applied <= 5 && it.pending >= 1 && it.lagging.contains(&"south".into()))
@@ -82,18 +82,18 @@ fn a_server_that_is_in_touch_is_waited_for_through_stalls_of_itself_and_its_inta
 }
 
 #[test]
-fn a_new_process_ends_the_wait_for_the_last_only_with_proof_and_only_for_its_own_edge() {
+fn a_new_process_ends_the_wait_for_the_last_only_with_proof_and_only_for_its_own_server() {
     for prover in [None, Some(1), Some(2)] {
         let (mut net, _, south) = two_cities();
         let incarnation = net[south[2]].config.incarnation;
         net.crash(south[2]);
         let purge = net.acknowledged_purge(0);
         // The new process asks another intake than the one that waits.
-        south.iter().for_each(|&edge| net.cut(edge, 2));
+        south.iter().for_each(|&server| net.cut(server, 2));
         net.run(secs(1));
         net.restart(south[2]);
         if let Some(prover) = prover {
-            net[south[prover]].edge_mut().unwrap().succeed(incarnation);
+            net[south[prover]].server_mut().unwrap().succeed(incarnation);
         }
         let took = net.run_until(secs(10), |net| net.is_done(purge));
         assert!(if prover == Some(2) { took < ms(500) } else { took > secs(7) }, "{prover:?}: {took:?}");
@@ -105,11 +105,11 @@ fn a_new_process_ends_the_wait_for_the_last_only_with_proof_and_only_for_its_own
 fn a_restart_in_a_clone_ends_the_wait_for_the_original_which_still_keeps_the_bound() {
     let (mut net, _, [.., original]) = two_cities();
     net.excused.push(original);
-    let (clone, incarnation) = (net.add_edge("south"), net[original].config.incarnation);
+    let (clone, incarnation) = (net.add_server("south"), net[original].config.incarnation);
     net.isolate(&[original]);
     net[clone].config.credentials = net[original].config.credentials.clone();
     net.restart(clone);
-    net[clone].edge_mut().unwrap().succeed(incarnation);
+    net[clone].server_mut().unwrap().succeed(incarnation);
     let purge = net.acknowledged_purge(0);
     let took = net.run_until(secs(3), |net| net.is_done(purge));
     assert!(net.is_serving(original) && net.lacks(original, purge));

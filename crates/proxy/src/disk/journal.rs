@@ -77,7 +77,7 @@ struct SavedJournal {
 impl SavedJournal {
     /// `None` if it is damaged, or does not go with this ring and checkpoint.
     fn read(bytes: &[u8], id: u64, gate: &Gate) -> Option<Self> {
-        let checkpoint = gate.tables().lineage().bequest(Time::ZERO).get(1)?.1;
+        let checkpoint = gate.tables().epochs().to_inherit(Time::ZERO).get(1)?.1;
         let rows = bytes.chunks(SEALED_BYTES).map(|row| unseal(row, id)).collect::<Option<Vec<_>>>()?;
         let (&header, rows) = rows.split_first().filter(|(_, rows)| rows.len() == ROWS)?;
         let lacking = rows.iter().filter(|&&[.., time]| time >= checkpoint.as_nanos());
@@ -191,7 +191,7 @@ impl PurgeJournal {
     /// Call it once the gate has a hard purge of the key.
     pub fn note(&self, key: Fingerprint) {
         // Checkpoints go by the machine's clock.
-        let (time, mut outcome) = (self.gate.tables().lineage().time(boot_time()), Ok(()));
+        let (time, mut outcome) = (self.gate.tables().epochs().time(boot_time()), Ok(()));
         self.file.backlog.send_if_modified(|JournalBacklog { purges, .. }| {
             if purges.len() < ROWS {
                 purges.insert(key, time);

@@ -95,7 +95,7 @@ enum DiskTransfer {
 }
 
 /// A copy's name on disk. Unlike its key in memory, it is the same in every process: it has the host's owner and origin
-/// in place of the table's lineage.
+/// in place of the table's generation epoch.
 pub fn name(key: &[u8], publisher: &PublisherKeys, origin: &http::Uri) -> CacheKey {
     let mut source = publisher.digest();
     source.add(origin.scheme_str().unwrap_or_default().as_bytes());

@@ -122,7 +122,7 @@ async fn a_reply_with_no_label_is_not_used() {
 #[tokio::test]
 async fn a_child_that_cannot_name_its_purges_asks_the_origin_at_once() {
     let (rig, _shield) = shielded().await;
-    rig.holdings.unsettle();
+    rig.applied_set.unsettle();
     rig.miss("/", FRESH, "page").await;
     assert_eq!(rig.metric("shield_requests"), 0);
 }
@@ -304,7 +304,7 @@ async fn a_machine_at_a_shields_address_cannot_borrow_another_edges_label() {
 
 #[tokio::test]
 async fn a_balancers_address_is_trusted_only_while_an_operator_has_checked_every_revocation() {
-    let after_oslo = Some(format!("{:016x}", larkspur_credentials::EdgeId::named("oslo-1").0));
+    let after_oslo = Some(format!("{:016x}", larkspur_credentials::ServerId::named("oslo-1").0));
     for (revoked, checked, is_trusted) in [
         (&[][..], &None, true),
         (&["oslo-1"], &None, false),

@@ -35,7 +35,7 @@ pub const FINGERPRINTER: Fingerprinter = Fingerprinter::new([1; 32]);
 /// An edge for `p0.example` and `p1.example`, and their origin's port.
 pub struct Rig {
     pub gate: Gate,
-    pub holdings: Arc<larkspur_tier::Holdings>,
+    pub applied_set: Arc<larkspur_tier::AppliedSet>,
     pub origin_lease: larkspur_agent::OriginLease,
     pub proxy: Arc<Proxy>,
     pub publishers: LivePublishers,
@@ -85,7 +85,7 @@ impl Rig {
         let table = publishers(&format!("http://{}", origin.local_addr().unwrap()), ["p0", "p1"]);
         let publishers = LivePublishers::new(table);
         let mut keys = CACHE_KEYS;
-        keys.sender.edge = larkspur_credentials::EdgeId::named("lima-1").0;
+        keys.sender.edge = larkspur_credentials::ServerId::named("lima-1").0;
         let guard = Guard {
             draining: Default::default(),
             name: "lima-1".into(),
@@ -94,17 +94,17 @@ impl Rig {
             publishers: publishers.clone(),
             origin_lease: Default::default(),
             fingerprinter: FINGERPRINTER,
-            holdings: Arc::default(),
+            applied_set: Arc::default(),
             keys: Arc::new(keys.into()),
         };
         let origin_lease = guard.origin_lease.clone();
         origin_lease.set_end(larkspur_types::Time::NEVER);
-        let holdings = Arc::clone(&guard.holdings);
-        holdings.settle();
+        let applied_set = Arc::clone(&guard.applied_set);
+        applied_set.settle();
         let proxy = Proxy::new(&settings, guard).unwrap();
         let tls = settings.tls.map(|files| files.acceptor().unwrap());
         tokio::spawn(Arc::clone(&proxy).serve(listener, tls, None, CancellationToken::new()));
-        Self { gate, holdings, origin_lease, proxy, publishers, edge, origin }
+        Self { gate, applied_set, origin_lease, proxy, publishers, edge, origin }
     }
 
     /// Lasts for the whole test, however busy the machine.

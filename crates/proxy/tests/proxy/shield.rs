@@ -5,16 +5,16 @@ use std::time::Duration;
 use larkspur_proxy::EdgeSettings;
 use larkspur_runtime::boot_time;
 use larkspur_service::inquiry::{PageState, RequestedPage};
-use larkspur_tier::{CopyTerms, Holdings, ShieldLabel, backend_key};
+use larkspur_tier::{AppliedSet, CopyTerms, ShieldLabel, backend_key};
 
 use crate::rig::{CACHE_KEYS, FINGERPRINTER, FRESH, Got, Rig, keys, tag, url};
 
 const ETAG: &str = "If-None-Match: \"1\"";
 
 fn demand_for(terms: CopyTerms) -> String {
-    let holdings = Holdings::default();
-    holdings.settle();
-    format!("Larkspur-Demand: {}", CACHE_KEYS.tier.demand(&holdings, boot_time(), || terms).to_text())
+    let applied_set = AppliedSet::default();
+    applied_set.settle();
+    format!("Larkspur-Demand: {}", CACHE_KEYS.tier.demand(&applied_set, boot_time(), || terms).to_text())
 }
 
 /// The headers of a child's request.
@@ -199,7 +199,7 @@ async fn after_a_write_off_each_copy_is_checked_once_before_a_child_gets_it() {
     let rig = Rig::new().await;
     rig.miss_as(&child(""), "/", FRESH, "page").await;
     rig.miss("/", FRESH, "page").await;
-    rig.holdings.write_off(boot_time());
+    rig.applied_set.write_off(boot_time());
     rig.hit("/").await;
     for is_checked in [true, false] {
         assert_eq!(rig.read(&child(ETAG), "/", 304, "").await.1.is_some(), is_checked);

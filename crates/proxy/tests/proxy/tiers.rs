@@ -26,9 +26,9 @@ async fn shield_that_lacks_the_page() -> (Rig, Vec<Rig>) {
     for _ in 0..5 {
         // A child that cannot name its purges fills from the origin, so the shield has no copy.
         let child = child_of(shield.edge, patient()).await;
-        child.holdings.unsettle();
+        child.applied_set.unsettle();
         child.miss("/", FRESH, "page").await;
-        child.holdings.settle();
+        child.applied_set.settle();
         children.push(child);
     }
     children.iter().chain([&shield]).for_each(|rig| rig.purge(tag("t"), true));

@@ -8,11 +8,11 @@ mod graces;
 mod limits;
 mod long_lists;
 mod offers;
+mod ownerships;
 mod packing;
 mod requests;
 mod restores;
 mod revoked_edges;
-mod tenures;
 mod text;
 mod tokens;
 

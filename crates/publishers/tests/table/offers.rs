@@ -80,7 +80,7 @@ fn a_carried_request_cannot_bring_back_a_token_that_the_change_revokes() {
 }
 
 #[test]
-fn a_carried_request_that_reuses_an_id_begins_a_new_tenure() {
+fn a_carried_request_that_reuses_an_id_begins_a_new_ownership() {
     let again = || Operation::Add(publisher("a").without_tokens());
     let mut network = Network::with(&["a", "b"]);
     assert!(
@@ -88,7 +88,7 @@ fn a_carried_request_that_reuses_an_id_begins_a_new_tenure() {
     );
     network.run(&[Operation::Remove { id: "a".into() }]).unwrap();
     network.run_carrying(set_bound("b", 2), &[network.offer(1, again())]);
-    assert!(network.intake.by_id("a").is_some() && network.intake.tenure_began_ms("a") > 0);
+    assert!(network.intake.by_id("a").is_some() && network.intake.ownership_began_ms("a") > 0);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Reads a thin link's backlog from the parents' history, oldest first, with the room that all else leaves.
+//! Reads a thin link's backlog from the parents' frame buffer, oldest first, with the room that all else leaves.
 //!
 //! The cursor is simply the oldest frame that the node lacks and has not ordered. So parents keep no state for it, a change
 //! of parent costs nothing, and a frame that is lost is the next to be ordered. The lease advances as the cursor does.

@@ -1,6 +1,6 @@
 //! Presumes a loss, and shares that with the other intakes.
 
-use larkspur_types::{VERSIONS_IN_A_LEAP, is_last_before_leap, last_before_leap};
+use larkspur_types::{VERSIONS_IN_A_JUMP, is_last_before_jump, last_before_jump};
 use larkspur_wire::Report;
 
 use super::OutdatedDisks;
@@ -9,21 +9,21 @@ use crate::Replication;
 impl Replication {
     /// The highest version that the table is known or presumed to have had.
     pub fn version_once_held(&self) -> u64 {
-        self.mileages.table()
+        self.write_counts.table()
     }
 
     /// What its reports show. A presumed loss goes first, since a higher version would hide it from the peers.
     pub(crate) fn version_to_show(&self) -> u64 {
         let once_held = self.version_once_held();
-        let is_unreported = is_last_before_leap(once_held) && once_held > self.quorum.synced_version();
+        let is_unreported = is_last_before_jump(once_held) && once_held > self.quorum.synced_version();
         if is_unreported { once_held } else { self.shown_version }
     }
 
     /// Takes a peer's newest report.
     pub(crate) fn hear_of_disk(&mut self, report: &Report) {
         self.outdated.note(report.index, report.epoch, report.recovery.disk.is_outdated);
-        if is_last_before_leap(report.recovery.shown_version) {
-            self.mileages.note_table(report.recovery.shown_version);
+        if is_last_before_jump(report.recovery.shown_version) {
+            self.write_counts.note_table(report.recovery.shown_version);
             self.outdated.is_presumed = true;
         }
     }
@@ -50,7 +50,8 @@ impl Replication {
 
     pub(crate) fn presume_loss(&mut self) {
         let known = self.shown_version.max(self.quorum.synced_version()).max(self.version_once_held());
-        self.mileages.note_table(last_before_leap(known.max(u64::from(self.leaps) * VERSIONS_IN_A_LEAP + 1)));
+        self.write_counts
+            .note_table(last_before_jump(known.max(u64::from(self.jumps) * VERSIONS_IN_A_JUMP + 1)));
         self.outdated.is_presumed = true;
     }
 }

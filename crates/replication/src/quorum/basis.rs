@@ -3,13 +3,13 @@
 //! An intake's disk may be an old copy, and then a majority that has it can lack what an earlier majority saved. So a
 //! disk counts in full only if it is *proven* by the record of its votes, or has been filled from peers that count.
 //!
-//! - A purge only removes copies, so a *sweep* stands in for any that is lost: every edge drops every copy.
+//! - A purge only removes copies, so a *sweep* stands in for any that is lost: every server drops every copy.
 //! - Nothing stands in for a change to the table. So only a *verified* intake votes on it, which is one that is sure to
 //!   hold every change that its index has ever voted for.
 
 use larkspur_base::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER, MISSING_INTAKES_WAIT};
 use larkspur_types::Time;
-use larkspur_wire::Home;
+use larkspur_wire::LastAddress;
 
 use super::{Basis, PeerAnswer, Phase, Quorum};
 
@@ -21,10 +21,10 @@ impl Quorum {
         let those =
             |counts: fn(&PeerAnswer) -> bool| answers.clone().filter(move |(_, answer)| counts(answer));
         let are_most = |counts| those(counts).count() >= self.voters.majority();
-        let is_at_home = |index: u8| self.homes[usize::from(index)] != Home::IN_DOUBT;
+        let is_at_last_address = |index: u8| self.last_addresses[usize::from(index)] != LastAddress::IN_DOUBT;
         let make_majority = |counts| {
-            let peers = those(counts).map(|(index, _)| index).filter(|&index| is_at_home(index));
-            is_at_home(self.index()) && self.makes_majority(peers)
+            let peers = those(counts).map(|(index, _)| index).filter(|&index| is_at_last_address(index));
+            is_at_last_address(self.index()) && self.makes_majority(peers)
         };
         let is_everyone =
             answers.clone().count() + self.voters.among([self.index()]) == self.voters.count().max(1);

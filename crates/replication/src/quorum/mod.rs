@@ -33,7 +33,7 @@ use larkspur_base::timing::{INTAKE_DOWN_AFTER, INTAKE_UNHEARD_AFTER};
 use larkspur_table::Registers;
 use larkspur_types::Time;
 use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions};
-use larkspur_wire::{DiskStanding, Fence, Home, Homes, Nonce, Report, ReportSource};
+use larkspur_wire::{DiskStanding, Fence, LastAddress, LastAddresses, Nonce, Report, ReportSource};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -115,8 +115,8 @@ pub struct Quorum {
     fences: PerIntake<Fence>,
     /// Peers are only ever told what is on disk.
     synced_fences: PerIntake<Fence>,
-    homes: Homes,
-    synced_homes: Homes,
+    last_addresses: LastAddresses,
+    synced_last_addresses: LastAddresses,
     /// Its disk is empty, or known to be an old copy.
     is_outdated: bool,
     /// It has yet to recover, its disk holds all that its last process voted for, and no other has claimed the index since.
@@ -147,7 +147,7 @@ impl Quorum {
         own: u8,
         voters: Voters,
         incarnation: u64,
-        (fences, homes): (PerIntake<Fence>, Homes),
+        (fences, last_addresses): (PerIntake<Fence>, LastAddresses),
         (synced, synced_table): (Positions, Registers),
     ) -> Self {
         Self {
@@ -160,8 +160,8 @@ impl Quorum {
             peers: fences.iter().map(|_| IntakePeer::default()).collect(),
             synced_fences: fences.clone(),
             fences,
-            homes,
-            synced_homes: homes,
+            last_addresses,
+            synced_last_addresses: last_addresses,
             is_outdated: false,
             is_proven: false,
             is_verified: false,
@@ -221,8 +221,8 @@ impl Quorum {
         self.epoch
     }
 
-    pub fn homes(&self) -> Homes {
-        self.homes
+    pub fn last_addresses(&self) -> LastAddresses {
+        self.last_addresses
     }
 
     pub fn fences(&self) -> &PerIntake<Fence> {
@@ -305,7 +305,7 @@ impl Quorum {
         }
     }
 
-    /// Stops waiting for the missing intakes. They and the edges may know of epochs that every disk here has forgotten,
+    /// Stops waiting for the missing intakes. They and the servers may know of epochs that every disk here has forgotten,
     /// so it begins a branch. Any `skipped` is safe, but one that passes those epochs spares them a fork.
     pub fn skip_epochs(&mut self, skipped: u32) {
         if self.phase == Phase::Recovering {
@@ -352,7 +352,8 @@ impl Quorum {
 
     /// Whether a crash would leave any doubt of this index standing.
     fn is_doubt_synced(&self, index: usize) -> bool {
-        self.homes[index] != Home::IN_DOUBT || self.synced_homes[index] == Home::IN_DOUBT
+        self.last_addresses[index] != LastAddress::IN_DOUBT
+            || self.synced_last_addresses[index] == LastAddress::IN_DOUBT
     }
 
     /// What to echo to a peer, and what to say of this disk. One from a new machine is answered only once that is synced.
@@ -412,11 +413,15 @@ impl Quorum {
         if peer.latest.as_ref().is_none_or(is_news) {
             peer.same_echo_since = now;
         }
-        if peer.latest.as_ref().is_some_and(|(latest, _)| latest.recovery.mileage < report.recovery.mileage) {
+        if peer
+            .latest
+            .as_ref()
+            .is_some_and(|(latest, _)| latest.recovery.write_count < report.recovery.write_count)
+        {
             peer.last_synced = Some(now);
         }
         peer.latest = Some((report.clone(), now));
-        self.homes[index].hear(sender, report.recovered);
+        self.last_addresses[index].hear(sender, report.recovered);
         if let Some(echo) = echo.filter(|_| is_answer) {
             let answer = PeerAnswer {
                 asked: echo.sent,
@@ -434,19 +439,20 @@ impl Quorum {
             self.trusts_disks |= report.recovery.disk.trusts_receiver && !self.is_verified;
         }
         if self.phase == Phase::Recovering {
-            self.adopt_doubts(index, &report.recovery.homes);
+            self.adopt_doubts(index, &report.recovery.last_addresses);
         }
         true
     }
 
     /// A machine that was replaced is known for that only to the majority that its successor recovered from. So
-    /// a starting intake doubts each home on which a peer differs, unless it has itself heard that index recovered.
-    fn adopt_doubts(&mut self, peer: usize, theirs: &[Home]) {
-        let mine = self.homes;
+    /// a starting intake doubts each last address on which a peer differs, unless it has itself heard that index recovered.
+    fn adopt_doubts(&mut self, peer: usize, theirs: &[LastAddress]) {
+        let mine = self.last_addresses;
         for (index, &theirs) in theirs.iter().enumerate().filter(|&(index, _)| index != peer) {
-            let differs = if index == self.own { theirs == Home::IN_DOUBT } else { theirs != mine[index] };
+            let differs =
+                if index == self.own { theirs == LastAddress::IN_DOUBT } else { theirs != mine[index] };
             if differs && !self.peers[index].latest.as_ref().is_some_and(|(report, _)| report.recovered) {
-                self.homes[index] = Home::IN_DOUBT;
+                self.last_addresses[index] = LastAddress::IN_DOUBT;
             }
         }
     }
@@ -481,8 +487,12 @@ impl Quorum {
         }
     }
 
-    pub fn handle_synced(&mut self, (fences, homes): (PerIntake<Fence>, Homes), synced: Positions) {
-        (self.synced_fences, self.synced_homes, self.synced) = (fences, homes, synced);
+    pub fn handle_synced(
+        &mut self,
+        (fences, last_addresses): (PerIntake<Fence>, LastAddresses),
+        synced: Positions,
+    ) {
+        (self.synced_fences, self.synced_last_addresses, self.synced) = (fences, last_addresses, synced);
         self.widen(self.peers.len());
         self.meet_answers();
     }
@@ -527,7 +537,7 @@ impl Quorum {
             self.owes_sweep || basis == Basis::Bare || basis == Basis::Recovered && self.is_outdated;
         self.is_verified = basis == Basis::Verified || basis == Basis::Proven && self.is_verified;
         (self.phase, self.is_proven, self.is_outdated) = (Phase::Recovered, false, false);
-        self.homes[self.own] = Home::default();
+        self.last_addresses[self.own] = LastAddress::default();
         Some(if self.is_sweeping { Recovery::Sweeping } else { Recovery::Whole })
     }
 

@@ -155,7 +155,7 @@ impl<M: Machine> Port<M> {
         let draining = keys
             .node
             .credentials
-            .edge()
+            .server()
             .is_some_and(|edge| publishers.drains.cover(edge.names(), &self.city));
         let uptime = boot_time() - self.started;
         let awaits_lease = report.node().awaits_origin_lease && uptime < ORIGIN_LEASE_PATIENCE;

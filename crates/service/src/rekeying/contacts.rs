@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_protocol::{NodeStatus, Roster, Standing};
 
 use crate::memory::Memory;
@@ -25,7 +25,7 @@ pub(super) struct Contacts {
     acquaintances: Vec<SocketAddr>,
     pub silent_intakes: Vec<SocketAddr>,
     /// The last edges that have asked this intake. Each has one place, so that a stolen one crowds out no others.
-    askers: Vec<(EdgeId, SocketAddr)>,
+    askers: Vec<(ServerId, SocketAddr)>,
 }
 
 impl Contacts {
@@ -73,7 +73,7 @@ impl Contacts {
         self.intakes.get(turn).copied().unwrap_or_else(|| self.shown_intakes[turn - self.intakes.len()])
     }
 
-    pub fn note_asker(&mut self, edge: EdgeId, address: SocketAddr) {
+    pub fn note_asker(&mut self, edge: ServerId, address: SocketAddr) {
         match self.askers.iter_mut().find(|(known, _)| *known == edge) {
             Some(known) => known.1 = address,
             None => self.askers.insert(0, (edge, address)),

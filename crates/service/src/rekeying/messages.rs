@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use larkspur_credentials::{Cipher, EdgeId, HeldKeys, Mac, MacKey};
+use larkspur_credentials::{Cipher, HeldKeys, Mac, MacKey, ServerId};
 use larkspur_protocol::{NetworkId, SignedRoster};
 use larkspur_runtime::REKEYING_MARK;
 use serde::{Deserialize, Serialize};
@@ -38,16 +38,16 @@ pub enum RekeyMessage {
     /// proof that this needs.
     Roster(NetworkId, Box<SignedRoster>),
     /// This process of a revoked edge has given up its leases. No intake hears it by any other way.
-    Goodbye((EdgeId, u64), Mac),
+    Goodbye((ServerId, u64), Mac),
     /// With a nonce. The answer goes to where this came from, and is no longer.
-    WhereAmI(EdgeId, u64, Mac),
+    WhereAmI(ServerId, u64, Mac),
     SeenAt(IpAddr, Mac),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct KeyRequest {
     /// An intake has none.
-    pub edge: Option<EdgeId>,
+    pub edge: Option<ServerId>,
     pub nonce: u64,
     pub from: SocketAddr,
     /// The first node to pass the ask on, in case no intake can be reached directly.

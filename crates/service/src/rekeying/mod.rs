@@ -14,7 +14,7 @@ pub(crate) mod whereabouts;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_credentials::{Credentials, EdgeId, HeldKeys, IntakeKeys, Mac, MacKey, Secret};
+use larkspur_credentials::{Credentials, HeldKeys, IntakeKeys, Mac, MacKey, Secret, ServerId};
 use larkspur_protocol::{Network, NetworkId, NodeStatus, SignedRoster, TableEntry};
 use larkspur_publishers::{Publishers, RevokedEdges};
 use larkspur_runtime::{Keyring, Machine, Protocol, Unsealed};
@@ -94,7 +94,7 @@ pub(crate) struct Rekeyer<M: Machine> {
     wanted_version: u64,
     is_starved: bool,
     /// The name that an intake has called revoked. New keys may have come since.
-    revoked_as: Option<EdgeId>,
+    revoked_as: Option<ServerId>,
     contacts: Contacts,
     /// The newest that it has had, in this process or an earlier one.
     roster: Option<(NetworkId, SignedRoster)>,
@@ -178,10 +178,10 @@ impl<M: Machine> Rekeyer<M> {
     }
 
     /// What it proves its asks with.
-    fn own_key(&self) -> (Option<EdgeId>, MacKey) {
+    fn own_key(&self) -> (Option<ServerId>, MacKey) {
         match self.credentials() {
             Credentials::Intake(keys) => (None, keys.shared().clone()),
-            Credentials::Edge(keys) => (Some(keys.id), keys.key),
+            Credentials::Server(keys) => (Some(keys.id), keys.key),
         }
     }
 

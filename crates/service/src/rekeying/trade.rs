@@ -3,7 +3,7 @@
 //!
 //! An edge goes on proving with the old key until some intake uses the new one, since only then do all accept it.
 
-use larkspur_credentials::{Cipher, EdgeId, HeldKeys, IntakeKeys, KeyExchange, Mac, MacKey};
+use larkspur_credentials::{Cipher, HeldKeys, IntakeKeys, KeyExchange, Mac, MacKey, ServerId};
 use larkspur_publishers::RevokedEdges;
 
 use super::messages::{Bid, KeyRequest};
@@ -40,12 +40,12 @@ impl Trader {
 /// An intake's side. After a theft it has no key in common with any edge, so nothing is proven and nothing offered.
 pub fn offer(ask: &KeyRequest, mac: &Mac, keys: &IntakeKeys, revoked: &RevokedEdges) -> Option<Vec<u8>> {
     let (edge, Bid { held, exchange: theirs }) = ask.edge.zip(ask.bid)?;
-    let is_revoked = |id: EdgeId| revoked.contains(id);
+    let is_revoked = |id: ServerId| revoked.contains(id);
     if keys.is_abreast(held) || is_revoked(edge) {
         return None;
     }
     let own = keys.generations().into_iter().flatten().filter(|key| !is_revoked(key.id));
-    let proof = own.map(|key| MacKey::new(&key.edge_secret(edge))).find(|key| ask.is_proven(mac, key))?;
+    let proof = own.map(|key| MacKey::new(&key.server_secret(edge))).find(|key| ask.is_proven(mac, key))?;
     let ring = postcard::to_stdvec(&EdgeRing::new(keys, edge, is_revoked)).expect("a Vec takes any write");
     let exchange = KeyExchange::new(&random_bytes());
     let hidden = exchange.cipher(&theirs)?.seal(OFFER, &ring);

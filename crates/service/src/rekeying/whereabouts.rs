@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use larkspur_credentials::{EdgeId, IntakeKeys, Mac, MacKey};
+use larkspur_credentials::{IntakeKeys, Mac, MacKey, ServerId};
 use larkspur_runtime::{Machine, Protocol};
 use tokio_util::sync::CancellationToken;
 
@@ -49,7 +49,7 @@ impl Whereabouts {
     /// One way that still gives its own address is enough to stay.
     fn find_other(&self, keys: &NodeKeys) -> Option<IpAddr> {
         let edge = &keys.edge.as_ref()?.secrets;
-        let (id, keys) = (EdgeId::named(&edge.name), &edge.trading_keys());
+        let (id, keys) = (ServerId::named(&edge.name), &edge.trading_keys());
         let is_own_family = |intake: &&SocketAddr| intake.is_ipv4() == self.own.is_ipv4();
         let mut found = Vec::new();
         // Only an intake can tell the address beyond NAT, and which family the network has.
@@ -68,7 +68,7 @@ impl Whereabouts {
     }
 
     /// This server's address on the way to that intake, if it answers.
-    fn ask(&self, intake: SocketAddr, edge: EdgeId, keys: &[MacKey]) -> Option<IpAddr> {
+    fn ask(&self, intake: SocketAddr, edge: ServerId, keys: &[MacKey]) -> Option<IpAddr> {
         let (socket, nonce, mut reply) = (socket_to(intake)?, random_u64(), [0; 64]);
         socket.set_read_timeout(Some(PATIENCE)).ok()?;
         for key in keys {
@@ -109,10 +109,10 @@ impl Whereabouts {
 /// An intake's answer to a server whose question came from `source`.
 pub fn seen_at(
     source: IpAddr,
-    (edge, nonce, mac): (EdgeId, u64, Mac),
+    (edge, nonce, mac): (ServerId, u64, Mac),
     keys: &IntakeKeys,
 ) -> Option<RekeyMessage> {
-    let mut own = keys.generations().into_iter().flatten().map(|key| MacKey::new(&key.edge_secret(edge)));
+    let mut own = keys.generations().into_iter().flatten().map(|key| MacKey::new(&key.server_secret(edge)));
     let key = own.find(|key| key.verify(WHERE_AM_I, &nonce, &mac))?;
     Some(RekeyMessage::SeenAt(source, key.mac(SEEN_AT, &(nonce, source))))
 }

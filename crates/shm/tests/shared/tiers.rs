@@ -15,8 +15,8 @@ const KEYS: TierKeys = TierKeys([7; 3]);
 fn child() -> Site {
     let site = Site::with_www(ROOMY);
     site.agent.set_tier_keys(KEYS);
-    site.agent.holdings().hold_through(HeldStream::Stream(0), 1);
-    site.agent.holdings().settle();
+    site.agent.applied_set().hold_through(HeldStream::Stream(0), 1);
+    site.agent.applied_set().settle();
     tick();
     site
 }

@@ -1,17 +1,17 @@
-//! What intakes tell each other and edges about origin leases. The rules are in `larkspur_lease`.
+//! What intakes tell each other and servers about origin leases. The rules are in `larkspur_lease`.
 
+mod buckets;
 mod knowledge;
-mod rungs;
 
 use std::net::SocketAddr;
 
 use larkspur_base::Voters;
-use larkspur_credentials::EdgeId;
+use larkspur_credentials::ServerId;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 
+pub use buckets::{BUCKETS_S, Buckets, GraceReport};
 pub use knowledge::{Knowledge, Recall};
-pub use rungs::{GraceReport, RUNGS_S, Rungs};
 
 /// So many fit a datagram.
 pub const HOLDERS_IN_A_MESSAGE: usize = 17;
@@ -19,13 +19,13 @@ pub const HOLDERS_IN_A_MESSAGE: usize = 17;
 /// An agent's version, since its cache has origins of its own.
 pub const ANY_TABLE: u64 = u64::MAX - 1;
 
-/// An edge, and the incarnation of one of its processes.
-pub type HolderId = (EdgeId, u64);
+/// A server, and the incarnation of one of its processes.
+pub type LeaseholderId = (ServerId, u64);
 
 /// A process that may hold an origin lease.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct OriginHolder {
-    pub id: HolderId,
+pub struct OriginLeaseholder {
+    pub id: LeaseholderId,
     pub address: SocketAddr,
     /// It asks no origin by an earlier version of the table. It is `u64::MAX` once the process has said goodbye.
     pub table: u64,
@@ -48,7 +48,7 @@ pub enum OriginTopic {
     /// These processes are about to get leases, which have these dates on their own clocks.
     Note {
         round: u64,
-        holders: Vec<(OriginHolder, Time)>,
+        holders: Vec<(OriginLeaseholder, Time)>,
     },
     /// The sender's disk has them.
     Noted {
@@ -56,14 +56,14 @@ pub enum OriginTopic {
     },
     Fetch {
         pass: u64,
-        first: HolderId,
+        first: LeaseholderId,
     },
     /// The holders from `first` up to `next`, or to the end of their lane.
     Page {
         pass: u64,
-        first: HolderId,
-        holders: Vec<OriginHolder>,
-        next: Option<HolderId>,
+        first: LeaseholderId,
+        holders: Vec<OriginLeaseholder>,
+        next: Option<LeaseholderId>,
     },
     /// Versions of the table: the one that the sender has released, and the one that a majority has.
     Progress {
@@ -78,7 +78,7 @@ pub enum OriginTopic {
 /// A majority of intakes has noted the lease on disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OriginGrant {
-    /// When the edge sent the ask for it.
+    /// When the server sent the ask for it.
     pub date: Time,
     pub term_s: u32,
 }
@@ -87,8 +87,9 @@ pub struct OriginGrant {
 impl OriginMessage {
     /// For the golden bytes.
     pub(crate) fn example(address: SocketAddr) -> Self {
-        let holders = vec![OriginHolder { id: (EdgeId(5), 6), address, table: 21, steps: 560 }];
-        let topic = OriginTopic::Page { pass: 7, first: (EdgeId(4), 0), holders, next: Some((EdgeId(8), 9)) };
+        let holders = vec![OriginLeaseholder { id: (ServerId(5), 6), address, table: 21, steps: 560 }];
+        let topic =
+            OriginTopic::Page { pass: 7, first: (ServerId(4), 0), holders, next: Some((ServerId(8), 9)) };
         let voters = Voters::new(3, 4, 0..3);
         Self { index: 1, incarnation: 2, voters, knowledge: Knowledge::default().whole(voters), topic }
     }

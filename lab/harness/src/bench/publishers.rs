@@ -178,7 +178,7 @@ impl Publishers {
     /// When a reply first said `done`.
     async fn await_receipt(&self, request: &Request, first: usize, id: &str, token: &str) -> Option<i64> {
         // Under a bound of its own, the first intake is given all the time that it is promised to take.
-        let own_bound_s = self.stage.plan.table.tenure_at(request.publisher, request.at_us).own_bound_s();
+        let own_bound_s = self.stage.plan.table.ownership_at(request.publisher, request.at_us).own_bound_s();
         let wait_s = own_bound_s.map_or(RECEIPT_WAIT_S, u64::from);
         let path = format!("/v1/purges/{id}?wait=applied&timeout_s={wait_s}");
         let patience = Duration::from_secs(wait_s + 1);
@@ -201,7 +201,7 @@ impl Publishers {
     /// Of whoever is meant to own the request's site when it is sent.
     fn token(&self, request: &Request, sent_us: i64) -> &str {
         let owner =
-            self.stage.plan.table.tenure_at(request.publisher, sent_us - self.stage.to_local_us(0)).owner;
+            self.stage.plan.table.ownership_at(request.publisher, sent_us - self.stage.to_local_us(0)).owner;
         &self.tokens[owner.site as usize][usize::from(owner.is_heir)]
     }
 

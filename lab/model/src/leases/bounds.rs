@@ -1,4 +1,4 @@
-/// Intakes come first, and then edges.
+/// Intakes come first, and then servers.
 pub(super) const MAX_INTAKES: usize = 3;
 
 /// How many ticks a lease lasts, an intake waits, and the staleness bound is.
@@ -17,9 +17,9 @@ pub enum Rule {
     TiesProveNothing,
     /// A grant counts only once the purges that it demands are applied.
     DemandMet,
-    /// An edge ignores grants that were made for its earlier process.
+    /// A server ignores grants that were made for its earlier process.
     OwnNonce,
-    /// Only the edge can make its asks.
+    /// Only the server can make its asks.
     AsksAuthentic,
     /// Only an intake can make a grant.
     GrantsAuthentic,
@@ -27,11 +27,11 @@ pub enum Rule {
     HoldersCounted,
     /// A grant demands all that the intake has already reported applied.
     NewcomerDemand,
-    /// A restarted edge is a new leaseholder, of which its earlier process says nothing.
+    /// A restarted server is a new leaseholder, of which its earlier process says nothing.
     Incarnations,
-    /// An intake stops waiting for an edge only if that one's lease is dated later than any granted here.
+    /// An intake stops waiting for a server only if that one's lease is dated later than any granted here.
     SupersededByLater,
-    /// An edge names the date of the lease that it holds, and not of one whose demand it has yet to meet.
+    /// A server names the date of the lease that it holds, and not of one whose demand it has yet to meet.
     SaysOnlyAdopted,
     /// A new process ends the wait for the last only once it has withdrawn that one's confirmation from its cache.
     EndsOnlyWithProof,
@@ -62,7 +62,7 @@ pub enum Rule {
 pub enum Clock {
     Sound,
     Stops(Node),
-    Leaps(Node),
+    Jumps(Node),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,14 +71,14 @@ pub enum Action {
     Tick,
     /// Time passes on every clock but the one that stops.
     TickStopped,
-    /// The clock that leaps gains a whole lease.
-    Leap,
-    /// The purge arrives. An edge applies it, and an intake syncs it too unless disks are slow.
+    /// The clock that jumps gains a whole lease.
+    Jump,
+    /// The purge arrives. A server applies it, and an intake syncs it too unless disks are slow.
     Receive(Node),
     Sync(Node),
-    /// An edge asks for a lease and is answered, or an intake reports to another.
+    /// A server asks for a lease and is answered, or an intake reports to another.
     Send(Node, Node),
-    /// As `Send`, with a short ask. That does not say how the edge's lease is dated.
+    /// As `Send`, with a short ask. That does not say how the server's lease is dated.
     SendShort(Node, Node),
     /// An intake reports to another, and says that it abstains. The protocol does so when it hears no majority.
     Abstain(Node, Node),
@@ -90,11 +90,11 @@ pub enum Action {
     DelayAnswer(Node, Node),
     /// A lingering message reaches this node, and may again.
     Deliver(usize, Node),
-    /// A courier tells an intake that the edge has the purge.
+    /// A courier tells an intake that the server has the purge.
     ForgeAsk(Node, Node),
-    /// A courier gives the edge a fresh grant that demands nothing.
+    /// A courier gives the server a fresh grant that demands nothing.
     ForgeGrant(Node),
-    /// An edge stops serving, and its asks are goodbyes from then on. An intake stops, and tells the others.
+    /// A server stops serving, and its asks are goodbyes from then on. An intake stops, and tells the others.
     Leave(Node),
     /// A crash and a new process. An intake recovers at once.
     Restart(Node),
@@ -105,8 +105,8 @@ pub enum Action {
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub intakes: u8,
-    pub edges: u8,
-    /// Who may send to whom. An edge's links lead to the intakes that its couriers may choose.
+    pub servers: u8,
+    /// Who may send to whom. A server's links lead to the intakes that its couriers may choose.
     pub links: Vec<(Node, Node)>,
     /// The links that were in use for a term before the run begins, from the intakes down.
     pub warm_links: Vec<(Node, Node)>,
@@ -125,10 +125,10 @@ pub struct Bounds {
 
 impl Bounds {
     /// All links are warm, and there are no faults but loss.
-    pub fn new(intakes: u8, edges: u8, links: &[(Node, Node)]) -> Self {
+    pub fn new(intakes: u8, servers: u8, links: &[(Node, Node)]) -> Self {
         Self {
             intakes,
-            edges,
+            servers,
             links: links.to_vec(),
             warm_links: links.to_vec(),
             ticks: 4,
@@ -151,7 +151,7 @@ impl Bounds {
         usize::from(self.intakes) / 2 + 1
     }
 
-    pub(super) fn is_edge(&self, node: Node) -> bool {
+    pub(super) fn is_server(&self, node: Node) -> bool {
         node >= self.intakes
     }
 }

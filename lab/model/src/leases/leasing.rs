@@ -31,7 +31,7 @@ pub struct Ask {
     pub sent: Tick,
     pub progress: bool,
     pub dated: Option<Tick>,
-    /// An earlier process of the same edge, which serves no more.
+    /// An earlier process of the same server, which serves no more.
     pub ended: Option<Name>,
 }
 
@@ -72,12 +72,12 @@ pub trait Leasing {
     /// Adopts what it can and drops lapsed leaseholders. Returns whether its own lease is valid.
     fn keep_house(&mut self, now: Tick, has_purge: bool) -> bool;
 
-    /// What an edge's asks say of its lease.
+    /// What a server's asks say of its lease.
     fn dated(&self) -> Option<Tick>;
 
     fn hear_ask(&mut self, now: Tick, ask: Ask);
 
-    /// Answers an ask that has been heard. The offer is dated on the edge's clock.
+    /// Answers an ask that has been heard. The offer is dated on the server's clock.
     fn grant(&mut self, now: Tick, ask: Ask) -> Option<Offer>;
 
     fn has_holders(&self) -> bool;

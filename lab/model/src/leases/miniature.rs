@@ -56,7 +56,7 @@ struct Arrival {
     came: Tick,
 }
 
-/// What an intake remembers of an edge's process.
+/// What an intake remembers of a server's process.
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct Process {
     incarnation: Incarnation,
@@ -122,7 +122,7 @@ impl Miniature {
         self.adopted.is_some_and(|adopted| now < adopted.as_of + TERM)
     }
 
-    /// The name under which an edge's process is waited for.
+    /// The name under which a server's process is waited for.
     fn holder(&self, name: Name) -> Name {
         if self.has(Rule::Incarnations) { name } else { Name { incarnation: name.node, ..name } }
     }
@@ -140,7 +140,7 @@ impl Leasing for Miniature {
             samples: Vec::new(),
             reported: 0,
             askers: LeaseTable::default(),
-            took_over: took_over.filter(|_| bounds.has(Rule::RecoveryGuard) && !bounds.is_edge(name.node)),
+            took_over: took_over.filter(|_| bounds.has(Rule::RecoveryGuard) && !bounds.is_server(name.node)),
             seen_saved: None,
             standing: PurgeStatus::default(),
         }

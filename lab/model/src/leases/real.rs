@@ -11,8 +11,8 @@ mod receipts;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_credentials::EdgeId;
-use larkspur_lease::{EdgeProcess, Granter, Lease, PeerClocks};
+use larkspur_credentials::ServerId;
+use larkspur_lease::{Granter, Lease, PeerClocks, ServerProcess};
 use larkspur_protocol::Progress;
 use larkspur_types::{STALENESS_BOUND, Time, lease_term, lease_wait};
 use larkspur_wire::{Nonce, Report};
@@ -28,7 +28,7 @@ const START: Duration = Duration::from_secs(100);
 
 const TICK: Duration = Duration::from_secs(3);
 
-// The protocol's term and its wait end in the same tick, and it forgets a silent edge in the next.
+// The protocol's term and its wait end in the same tick, and it forgets a silent server in the next.
 const _: () = {
     let (tick, term) = (TICK.as_millis(), TERM as u128);
     assert!(lease_term(STALENESS_BOUND).as_millis() > tick * (term - 1));
@@ -48,8 +48,8 @@ fn nonce(name: Name, reading: Tick) -> Nonce {
     Nonce { incarnation: name.incarnation.into(), sent: time(reading) }
 }
 
-fn asker(name: Name) -> EdgeProcess {
-    EdgeProcess { edge: EdgeId(name.node.into()), incarnation: name.incarnation.into() }
+fn asker(name: Name) -> ServerProcess {
+    ServerProcess { server: ServerId(name.node.into()), incarnation: name.incarnation.into() }
 }
 
 fn positions(has_purge: bool) -> Positions {

@@ -109,7 +109,7 @@ pub fn sample(bounds: &Bounds, steps: usize, seed: u64) -> Outcome {
             | Action::Delay(from, to)
             | Action::DelayAnswer(from, to) => late * link(from, to),
             Action::Deliver(..) | Action::ForgeAsk(..) | Action::ForgeGrant(_) => late,
-            Action::Leap | Action::Leave(_) | Action::Restart(_) | Action::Abandon(_) => fault,
+            Action::Jump | Action::Leave(_) | Action::Restart(_) | Action::Abandon(_) => fault,
         };
         steps.next()?;
         actions.clear();

@@ -73,12 +73,12 @@ pub struct Facts {
     pub done: bool,
     messages: u8,
     restarts: u8,
-    has_leapt: bool,
+    has_jumped: bool,
 }
 
 impl Facts {
     fn serving(&self, bounds: &Bounds) -> impl Iterator<Item = &Machine> {
-        self.machines[bounds.intakes.into()..].iter().filter(|edge| edge.has_lease && !edge.has_left)
+        self.machines[bounds.intakes.into()..].iter().filter(|server| server.has_lease && !server.has_left)
     }
 
     pub fn is_anyone_serving(&self, bounds: &Bounds) -> bool {
@@ -86,8 +86,8 @@ impl Facts {
     }
 
     pub fn serves_old_copy(&self, bounds: &Bounds) -> bool {
-        self.serving(bounds).any(|edge| !edge.has_purge && !edge.is_excused)
-            || self.machines.iter().any(|edge| edge.clock < edge.abandoned_until && !edge.is_excused)
+        self.serving(bounds).any(|server| !server.has_purge && !server.is_excused)
+            || self.machines.iter().any(|server| server.clock < server.abandoned_until && !server.is_excused)
     }
 
     pub fn is_past_the_bound(&self) -> bool {
@@ -99,16 +99,16 @@ impl Facts {
             actions.push(Action::Tick);
             actions.extend(matches!(bounds.clock, Clock::Stops(_)).then_some(Action::TickStopped));
         }
-        actions.extend((matches!(bounds.clock, Clock::Leaps(_)) && !self.has_leapt).then_some(Action::Leap));
+        actions.extend((matches!(bounds.clock, Clock::Jumps(_)) && !self.has_jumped).then_some(Action::Jump));
         for (node, machine) in (0..).zip(&self.machines) {
-            let (is_edge, is_up) = (bounds.is_edge(node), !machine.has_left);
+            let (is_server, is_up) = (bounds.is_server(node), !machine.has_left);
             actions.extend((is_up && !machine.has_purge).then_some(Action::Receive(node)));
             actions.extend(
-                (is_up && !is_edge && machine.has_purge && !machine.synced).then_some(Action::Sync(node)),
+                (is_up && !is_server && machine.has_purge && !machine.synced).then_some(Action::Sync(node)),
             );
             if bounds.victims.contains(&node) && self.restarts < bounds.restarts {
                 actions.push(Action::Restart(node));
-                actions.extend((is_edge && is_up).then_some(Action::Abandon(node)));
+                actions.extend((is_server && is_up).then_some(Action::Abandon(node)));
                 actions.extend(is_up.then_some(Action::Leave(node)));
             }
         }
@@ -119,20 +119,22 @@ impl Facts {
             let receivers = if let Message::Ask(_) = message { 0..bounds.intakes } else { to..to + 1 };
             actions.extend(receivers.map(|to| Action::Deliver(slot, to)));
         }
-        let can_send = |from: Node| bounds.is_edge(from) || !self.machines[usize::from(from)].has_left;
+        let can_send = |from: Node| bounds.is_server(from) || !self.machines[usize::from(from)].has_left;
         for &(from, to) in bounds.links.iter().filter(|&&(from, _)| can_send(from)) {
-            let (is_edge, may_linger) = (bounds.is_edge(from), bounds.lingering > 0);
+            let (is_server, may_linger) = (bounds.is_server(from), bounds.lingering > 0);
             actions.push(Action::Send(from, to));
-            // One edge is enough, and a second would multiply the states by four.
+            // One server is enough, and a second would multiply the states by four.
             actions.extend((from == bounds.intakes).then_some(Action::SendShort(from, to)));
-            actions.extend(is_edge.then_some(Action::Inform(from, to)));
+            actions.extend(is_server.then_some(Action::Inform(from, to)));
             actions.extend(bounds.abstainers.contains(&from).then_some(Action::Abstain(from, to)));
             actions.extend(may_linger.then_some(Action::Delay(from, to)));
-            actions.extend((may_linger && is_edge).then_some(Action::DelayAnswer(from, to)));
-            actions
-                .extend((is_edge && !bounds.has(Rule::AsksAuthentic)).then_some(Action::ForgeAsk(from, to)));
-            actions
-                .extend((is_edge && !bounds.has(Rule::GrantsAuthentic)).then_some(Action::ForgeGrant(from)));
+            actions.extend((may_linger && is_server).then_some(Action::DelayAnswer(from, to)));
+            actions.extend(
+                (is_server && !bounds.has(Rule::AsksAuthentic)).then_some(Action::ForgeAsk(from, to)),
+            );
+            actions.extend(
+                (is_server && !bounds.has(Rule::GrantsAuthentic)).then_some(Action::ForgeGrant(from)),
+            );
         }
     }
 }
@@ -146,13 +148,13 @@ pub struct World<L> {
 impl<L: Leasing> World<L> {
     pub fn warm(bounds: &Bounds) -> Self {
         let mut world = Self { facts: Facts::default(), processes: ArrayVec::new() };
-        for node in 0..bounds.intakes + bounds.edges {
+        for node in 0..bounds.intakes + bounds.servers {
             let name = Name { node, incarnation: node };
             world.facts.machines.push(Machine::start(name, 0));
             world.processes.push(L::start(name, None, bounds));
         }
         let (asks, reports): (Vec<_>, Vec<_>) =
-            bounds.warm_links.iter().partition(|link| bounds.is_edge(link.0));
+            bounds.warm_links.iter().partition(|link| bounds.is_server(link.0));
         for _ in 0..TERM {
             world.apply(Action::Tick, bounds);
             let round = reports.iter().chain(&reports).chain(&asks);
@@ -169,10 +171,10 @@ impl<L: Leasing> World<L> {
             Send(..) | SendShort(..) | Abstain(..) | Inform(..) | Delay(..) | DelayAnswer(..) | Deliver(..)
         );
         self.facts.messages += u8::from(is_message && bounds.messages.is_some());
-        if let Send(edge, 0) | Inform(edge, 0) = action
+        if let Send(server, 0) | Inform(server, 0) = action
             && bounds.intakes == 1
         {
-            self.witness(edge);
+            self.witness(server);
         }
         match action {
             Tick | TickStopped => {
@@ -183,10 +185,10 @@ impl<L: Leasing> World<L> {
                     machine.is_excused |= is_stopped;
                 }
             }
-            Leap => {
-                let Clock::Leaps(node) = bounds.clock else { unreachable!("no clock leaps") };
+            Jump => {
+                let Clock::Jumps(node) = bounds.clock else { unreachable!("no clock leaps") };
                 self.at(node).0.clock += TERM;
-                self.facts.has_leapt = true;
+                self.facts.has_jumped = true;
             }
             Receive(node) => {
                 let machine = self.at(node).0;
@@ -211,7 +213,7 @@ impl<L: Leasing> World<L> {
             Inform(from, to) => self.inform(to, self.ask(from)),
             Delay(from, to) => {
                 let message = self.compose(from, to, bounds);
-                self.linger((if bounds.is_edge(from) { 0 } else { to }, message), bounds);
+                self.linger((if bounds.is_server(from) { 0 } else { to }, message), bounds);
             }
             DelayAnswer(from, to) => {
                 if let Some(answer) = self.deliver(to, Message::Ask(self.ask(from)), bounds) {
@@ -226,8 +228,8 @@ impl<L: Leasing> World<L> {
             ForgeAsk(from, to) if !bounds.has(Rule::AsksAuthentic) => {
                 self.inform(to, Ask { progress: true, ..self.ask(from) })
             }
-            ForgeGrant(edge) if !bounds.has(Rule::GrantsAuthentic) => {
-                let (machine, process) = self.at(edge);
+            ForgeGrant(server) if !bounds.has(Rule::GrantsAuthentic) => {
+                let (machine, process) = self.at(server);
                 process.offer(machine.clock, Offer { as_of: machine.clock, demand: false });
             }
             ForgeAsk(..) | ForgeGrant(_) => {}
@@ -235,7 +237,7 @@ impl<L: Leasing> World<L> {
                 let (machine, process) = self.at(node);
                 machine.has_left = true;
                 let (name, is_free) = (machine.name, !process.has_holders());
-                if !bounds.is_edge(node) && (is_free || !bounds.has(Rule::LeaveWithoutHolders)) {
+                if !bounds.is_server(node) && (is_free || !bounds.has(Rule::LeaveWithoutHolders)) {
                     self.processes[..bounds.intakes.into()]
                         .iter_mut()
                         .for_each(|intake| intake.hear_leave(name));
@@ -251,7 +253,7 @@ impl<L: Leasing> World<L> {
                 machine.ended.take_if(|_| bounds.has(Rule::EndsOnlyWithProof));
             }
         }
-        (0..bounds.intakes + bounds.edges).for_each(|node| self.tick(node, bounds));
+        (0..bounds.intakes + bounds.servers).for_each(|node| self.tick(node, bounds));
         let intakes = &self.facts.machines[..bounds.intakes.into()];
         if intakes.iter().filter(|intake| intake.synced).count() >= bounds.majority() {
             self.facts.saved_at.get_or_insert(self.facts.now);
@@ -263,9 +265,9 @@ impl<L: Leasing> World<L> {
         (&mut self.facts.machines[usize::from(node)], &mut self.processes[usize::from(node)])
     }
 
-    /// The only intake reads an edge's clock in an ask that is not delayed. Its echo is as new as one can be.
-    fn witness(&mut self, edge: Node) {
-        let Machine { name, clock, has_left, .. } = self.facts.machines[usize::from(edge)];
+    /// The only intake reads a server's clock in an ask that is not delayed. Its echo is as new as one can be.
+    fn witness(&mut self, server: Node) {
+        let Machine { name, clock, has_left, .. } = self.facts.machines[usize::from(server)];
         let (machine, process) = self.at(0);
         if !has_left {
             process.hear_clock(machine.clock, machine.clock, name, clock);
@@ -279,9 +281,9 @@ impl<L: Leasing> World<L> {
         self.facts.lingering.push(message);
     }
 
-    fn ask(&self, edge: Node) -> Ask {
+    fn ask(&self, server: Node) -> Ask {
         let (machine, process) =
-            (&self.facts.machines[usize::from(edge)], &self.processes[usize::from(edge)]);
+            (&self.facts.machines[usize::from(server)], &self.processes[usize::from(server)]);
         let ask = Ask {
             name: machine.name,
             sent: machine.clock,
@@ -304,7 +306,7 @@ impl<L: Leasing> World<L> {
     }
 
     fn compose(&self, from: Node, to: Node, bounds: &Bounds) -> Message {
-        if bounds.is_edge(from) {
+        if bounds.is_server(from) {
             return Message::Ask(self.ask(from));
         }
         let machine = &self.facts.machines[usize::from(from)];
@@ -346,10 +348,10 @@ impl<L: Leasing> World<L> {
 
     fn hear(&mut self, to: Node, report: Report) {
         let sender = report.nonce.name;
-        let holds_seat = self.at(sender.node).0.name == sender;
+        let holds_member = self.at(sender.node).0.name == sender;
         let (machine, process) = self.at(to);
         let peer = &mut machine.peers[usize::from(sender.node)];
-        let is_newest = holds_seat && peer.latest.is_none_or(|latest| latest.sent <= report.nonce.sent);
+        let is_newest = holds_member && peer.latest.is_none_or(|latest| latest.sent <= report.nonce.sent);
         process.hear_intake(machine.clock, sender, report.progress, is_newest, report.abstains);
         if !is_newest {
             return;
@@ -367,10 +369,10 @@ impl<L: Leasing> World<L> {
 
     /// An intake's recovery tells the others of the new process, and copies what they have synced.
     fn restart(&mut self, node: Node, bounds: &Bounds) {
-        let name = Name { node, incarnation: bounds.intakes + bounds.edges + self.facts.restarts };
+        let name = Name { node, incarnation: bounds.intakes + bounds.servers + self.facts.restarts };
         self.facts.restarts += 1;
         let mut synced = false;
-        if !bounds.is_edge(node) {
+        if !bounds.is_server(node) {
             for intake in &mut self.facts.machines[..bounds.intakes.into()] {
                 intake.peers[usize::from(node)] = Peer::default();
                 synced |= intake.synced;
@@ -378,7 +380,7 @@ impl<L: Leasing> World<L> {
         }
         let (machine, process) = self.at(node);
         *process = L::start(name, Some(machine.clock), bounds);
-        let ended = Some(machine.name).filter(|_| bounds.is_edge(node));
+        let ended = Some(machine.name).filter(|_| bounds.is_server(node));
         *machine = Machine { has_purge: synced, synced, ended, ..Machine::start(name, machine.clock) };
     }
 
@@ -388,7 +390,7 @@ impl<L: Leasing> World<L> {
         if machine.has_left {
             return;
         }
-        if bounds.is_edge(node) {
+        if bounds.is_server(node) {
             machine.has_lease = process.keep_house(now, machine.has_purge);
             return;
         }

@@ -29,7 +29,7 @@ pub enum Rule {
     RecoveryGuard,
 }
 
-/// Each names machines. They are numbered by seat, and replacements follow.
+/// Each names machines. They are numbered by member ID, and replacements follow.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Bid(usize),
@@ -43,7 +43,7 @@ pub enum Action {
     Report(usize, usize),
     /// A report that lingers, in place of the oldest that does.
     Delay(usize, usize),
-    /// A lingering report arrives at a machine in the seat that it was sent to, and may again.
+    /// A lingering report arrives at a machine in the member ID that it was sent to, and may again.
     Deliver(usize, usize),
     /// A process that was superseded claims the next epoch.
     Claim(usize),
@@ -56,10 +56,10 @@ pub enum Action {
 
 #[derive(Clone, Debug)]
 pub struct Bounds {
-    pub seats: usize,
-    /// The seats that bid. Only these and the confirmers count votes in a search.
+    pub members: usize,
+    /// The members that bid. Only these and the confirmers count votes in a search.
     pub proposers: &'static [usize],
-    /// The seats whose confirmations are checked in a search.
+    /// The members whose confirmations are checked in a search.
     pub confirmers: &'static [usize],
     pub bids: u8,
     pub versions: u64,
@@ -77,9 +77,9 @@ pub struct Bounds {
 
 impl Bounds {
     /// Two proposers compete for one version, and there are no faults but loss.
-    pub fn duel(seats: usize) -> Self {
+    pub fn duel(members: usize) -> Self {
         Self {
-            seats,
+            members,
             proposers: &[0, 1],
             confirmers: &[],
             bids: 2,
@@ -95,7 +95,7 @@ impl Bounds {
     }
 
     /// Far too wide to search, so for sampling.
-    pub fn wide(seats: usize) -> Self {
+    pub fn wide(members: usize) -> Self {
         Self {
             proposers: &[0, 1, 2, 3, 4],
             confirmers: &[0, 1, 2, 3, 4],
@@ -106,7 +106,7 @@ impl Bounds {
             lingering: 4,
             slow_disks: true,
             is_timed: true,
-            ..Self::duel(seats)
+            ..Self::duel(members)
         }
     }
 
@@ -115,6 +115,6 @@ impl Bounds {
     }
 
     pub(super) fn majority(&self) -> usize {
-        self.seats / 2 + 1
+        self.members / 2 + 1
     }
 }

@@ -1,7 +1,7 @@
 use larkspur_replication::Phase;
 
 use super::bounds::{Bounds, Rule};
-use super::seat::Seat;
+use super::member::Member;
 use super::world::World;
 
 pub const AGREEMENT: &str = "no two changes are committed as one version";
@@ -14,7 +14,7 @@ pub const PROGRESS: &str =
 
 type Invariant<S> = (&'static str, fn(&Bounds, &World<S>) -> bool);
 
-pub fn all<S: Seat>() -> [Invariant<S>; 4] {
+pub fn all<S: Member>() -> [Invariant<S>; 4] {
     [
         (AGREEMENT, |_, world| {
             world.record.committed.windows(2).all(|pair| pair[0].version < pair[1].version)
@@ -25,14 +25,14 @@ pub fn all<S: Seat>() -> [Invariant<S>; 4] {
     ]
 }
 
-fn never_lost<S: Seat>(_: &Bounds, world: &World<S>) -> bool {
+fn never_lost<S: Member>(_: &Bounds, world: &World<S>) -> bool {
     let mut in_use = world.machines.iter().filter(|machine| !machine.is_stale);
     in_use.any(|machine| machine.disk.1.committed.version >= world.record.acknowledged.len() as u64)
 }
 
-fn confirmations_true<S: Seat>(bounds: &Bounds, world: &World<S>) -> bool {
+fn confirmations_true<S: Member>(bounds: &Bounds, world: &World<S>) -> bool {
     world.machines.iter().filter(|machine| bounds.confirmers.contains(&machine.index)).all(|machine| {
-        machine.seat.demand(world.now, bounds).is_none_or(|(as_of, version)| {
+        machine.member.demand(world.now, bounds).is_none_or(|(as_of, version)| {
             let demanded =
                 if bounds.has(Rule::AnswersDemand) { version } else { machine.disk.1.committed.version };
             demanded >= world.record.acknowledged.partition_point(|&at| at < as_of) as u64
@@ -40,14 +40,14 @@ fn confirmations_true<S: Seat>(bounds: &Bounds, world: &World<S>) -> bool {
     })
 }
 
-fn revocations_true<S: Seat>(_: &Bounds, world: &World<S>) -> bool {
+fn revocations_true<S: Member>(_: &Bounds, world: &World<S>) -> bool {
     let mut behind = world.machines.iter().filter(|machine| machine.installed < world.record.done);
-    !behind.any(|machine| machine.seat.takes_tokens(world.now))
+    !behind.any(|machine| machine.member.takes_tokens(world.now))
 }
 
-pub fn has_progressed<S: Seat>(bounds: &Bounds, world: &World<S>) -> bool {
+pub fn has_progressed<S: Member>(bounds: &Bounds, world: &World<S>) -> bool {
     let record = &world.record;
     (record.bids, record.restarts, record.acknowledged.len() as u64)
         == (bounds.bids, bounds.restarts, bounds.versions)
-        && world.machines.iter().all(|machine| machine.seat.phase() != Phase::Recovering)
+        && world.machines.iter().all(|machine| machine.member.phase() != Phase::Recovering)
 }

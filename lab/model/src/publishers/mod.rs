@@ -5,9 +5,9 @@
 
 mod bounds;
 mod invariants;
+mod member;
 mod real;
 mod runs;
-mod seat;
 mod sketch;
 pub mod terms;
 mod voter;

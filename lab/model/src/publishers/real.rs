@@ -11,11 +11,11 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use larkspur_wire::{AppliedReport, Nonce, RecoveryReport, Report};
 
 use super::bounds::{Bounds, Rule};
-use super::seat::Seat;
+use super::member::Member;
 use crate::{Fence, PerIntake, Positions};
 
 pub struct Real {
-    seat: usize,
+    member: usize,
     incarnation: u64,
     quorum: Quorum,
     receipts: Receipts,
@@ -25,31 +25,31 @@ pub struct Real {
     lease: TokenLease,
 }
 
-impl Seat for Real {
+impl Member for Real {
     type Report = Report;
     type Fences = PerIntake<Fence>;
     const STEP: Duration = Duration::from_millis(1);
 
     fn no_fences(bounds: &Bounds) -> Self::Fences {
-        (0..bounds.seats).map(|_| Fence::default()).collect()
+        (0..bounds.members).map(|_| Fence::default()).collect()
     }
 
-    fn start(seat: usize, number: u8, (fences, table): (Self::Fences, Registers), bounds: &Bounds) -> Self {
-        let incarnation = seat as u64 * 256 + u64::from(number);
+    fn start(member: usize, number: u8, (fences, table): (Self::Fences, Registers), bounds: &Bounds) -> Self {
+        let incarnation = member as u64 * 256 + u64::from(number);
         let mut started = Self {
-            seat,
+            member,
             incarnation,
             quorum: Quorum::new(
-                seat as u8,
-                crate::first_voters(bounds.seats),
+                member as u8,
+                crate::first_voters(bounds.members),
                 incarnation,
                 (fences, Default::default()),
-                (Positions::zero(bounds.seats), table),
+                (Positions::zero(bounds.members), table),
             ),
-            receipts: Receipts::new(incarnation, bounds.seats),
+            receipts: Receipts::new(incarnation, bounds.members),
             clocks: PeerClocks::default(),
             table,
-            progress: Progress::zero(bounds.seats),
+            progress: Progress::zero(bounds.members),
             lease: TokenLease::default(),
         };
         started.claim();
@@ -71,7 +71,7 @@ impl Seat for Real {
 
     fn report(&self, now: Time, to: usize, _: &Bounds) -> Report {
         Report {
-            index: self.seat as u8,
+            index: self.member as u8,
             epoch: self.quorum.epoch(),
             voters: self.quorum.voters(),
             recovered: self.phase() == Phase::Recovered,

@@ -5,8 +5,8 @@ use stateright::{Model, Property};
 
 use super::bounds::{Action, Bounds};
 use super::invariants::{self, PROGRESS};
+use super::member::Member;
 use super::real::Real;
-use super::seat::Seat;
 use super::sketch::Sketch;
 use super::world::{Machine, World};
 use crate::bounds::MAX_MACHINES;
@@ -93,7 +93,7 @@ pub fn sample(bounds: &Bounds, seed: u64) -> Outcome {
                 |machine: &Machine<Real>| world.record.committed.last() == Some(&machine.memory.committed);
             world.machines.iter().position(knows).into_iter().for_each(|machine| odds.silence(machine));
         }
-        let is_anyone_down = world.machines.iter().any(|machine| machine.seat.phase() == Phase::Recovering);
+        let is_anyone_down = world.machines.iter().any(|machine| machine.member.phase() == Phase::Recovering);
         draw(&mut random, possible, |&action| odds.of(action, is_anyone_down)).or(possible.last().copied())
     })
 }

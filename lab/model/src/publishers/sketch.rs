@@ -9,20 +9,20 @@ use larkspur_table::Registers;
 use larkspur_types::Time;
 
 use super::bounds::{Bounds, Rule};
-use super::seat::Seat;
+use super::member::Member;
 use crate::PerIntake;
-use crate::bounds::MAX_SEATS;
+use crate::bounds::MAX_MEMBERS;
 
 /// A process, and when it asked.
 type Nonce = (u8, Time);
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Report {
-    seat: usize,
+    member: usize,
     recovered: bool,
     nonce: Nonce,
     echo: Option<Nonce>,
-    fences: [u8; MAX_SEATS],
+    fences: [u8; MAX_MEMBERS],
     table: Registers,
 }
 
@@ -39,12 +39,12 @@ struct Peer {
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Sketch {
-    seat: usize,
+    member: usize,
     epoch: u8,
     recovered: bool,
-    fences: [u8; MAX_SEATS],
+    fences: [u8; MAX_MEMBERS],
     table: Registers,
-    peers: ArrayVec<Peer, MAX_SEATS>,
+    peers: ArrayVec<Peer, MAX_MEMBERS>,
 }
 
 impl Sketch {
@@ -62,43 +62,43 @@ impl Sketch {
         }
         let answers = || self.peers.iter().filter_map(|peer| peer.met);
         self.recovered = answers().filter(|&recovered| recovered).count() >= bounds.majority()
-            || answers().count() + 1 == bounds.seats;
+            || answers().count() + 1 == bounds.members;
     }
 
     /// What can affect no checked decision is not remembered, which merges many states.
     fn forget(&mut self, bounds: &Bounds) {
-        let confirms = bounds.confirmers.contains(&self.seat);
+        let confirms = bounds.confirmers.contains(&self.member);
         for peer in &mut self.peers {
             peer.met = None;
             peer.asked.take_if(|_| !confirms);
-            peer.table.take_if(|_| !confirms && !bounds.proposers.contains(&self.seat));
+            peer.table.take_if(|_| !confirms && !bounds.proposers.contains(&self.member));
         }
     }
 }
 
-impl Seat for Sketch {
+impl Member for Sketch {
     type Report = Report;
-    type Fences = [u8; MAX_SEATS];
+    type Fences = [u8; MAX_MEMBERS];
     const STEP: Duration = Duration::ZERO;
 
     fn no_fences(_: &Bounds) -> Self::Fences {
-        [0; MAX_SEATS]
+        [0; MAX_MEMBERS]
     }
 
     fn start(
-        seat: usize,
+        member: usize,
         epoch: u8,
         (mut fences, table): (Self::Fences, Registers),
         bounds: &Bounds,
     ) -> Self {
-        fences[seat] = epoch;
-        let peers = (0..bounds.seats).map(|_| Peer::default()).collect();
-        Self { seat, epoch, recovered: false, fences, table, peers }
+        fences[member] = epoch;
+        let peers = (0..bounds.members).map(|_| Peer::default()).collect();
+        Self { member, epoch, recovered: false, fences, table, peers }
     }
 
     fn phase(&self) -> Phase {
         match self.recovered {
-            _ if self.fences[self.seat] > self.epoch => Phase::Superseded,
+            _ if self.fences[self.member] > self.epoch => Phase::Superseded,
             true => Phase::Recovered,
             false => Phase::Recovering,
         }
@@ -114,9 +114,9 @@ impl Seat for Sketch {
 
     fn report(&self, now: Time, to: usize, bounds: &Bounds) -> Report {
         Report {
-            seat: self.seat,
+            member: self.member,
             recovered: self.phase() == Phase::Recovered,
-            nonce: (self.epoch, if bounds.confirmers.contains(&self.seat) { now } else { Time::ZERO }),
+            nonce: (self.epoch, if bounds.confirmers.contains(&self.member) { now } else { Time::ZERO }),
             echo: self.peers[to].nonce,
             fences: self.fences,
             table: self.table,
@@ -129,11 +129,11 @@ impl Seat for Sketch {
                 (*mine, *peer) = (theirs, Peer::default());
             }
         }
-        if report.nonce.0 < self.fences[report.seat] {
+        if report.nonce.0 < self.fences[report.member] {
             return None;
         }
         // Unlike the protocol, it lets a late report take the place of a newer one.
-        let peer = &mut self.peers[report.seat];
+        let peer = &mut self.peers[report.member];
         (peer.nonce, peer.recovered, peer.table) = (Some(report.nonce), report.recovered, Some(report.table));
         peer.asked = report.echo.filter(|&(epoch, _)| epoch == self.epoch).map(|(_, asked)| asked);
         peer.table

@@ -1,6 +1,6 @@
 //! A receipt under a publisher's own bound, while that bound is raised and lowered and its host moves.
 //!
-//! There is one purge and one edge. The intakes act as one, since the other models show that a confirmation
+//! There is one purge and one server. The intakes act as one, since the other models show that a confirmation
 //! covers all that was saved before it. The protocol's own `receipts.rs` says what is done.
 
 use std::time::Duration;
@@ -31,13 +31,13 @@ pub enum Rule {
     TermsDone,
     /// And only if the intake's table is confirmed as of after the purge was saved.
     KnownAfterSave,
-    /// An edge that learns of a change to the bound uses the least one for now.
+    /// A server that learns of a change to the bound uses the least one for now.
     LeastMeanwhile,
     /// It goes on so until a confirmation that it asked for after it learned.
     AskedAfterLearning,
     /// It does so even if the bound has changed back in the versions that it skipped.
     ChangedBack,
-    /// A purge that the edge has applied is not done until the edge has the purge's version too.
+    /// A purge that the server has applied is not done until the server has the purge's version too.
     VersionCovered,
 }
 
@@ -57,10 +57,10 @@ pub enum Action {
     Change(u8),
     SavePurge,
     ApplyPurge,
-    /// The edge skips to a version.
+    /// The server skips to a version.
     Learn(usize),
     Ask,
-    /// The answer arrives, and the edge has what it demands.
+    /// The answer arrives, and the server has what it demands.
     Confirm,
     /// An intake that has come as far as a version is asked for the receipt.
     Receipt(usize),
@@ -73,11 +73,11 @@ pub struct World {
     versions: Vec<(Time, Option<u8>)>,
     purge_saved: Option<Time>,
     is_done: bool,
-    edge: Edge,
+    server: Server,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
-struct Edge {
+struct Server {
     version: usize,
     has_purge: bool,
     ask: Option<Ask>,
@@ -93,7 +93,7 @@ struct Ask {
     tick: u8,
     demands_version: usize,
     demands_purge: bool,
-    /// Whether the edge has learned of a bound since.
+    /// Whether the server has learned of a bound since.
     is_outdated: bool,
 }
 
@@ -118,29 +118,29 @@ impl World {
 
     fn has_old_copy(&self) -> bool {
         // A purge does not match a copy that was stored for the host's former owner.
-        !self.edge.has_purge || self.versions[self.edge.version].1.is_none()
+        !self.server.has_purge || self.versions[self.server.version].1.is_none()
     }
 
     fn serves_under(&self, bound: Duration) -> bool {
-        TICK * (self.tick - self.edge.confirmed).into() < lease_term(bound)
+        TICK * (self.tick - self.server.confirmed).into() < lease_term(bound)
     }
 
     fn serves(&self) -> bool {
-        let bound = seconds(self.versions[self.edge.version].1);
-        self.serves_under(if self.edge.is_waiting { LEAST_STALENESS_BOUND } else { bound })
+        let bound = seconds(self.versions[self.server.version].1);
+        self.serves_under(if self.server.is_waiting { LEAST_STALENESS_BOUND } else { bound })
     }
 
     fn learn(&mut self, version: usize, bounds: &Bounds) {
-        let is_same = seconds(self.versions[version].1) == seconds(self.versions[self.edge.version].1);
-        let is_unchanged = is_same && (version == self.edge.version + 1 || !bounds.has(Rule::ChangedBack));
+        let is_same = seconds(self.versions[version].1) == seconds(self.versions[self.server.version].1);
+        let is_unchanged = is_same && (version == self.server.version + 1 || !bounds.has(Rule::ChangedBack));
         if !is_unchanged && bounds.has(Rule::LeastMeanwhile) {
-            self.edge.is_waiting = true;
-            self.edge.ask.iter_mut().for_each(|ask| ask.is_outdated = bounds.has(Rule::AskedAfterLearning));
+            self.server.is_waiting = true;
+            self.server.ask.iter_mut().for_each(|ask| ask.is_outdated = bounds.has(Rule::AskedAfterLearning));
         }
-        self.edge.version = version;
+        self.server.version = version;
     }
 
-    /// The protocol's receipts, after each save so far and then the edge's newest progress.
+    /// The protocol's receipts, after each save so far and then the server's newest progress.
     fn receipts(&self, clocks: &PeerClocks, bounds: &Bounds) -> Receipts {
         let mut quorum = Quorum::new(
             0,
@@ -167,11 +167,11 @@ impl World {
             );
             receipts.tick(at, Progress::zero(1), &quorum, clocks);
         }
-        let is_excused = self.edge.has_purge && !bounds.has(Rule::VersionCovered);
-        let table = if is_excused { u64::MAX } else { self.edge.version as u64 };
+        let is_excused = self.server.has_purge && !bounds.has(Rule::VersionCovered);
+        let table = if is_excused { u64::MAX } else { self.server.version as u64 };
         receipts.tick(
             self.now(),
-            Progress { positions: positions(self.edge.has_purge), table },
+            Progress { positions: positions(self.server.has_purge), table },
             &quorum,
             clocks,
         );
@@ -210,35 +210,35 @@ impl Model for Bounds {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let edge = Edge { version: 0, has_purge: false, ask: None, confirmed: 0, is_waiting: false };
+        let server = Server { version: 0, has_purge: false, ask: None, confirmed: 0, is_waiting: false };
         let world = |bound| World {
             tick: 0,
             versions: vec![(Time::ZERO, bound)],
             purge_saved: None,
             is_done: false,
-            edge: edge.clone(),
+            server: server.clone(),
         };
         self.choices.iter().copied().map(Some).chain([None]).map(world).collect()
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
-        let (edge, newest) = (&world.edge, world.versions.len() - 1);
+        let (server, newest) = (&world.server, world.versions.len() - 1);
         let bound = world.versions[newest].1;
         actions.extend((world.tick < self.ticks).then_some(Action::Tick));
         let others = self.choices.iter().filter(|&&choice| newest < self.changes && Some(choice) != bound);
         actions.extend(others.map(|&choice| Action::Change(choice)));
-        actions.extend((edge.version + 1..=newest).map(Action::Learn));
+        actions.extend((server.version + 1..=newest).map(Action::Learn));
         match world.purge_saved {
             None => actions.extend(bound.map(|_| Action::SavePurge)),
             Some(_) => {
-                actions.extend((!edge.has_purge).then_some(Action::ApplyPurge));
+                actions.extend((!server.has_purge).then_some(Action::ApplyPurge));
                 actions.extend((0..=newest).filter(|_| !world.is_done).map(Action::Receipt));
             }
         }
         actions.push(Action::Ask);
         let is_met =
-            |ask: &Ask| edge.version >= ask.demands_version && (edge.has_purge || !ask.demands_purge);
-        actions.extend(edge.ask.filter(is_met).map(|_| Action::Confirm));
+            |ask: &Ask| server.version >= ask.demands_version && (server.has_purge || !ask.demands_purge);
+        actions.extend(server.ask.filter(is_met).map(|_| Action::Confirm));
     }
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
@@ -247,22 +247,22 @@ impl Model for Bounds {
             Action::Tick => next.tick += 1,
             Action::Change(bound) => next.versions.push((world.now(), Some(bound))),
             Action::SavePurge => next.purge_saved = Some(world.now()),
-            Action::ApplyPurge => next.edge.has_purge = true,
+            Action::ApplyPurge => next.server.has_purge = true,
             Action::Learn(version) => next.learn(version, self),
             Action::Ask => {
                 let (demands_version, demands_purge) =
                     (world.versions.len() - 1, world.purge_saved.is_some());
-                next.edge.ask =
+                next.server.ask =
                     Some(Ask { tick: world.tick, demands_version, demands_purge, is_outdated: false });
             }
             Action::Confirm => {
-                let ask = next.edge.ask.take()?;
-                next.edge.confirmed = ask.tick;
-                next.edge.is_waiting &= ask.is_outdated;
+                let ask = next.server.ask.take()?;
+                next.server.confirmed = ask.tick;
+                next.server.is_waiting &= ask.is_outdated;
             }
             Action::Receipt(version) => next.is_done = world.is_done_at(version, self),
         }
-        // Once the edge is rid of the old copy, nothing more can go wrong.
+        // Once the server is rid of the old copy, nothing more can go wrong.
         next.has_old_copy().then_some(next)
     }
 

@@ -5,7 +5,7 @@ use larkspur_table::{Registers, RevisionId, saved_version};
 use super::bounds::{Bounds, Rule};
 
 pub struct Voter<'a> {
-    pub seat: usize,
+    pub member: usize,
     pub epoch: u32,
     pub votes: &'a [Registers],
     pub bounds: &'a Bounds,
@@ -13,18 +13,18 @@ pub struct Voter<'a> {
 
 impl Voter<'_> {
     fn owner(&self) -> (u8, u32) {
-        (self.seat as u8, if self.bounds.has(Rule::EpochInBallot) { self.epoch } else { 1 })
+        (self.member as u8, if self.bounds.has(Rule::EpochInBallot) { self.epoch } else { 1 })
     }
 
     fn leads(&self, registers: &Registers) -> bool {
-        let (seat, epoch) = self.owner();
-        registers.is_led_by(seat, epoch)
+        let (member, epoch) = self.owner();
+        registers.is_led_by(member, epoch)
     }
 
     /// The registers after a bid, unless the intake leads already.
     pub fn bid(&self, mut registers: Registers) -> Option<Registers> {
-        let ((seat, epoch), leads) = (self.owner(), self.leads(&registers));
-        registers.bid(seat, epoch);
+        let ((member, epoch), leads) = (self.owner(), self.leads(&registers));
+        registers.bid(member, epoch);
         (!leads).then_some(registers)
     }
 
@@ -43,7 +43,7 @@ impl Voter<'_> {
         }
         // Each new change differs from all others. Later rounds get lower numbers, so that no luck with
         // their order can hide a fault.
-        let id = (!registers.promised.round << 16) + (self.seat as u64 * 256) + u64::from(self.epoch);
+        let id = (!registers.promised.round << 16) + (self.member as u64 * 256) + u64::from(self.epoch);
         registers.propose(Some(RevisionId { version: registers.committed.version + 1, id }));
         Some(registers)
     }

@@ -8,7 +8,7 @@ use larkspur_table::{Proposal, Registers, RevisionId};
 use larkspur_types::Time;
 
 use super::bounds::{Action, Bounds, Rule};
-use super::seat::Seat;
+use super::member::Member;
 use super::sketch::Sketch;
 use super::voter::Voter;
 use crate::Disk;
@@ -17,15 +17,15 @@ use crate::bounds::MAX_MACHINES;
 const TICK: Duration = Duration::from_millis(1300);
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Machine<S: Seat> {
+pub struct Machine<S: Member> {
     pub index: usize,
     number: u8,
-    pub seat: S,
+    pub member: S,
     pub memory: Registers,
     pub disk: (S::Fences, Registers),
     backup: (S::Fences, Registers),
     pub installed: u64,
-    /// Its disk may lack something that its seat has voted for.
+    /// Its disk may lack something that its member ID has voted for.
     pub is_stale: bool,
 }
 
@@ -41,14 +41,14 @@ pub struct Record {
     pub done: u64,
     pub bids: u8,
     pub restarts: u8,
-    /// A bit for each seat that has had a bad disk since all were last recovered.
-    bad_seats: u8,
+    /// A bit for each member that has had a bad disk since all were last recovered.
+    bad_members: u8,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct World<S: Seat, R = <S as Seat>::Report> {
+pub struct World<S: Member, R = <S as Member>::Report> {
     pub machines: Vec<Machine<S>>,
-    /// Each with the seat that it was sent to.
+    /// Each with the member that it was sent to.
     lingering: Vec<(usize, R)>,
     pub record: Record,
     pub now: Time,
@@ -58,7 +58,7 @@ pub struct World<S: Seat, R = <S as Seat>::Report> {
 impl Hash for World<Sketch> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         for machine in &self.machines {
-            (&machine.seat, machine.memory, machine.disk, machine.is_stale).hash(hasher);
+            (&machine.member, machine.memory, machine.disk, machine.is_stale).hash(hasher);
         }
         (&self.lingering, &self.record).hash(hasher);
     }
@@ -70,13 +70,13 @@ fn add_in_order<T: Ord>(items: &mut Vec<T>, item: T) {
     }
 }
 
-impl<S: Seat> Machine<S> {
+impl<S: Member> Machine<S> {
     fn start(index: usize, number: u8, disk: (S::Fences, Registers), bounds: &Bounds) -> Self {
-        let seat = S::start(index, number, disk.clone(), bounds);
+        let member = S::start(index, number, disk.clone(), bounds);
         Self {
             index,
             number,
-            seat,
+            member,
             memory: disk.1,
             backup: disk.clone(),
             disk,
@@ -86,16 +86,16 @@ impl<S: Seat> Machine<S> {
     }
 
     fn with_voter<T>(&self, bounds: &Bounds, act: impl FnOnce(Voter) -> T) -> T {
-        act(Voter { seat: self.index, epoch: self.seat.epoch(), votes: &self.seat.votes(), bounds })
+        act(Voter { member: self.index, epoch: self.member.epoch(), votes: &self.member.votes(), bounds })
     }
 
     fn sync(&mut self) {
-        self.disk = (self.seat.sync_fences(), self.memory);
-        self.seat.vote(self.memory);
+        self.disk = (self.member.sync_fences(), self.memory);
+        self.member.vote(self.memory);
     }
 
     fn hear(&mut self, now: Time, report: &S::Report, bounds: &Bounds) {
-        if let Some(theirs) = self.seat.hear(now, report, bounds) {
+        if let Some(theirs) = self.member.hear(now, report, bounds) {
             self.memory.merge(&theirs);
         }
     }
@@ -105,33 +105,34 @@ impl<S: Seat> Machine<S> {
     }
 }
 
-impl<S: Seat> World<S> {
+impl<S: Member> World<S> {
     /// After a calm first boot, in which everyone has recovered, heard everyone and taken a backup.
     pub fn booted(bounds: &Bounds) -> Self {
-        let seats = || 0..bounds.seats;
-        let machine = |seat| Machine::start(seat, 1, (S::no_fences(bounds), Registers::default()), bounds);
-        let (machines, now) = (seats().map(machine).collect(), Time::ZERO + Duration::from_secs(100));
+        let members = || 0..bounds.members;
+        let machine =
+            |member| Machine::start(member, 1, (S::no_fences(bounds), Registers::default()), bounds);
+        let (machines, now) = (members().map(machine).collect(), Time::ZERO + Duration::from_secs(100));
         let mut world = Self { machines, lingering: Vec::new(), record: Record::default(), now };
-        let reports = seats()
-            .flat_map(|from| seats().filter(move |&to| to != from).map(move |to| Action::Report(from, to)));
-        let round: Vec<_> = seats().map(Action::Sync).chain(reports).collect();
-        for action in round.repeat(4).into_iter().chain(seats().map(Action::BackUp)) {
+        let reports = members()
+            .flat_map(|from| members().filter(move |&to| to != from).map(move |to| Action::Report(from, to)));
+        let round: Vec<_> = members().map(Action::Sync).chain(reports).collect();
+        for action in round.repeat(4).into_iter().chain(members().map(Action::BackUp)) {
             world.apply(action, bounds);
         }
         world
     }
 
-    /// The protocol assumes that during any one recovery fewer than half of the seats have a bad disk.
-    fn may_go_bad(&self, seat: usize, bounds: &Bounds) -> bool {
-        ((self.record.bad_seats | 1 << seat).count_ones() as usize) < bounds.majority()
+    /// The protocol assumes that during any one recovery fewer than half of the members have a bad disk.
+    fn may_go_bad(&self, member: usize, bounds: &Bounds) -> bool {
+        ((self.record.bad_members | 1 << member).count_ones() as usize) < bounds.majority()
     }
 
     pub fn actions(&self, bounds: &Bounds, actions: &mut Vec<Action>) {
         let record = &self.record;
         actions.extend(bounds.is_timed.then_some(Action::Tick));
         for (at, machine) in self.machines.iter().enumerate() {
-            let (memory, seat, phase) = (machine.memory, machine.index, machine.seat.phase());
-            let has_change = bounds.proposers.contains(&seat) && memory.committed.version < bounds.versions;
+            let (memory, member, phase) = (machine.memory, machine.index, machine.member.phase());
+            let has_change = bounds.proposers.contains(&member) && memory.committed.version < bounds.versions;
             if has_change && phase == Phase::Recovered {
                 machine.with_voter(bounds, |voter| {
                     actions.extend(
@@ -146,21 +147,21 @@ impl<S: Seat> World<S> {
             let newer = record.committed.iter().filter(|chosen| chosen.version > memory.committed.version);
             actions.extend(newer.map(|chosen| Action::Learn(at, chosen.version)));
             actions.extend((bounds.is_timed || !machine.is_synced()).then_some(Action::Sync(at)));
-            for (to, _) in self.machines.iter().enumerate().filter(|(_, other)| other.index != seat) {
+            for (to, _) in self.machines.iter().enumerate().filter(|(_, other)| other.index != member) {
                 actions.push(Action::Report(at, to));
                 actions.extend((bounds.lingering > 0).then_some(Action::Delay(at, to)));
             }
-            let arriving = self.lingering.iter().enumerate().filter(|(_, (to, _))| *to == seat);
+            let arriving = self.lingering.iter().enumerate().filter(|(_, (to, _))| *to == member);
             actions.extend(arriving.map(|(slot, _)| Action::Deliver(slot, at)));
 
-            let may_start = |is_bad: bool| !is_bad || self.may_go_bad(seat, bounds);
+            let may_start = |is_bad: bool| !is_bad || self.may_go_bad(member, bounds);
             if bounds.is_timed {
                 actions.extend([Action::Install(at), Action::BackUp(at)]);
                 actions.extend(
                     (phase == Phase::Superseded && may_start(machine.is_stale)).then_some(Action::Claim(at)),
                 );
             }
-            if record.restarts < bounds.restarts && bounds.victims.contains(&seat) {
+            if record.restarts < bounds.restarts && bounds.victims.contains(&member) {
                 let disks = bounds.disks.iter().filter(|&&disk| {
                     may_start(machine.is_stale || disk != Disk::Kept)
                         && (disk != Disk::Replaced || self.machines.len() < MAX_MACHINES)
@@ -177,15 +178,15 @@ impl<S: Seat> World<S> {
         for _ in 0..2 {
             self.poll(actor, action == Action::Install(actor), bounds);
         }
-        let is_filled = |seat| {
+        let is_filled = |member| {
             self.machines
                 .iter()
-                .any(|it| it.index == seat && !it.is_stale && it.seat.phase() == Phase::Recovered)
+                .any(|it| it.index == member && !it.is_stale && it.member.phase() == Phase::Recovered)
         };
-        if (0..bounds.seats).all(is_filled)
-            && self.machines.iter().all(|it| it.seat.phase() != Phase::Recovering)
+        if (0..bounds.members).all(is_filled)
+            && self.machines.iter().all(|it| it.member.phase() != Phase::Recovering)
         {
-            self.record.bad_seats = 0;
+            self.record.bad_members = 0;
         }
     }
 
@@ -220,13 +221,13 @@ impl<S: Seat> World<S> {
                 Some(at)
             }
             Action::Report(from, to) => {
-                let report = machines[from].seat.report(*now, machines[to].index, bounds);
+                let report = machines[from].member.report(*now, machines[to].index, bounds);
                 machines[to].hear(*now, &report, bounds);
                 Some(to)
             }
             Action::Delay(from, to) => {
-                let seat = machines[to].index;
-                lingering.insert(0, (seat, machines[from].seat.report(*now, seat, bounds)));
+                let member = machines[to].index;
+                lingering.insert(0, (member, machines[from].member.report(*now, member, bounds)));
                 lingering.truncate(bounds.lingering);
                 None
             }
@@ -235,8 +236,8 @@ impl<S: Seat> World<S> {
                 Some(to)
             }
             Action::Claim(at) => {
-                machines[at].seat.claim();
-                record.bad_seats |= u8::from(machines[at].is_stale) << machines[at].index;
+                machines[at].member.claim();
+                record.bad_members |= u8::from(machines[at].is_stale) << machines[at].index;
                 Some(at)
             }
             Action::BackUp(at) => {
@@ -260,8 +261,8 @@ impl<S: Seat> World<S> {
             Disk::RolledBack | Disk::RolledBackWithRecord => old.backup.clone(),
             Disk::Corrupted => (old.disk.0.clone(), Registers::default()),
         };
-        let in_seat = self.machines.iter().filter(|machine| machine.index == old.index);
-        let number = in_seat.map(|machine| machine.number).fold(0, u8::max) + 1;
+        let in_member = self.machines.iter().filter(|machine| machine.index == old.index);
+        let number = in_member.map(|machine| machine.number).fold(0, u8::max) + 1;
         let is_stale = old.is_stale || disk != Disk::Kept;
         let new = Machine {
             is_stale,
@@ -269,7 +270,7 @@ impl<S: Seat> World<S> {
             ..Machine::start(old.index, number, contents, bounds)
         };
         self.record.restarts += 1;
-        self.record.bad_seats |= u8::from(is_stale) << new.index;
+        self.record.bad_members |= u8::from(is_stale) << new.index;
         if disk == Disk::Replaced {
             self.machines.push(new);
             return self.machines.len() - 1;
@@ -283,12 +284,12 @@ impl<S: Seat> World<S> {
         if !bounds.slow_disks {
             machine.sync();
         } else if !bounds.is_timed {
-            machine.disk.0 = machine.seat.sync_fences();
+            machine.disk.0 = machine.member.sync_fences();
         }
         if !bounds.has(Rule::VoteAfterSync) {
-            machine.seat.vote(machine.memory);
+            machine.member.vote(machine.memory);
         }
-        let has_recovered = machine.seat.poll(self.now, machine.installed, bounds);
+        let has_recovered = machine.member.poll(self.now, machine.installed, bounds);
 
         let mut memory = machine.memory;
         let released = machine.with_voter(bounds, |voter| voter.count(&mut memory));
@@ -299,15 +300,16 @@ impl<S: Seat> World<S> {
         if memory.committed.version > 0 {
             add_in_order(&mut self.record.committed, memory.committed);
         }
-        self.record.done = self.record.done.max(machine.seat.done());
+        self.record.done = self.record.done.max(machine.member.done());
         while (self.record.acknowledged.len() as u64) < released {
             self.record.acknowledged.push(self.now);
             self.now = self.now + Duration::from_nanos(1);
         }
         if has_recovered {
-            let seat = machine.index;
-            let in_seat = self.machines.iter_mut().enumerate().filter(|(_, machine)| machine.index == seat);
-            in_seat.for_each(|(at, machine)| machine.is_stale = at != actor);
+            let member = machine.index;
+            let in_member =
+                self.machines.iter_mut().enumerate().filter(|(_, machine)| machine.index == member);
+            in_member.for_each(|(at, machine)| machine.is_stale = at != actor);
         }
     }
 }

@@ -36,7 +36,7 @@ fn judge(evidence: &Evidence, in_split: bool) -> Verdict {
             && plan.schedule.publisher_stays_in_reach(attempt.city, attempt.intake, &(from_us..until_us))
             && !plan.schedule.must_wait_for_slow_disk(from_us, until_us)
             // While a host moves, intakes rightly refuse whoever they do not take for its owner.
-            && evidence.tenures.has_one_owner(attempt.publisher, from_us - SECOND, until_us)
+            && evidence.ownerships.has_one_owner(attempt.publisher, from_us - SECOND, until_us)
             && offered.get(&period(attempt)).is_none_or(|&purges| purges <= FLOOD_PURGES)
         {
             verdict.examine(

@@ -8,6 +8,7 @@ use crate::{Micros, SECOND};
 pub(crate) const BOUND_US: Micros = 10 * SECOND;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
-    evidence
-        .demand_fresh_after(|attempt| Some(evidence.tenures.deadline_us(attempt.publisher, attempt.ended_us)))
+    evidence.demand_fresh_after(|attempt| {
+        Some(evidence.ownerships.deadline_us(attempt.publisher, attempt.ended_us))
+    })
 }

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::Verdict;
 use super::copies::{Reread, rereads};
-use super::tenures::Tenures;
+use super::ownerships::Ownerships;
 use crate::latency::{FrameKey, frames_of};
 use crate::{Attempt, Micros, Plan, Read, Record, seconds};
 
@@ -13,7 +13,7 @@ pub(crate) struct Evidence<'a> {
     pub record: &'a Record,
     /// In the order of their start.
     pub reads: Vec<&'a Read>,
-    pub(super) tenures: Tenures<'a>,
+    pub(super) ownerships: Ownerships<'a>,
     /// Of copies that no move of their host can have ended.
     pub(super) rereads: Vec<Reread<'a>>,
     /// For each request that purges an object that is read.
@@ -34,15 +34,15 @@ impl<'a> Evidence<'a> {
         let mut reads: Vec<&Read> = record.reads.iter().collect();
         reads.sort_by_key(|read| (read.started_us, read.server, read.object));
         let applied = record.tally.applied.iter().map(|it| ((it.server, it.frame), it.at_us)).collect();
-        let (tenures, mut rereads) = (Tenures::new(plan, record), rereads(plan, &reads, record));
+        let (ownerships, mut rereads) = (Ownerships::new(plan, record), rereads(plan, &reads, record));
         rereads.retain(|Reread { read, body_fetched_us, .. }| {
             let site = plan.readers.objects[read.object].publisher;
-            !tenures.may_have_moved(site, read.server, *body_fetched_us, read.ended_us)
+            !ownerships.may_have_moved(site, read.server, *body_fetched_us, read.ended_us)
         });
         let saved = record.attempts.iter().filter(|attempt| attempt.saved().is_some());
         let mut acknowledgements: Vec<_> = saved.map(|attempt| (attempt.intake, attempt.ended_us)).collect();
         acknowledgements.sort_unstable();
-        Self { plan, record, tenures, rereads, reads, attempts, applied, acknowledgements }
+        Self { plan, record, ownerships, rereads, reads, attempts, applied, acknowledgements }
     }
 
     /// From this time on. [`Micros::MAX`] if there is none.
@@ -68,7 +68,7 @@ impl<'a> Evidence<'a> {
         let purges = (1..).zip(&self.plan.readers.objects[object].purges);
         let purges =
             purges.filter_map(|(version, &(_, request))| Some((version, self.acknowledgement(request)?)));
-        purges.filter(|(_, it)| self.tenures.has_one_owner(it.publisher, it.sent_us, it.ended_us))
+        purges.filter(|(_, it)| self.ownerships.has_one_owner(it.publisher, it.sent_us, it.ended_us))
     }
 
     /// When the server of a read had applied all of a watched request. A purge names its publisher's copies,
@@ -77,7 +77,7 @@ impl<'a> Evidence<'a> {
         let frames = frames_of(attempt.saved()?.0, attempt.purges);
         frames
             .map(|(frame, _)| self.applied.get(&(read.server, frame)))
-            .try_fold(self.tenures.moved_by_us(attempt.publisher, attempt.sent_us, read), |last, at_us| {
+            .try_fold(self.ownerships.moved_by_us(attempt.publisher, attempt.sent_us, read), |last, at_us| {
                 Some(last.max(*at_us?))
             })
     }
@@ -97,7 +97,7 @@ impl<'a> Evidence<'a> {
         let error_us = self.record.clock_error_us;
         let excuses = |read: &Read, attempt: &Attempt| {
             deadline_us(attempt).is_none_or(|deadline_us| {
-                let bound_us = self.tenures.bound_us(attempt.publisher, 0, read.started_us);
+                let bound_us = self.ownerships.bound_us(attempt.publisher, 0, read.started_us);
                 let overrun_us = self.plan.schedule.lease_overrun_us(read.server, read.started_us, bound_us)
                     + haste_us(read.server, attempt, deadline_us);
                 let applied_us = self.applied_us(read, attempt).unwrap_or(Micros::MAX);

@@ -17,6 +17,7 @@ mod never_lost;
 mod no_going_back;
 mod no_over_purge;
 mod not_hiding;
+mod ownerships;
 mod receipt;
 mod receipt_time;
 mod refuses;
@@ -25,7 +26,6 @@ mod saved;
 mod table;
 #[cfg(test)]
 mod table_tests;
-mod tenures;
 #[cfg(test)]
 mod tests;
 

@@ -27,7 +27,7 @@ pub(super) fn bystander_hits(evidence: &Evidence, counts: impl Fn(&Read) -> bool
             (&evidence.plan.readers.objects[read.object], evidence.plan.schedule.standing(read.server));
         // A tight bound is promised hits only on links as good as the speed promise assumes.
         let can_keep_up = || {
-            !evidence.tenures.may_be_tight(object.publisher, read.started_us, read.ended_us)
+            !evidence.ownerships.may_be_tight(object.publisher, read.started_us, read.ended_us)
                 || standing.worst(read.started_us - TIGHT_RECOVERY_US, read.ended_us) == NodeCondition::Fair
         };
         let suspects_freeze = || {

@@ -31,7 +31,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
 /// Once a change of origin is done, or a purge that followed it, no server answers by a table from before that change. An
 /// agent's cache has origins of its own.
 fn no_former_origin(evidence: &Evidence, done_us: &FxHashMap<u64, Micros>) -> Verdict {
-    let (Evidence { plan, record, tenures, .. }, mut verdict) = (evidence, Verdict::default());
+    let (Evidence { plan, record, ownerships, .. }, mut verdict) = (evidence, Verdict::default());
     // It is more than a lease with its time for renewal, or the wait for one.
     let longest_us = 2 * (plan.origin_lease_us() + 10 * SECOND);
     for change in &record.changes {
@@ -41,8 +41,8 @@ fn no_former_origin(evidence: &Evidence, done_us: &FxHashMap<u64, Micros>) -> Ve
             continue;
         };
         let later = record.attempts.iter().filter(|it| it.publisher == site && it.sent_us > save.at_us);
-        let owners =
-            later.filter(|it| it.saved().is_some() && tenures.has_one_owner(site, it.sent_us, it.ended_us));
+        let owners = later
+            .filter(|it| it.saved().is_some() && ownerships.has_one_owner(site, it.sent_us, it.ended_us));
         let said_us = owners.filter_map(|it| done_us.get(&it.request)).chain(&change.routes_done_us);
         let Some(&due_us) = said_us.min() else { continue };
         let reads = evidence.reads.iter().filter(|read| {
@@ -57,13 +57,17 @@ fn no_former_origin(evidence: &Evidence, done_us: &FxHashMap<u64, Micros>) -> Ve
                 let haste_us = plan.schedule.haste_us(due_us - longest_us..due_us, Some(read.server));
                 read.started_us <= due_us + overrun_us + haste_us
             };
-            verdict.judge(tenures.version_at(read.server, read.ended_us) >= save.version, is_excused, || {
-                let due_s = seconds(due_us);
-                format!(
-                    "{}, by a former origin, though the change or a later purge was done at {due_s:.3} s",
-                    evidence.describe(read)
-                )
-            });
+            verdict.judge(
+                ownerships.version_at(read.server, read.ended_us) >= save.version,
+                is_excused,
+                || {
+                    let due_s = seconds(due_us);
+                    format!(
+                        "{}, by a former origin, though the change or a later purge was done at {due_s:.3} s",
+                        evidence.describe(read)
+                    )
+                },
+            );
         }
     }
     verdict

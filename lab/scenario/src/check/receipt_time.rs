@@ -6,15 +6,15 @@ use super::{Evidence, Verdict};
 use crate::{SECOND, seconds};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
-    let (Evidence { plan, record, tenures, .. }, mut verdict) = (evidence, Verdict::default());
+    let (Evidence { plan, record, ownerships, .. }, mut verdict) = (evidence, Verdict::default());
     for receipt in &record.receipts {
         let Some(attempt) = evidence.acknowledgement(receipt.request) else { continue };
         let (site, acknowledged_us) = (attempt.publisher, attempt.ended_us);
         // Another intake may have confirmed the bound a moment before this one knew that.
         let from_us = attempt.sent_us - SECOND;
-        let own_us = tenures.bound_us(site, acknowledged_us, acknowledged_us);
+        let own_us = ownerships.bound_us(site, acknowledged_us, acknowledged_us);
         let own_due_us = plan.schedule.witnessed_by_us(acknowledged_us, own_us);
-        let bound_us = tenures.steady_bound_us(site, from_us, own_due_us).unwrap_or(BOUND_US);
+        let bound_us = ownerships.steady_bound_us(site, from_us, own_due_us).unwrap_or(BOUND_US);
         let due_us = plan.schedule.witnessed_by_us(acknowledged_us, bound_us);
         let may_be_awaited = |change: usize| {
             let done_us =

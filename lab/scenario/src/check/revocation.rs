@@ -1,7 +1,7 @@
 //! A token works at no intake once its revocation is confirmed, or has been acknowledged for 10 s.
 
 use super::bounded_staleness::BOUND_US;
-use super::tenures::settled_us;
+use super::ownerships::settled_us;
 use super::{Evidence, Verdict};
 use crate::seconds;
 

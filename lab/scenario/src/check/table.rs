@@ -4,7 +4,7 @@
 use rustc_hash::FxHashMap;
 
 use super::bounded_staleness::BOUND_US;
-use super::tenures::settled_us;
+use super::ownerships::settled_us;
 use super::{Evidence, Verdict};
 use crate::schedule::CATCH_UP_US;
 use crate::{Content, Edit, Sighting, seconds};
@@ -29,11 +29,13 @@ fn holds_its_changes(Evidence { plan, record, .. }: &Evidence) -> Verdict {
             None => !is_there,
         };
         let has_sites = table.sites.iter().zip(&content.sites).all(|(&site, seen)| {
-            let (numbers, tenures): (Vec<_>, Vec<_>) = table.tenures(site).unzip();
-            [table.first_tenure(site)].into_iter().chain(tenures).enumerate().any(|(made, tenure)| {
-                seen.is_some_and(|(seen, _)| seen == tenure)
-                    && numbers.iter().enumerate().all(|(place, &number)| can_be(number, place < made))
-            })
+            let (numbers, ownerships): (Vec<_>, Vec<_>) = table.ownerships(site).unzip();
+            [table.first_ownership(site)].into_iter().chain(ownerships).enumerate().any(
+                |(made, ownership)| {
+                    seen.is_some_and(|(seen, _)| seen == ownership)
+                        && numbers.iter().enumerate().all(|(place, &number)| can_be(number, place < made))
+                },
+            )
         });
         let has_tokens = match *node < plan.world.intakes().len() {
             true => table.revocations().all(|number| can_be(number, !content.live_tokens.contains(&number))),

@@ -2,7 +2,7 @@
 
 use crate::Served::{Hit, Unconfirmed};
 use crate::story::{BYSTANDER, PAGE, Story, us};
-use crate::{ChangeRecord, Content, Receipt, Save, Sighting, Tenure, TokenTry};
+use crate::{ChangeRecord, Content, Ownership, Receipt, Save, Sighting, TokenTry};
 
 const INTAKE: &str = "washington-intake";
 const NEAR: &str = "washington-0";
@@ -45,18 +45,18 @@ impl Story {
     }
 }
 
-fn content(tenure: Tenure, generation: u64, live_tokens: &[usize]) -> Option<Content> {
-    Some(Content { sites: vec![Some((tenure, generation))], live_tokens: live_tokens.into() })
+fn content(ownership: Ownership, generation: u64, live_tokens: &[usize]) -> Option<Content> {
+    Some(Content { sites: vec![Some((ownership, generation))], live_tokens: live_tokens.into() })
 }
 
 #[test]
 fn a_version_holds_just_the_changes_acknowledged_up_to_it() {
     let sound = || {
         let mut story = changing(10, &[(MOVE, 5.0, 6.0), (REVOKE, 7.0, 8.0)], &[]);
-        let moved = story.plan.table.changes[0].tenure.unwrap();
+        let moved = story.plan.table.changes[0].ownership.unwrap();
         story.install(INTAKE, 5.1, 2, content(moved, 2, &[1]));
         story.install("all", 7.2, 3, content(moved, 2, &[]));
-        (story.plan.table.first_tenure(0), moved, story)
+        (story.plan.table.first_ownership(0), moved, story)
     };
     let (first, moved, mut story) = sound();
     assert_eq!(story.verdict("table"), (31, 0));

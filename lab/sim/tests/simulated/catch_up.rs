@@ -33,7 +33,7 @@ fn it_outlives_its_sources() {
 }
 
 #[test]
-fn it_goes_on_when_edges_and_intakes_restart_midway() {
+fn it_goes_on_when_servers_and_intakes_restart_midway() {
     let trial = long_split().fault("kill", 71.0..72.0, "where = 'eu', role = 'edge', percent = 50");
     trial.intakes("kill", 71.5..73.0, &["eu"]).run().recovers().passes(&["catch-up"]);
 }
@@ -60,10 +60,10 @@ fn on_a_link_too_thin_the_caches_are_kept_until_it_is_mended() {
     assert_eq!(run.report.last_resorts, 0);
 }
 
-/// Europe lacks several caches' worth, and its edges drift apart as they read it. The backlog gathers quickly, while
-/// the other continents' edges are down, since their part in that is most of the cost of simulating it.
+/// Europe lacks several caches' worth, and its servers drift apart as they read it. The backlog gathers quickly, while
+/// the other continents' servers are down, since their part in that is most of the cost of simulating it.
 #[test]
-fn slow_edges_do_not_drag_the_rest_down() {
+fn slow_servers_do_not_drag_the_rest_down() {
     let mut trial = Trial::lasting(48).args(|args| args.servers = Some(120)).burst(100_000);
     trial = trial.and_load(
         "purges_per_s = 320000, batch = 140, from = 'washington', distinct = true, publishers = 20, from_s = 2, to_s = 23",
@@ -84,7 +84,7 @@ fn slow_edges_do_not_drag_the_rest_down() {
 }
 
 #[test]
-fn an_edge_that_is_reading_well_finishes_late_rather_than_empty_its_cache() {
+fn a_server_that_is_reading_well_finishes_late_rather_than_empty_its_cache() {
     let trial = Trial::lasting(130).args(|args| args.servers = Some(12)).burst(60_000);
     let slow = "where = 'oc', role = 'edge', mbit_s = 22";
     let run = trial.cut_off(1.0..100.0, &["oc"]).fault("slow_cpu", 100.0..160.0, slow).run();

@@ -29,7 +29,7 @@ fn assert_never_stale(run: &Run) {
 }
 
 #[test]
-fn an_edge_that_chrony_slews_harms_nobody() {
+fn a_server_that_chrony_slews_harms_nobody() {
     assert_never_stale(&bent(small(18), "frankfurt-0", 1.0..13.0, SLEW).run());
 }
 
@@ -69,7 +69,7 @@ fn a_restart_does_not_hide_what_an_intakes_clock_had_lost() {
     assert_eq!(run.report.checks["audit"].excused, 0, "{}", run.report);
 }
 
-/// An edge that was frozen may overrun its lease, but must give no old copy once it has applied the purge.
+/// A server that was frozen may overrun its lease, but must give no old copy once it has applied the purge.
 #[track_caller]
 fn assert_never_misdated(run: &Run) {
     assert_eq!(run.report.safety_violations, 0, "{}", run.report);
@@ -79,7 +79,7 @@ fn assert_never_misdated(run: &Run) {
 }
 
 #[test]
-fn late_purges_survive_a_freeze_of_the_intake_and_then_of_the_edge() {
+fn late_purges_survive_a_freeze_of_the_intake_and_then_of_the_server() {
     let intakes = ["washington", "chicago", "sao-paulo"].map(String::from).into();
     let split = small(20).args(|args| args.intakes = intakes).cut_off(2.0..20.0, &["eu"]);
     assert_never_misdated(
@@ -88,7 +88,7 @@ fn late_purges_survive_a_freeze_of_the_intake_and_then_of_the_edge() {
 }
 
 #[test]
-fn late_purges_survive_a_restart_behind_a_slow_link_and_a_freeze_of_the_edge() {
+fn late_purges_survive_a_restart_behind_a_slow_link_and_a_freeze_of_the_server() {
     let restart = small(24)
         .cut_off(2.0..24.0, &["eu"])
         .fault("delay", 3.0..9.0, "where = 'washington-intake', ms = 700")
@@ -124,7 +124,7 @@ fn a_wall_clock_that_is_stepped_while_the_only_intake_is_down_costs_no_right_ans
 }
 
 #[test]
-fn a_frozen_edge_gives_no_old_copy_if_its_wall_clock_is_put_right_before_it_wakes() {
+fn a_frozen_server_gives_no_old_copy_if_its_wall_clock_is_put_right_before_it_wakes() {
     let excused = |step_ms: u32| {
         let run = frozen(small(22), "frankfurt-0", 3.0..15.0)
             .cut_off(3.0..22.0, &["frankfurt-0"])

@@ -1,4 +1,4 @@
-//! An edge whose keys have been stolen lies in all that it relays. It may cost others time and fetches, and no more.
+//! A server whose keys have been stolen lies in all that it relays. It may cost others time and fetches, and no more.
 
 use larkspur_scenario::{Args, Plan};
 use larkspur_sim::Sweep;
@@ -28,7 +28,7 @@ fn a_liar_in_any_role_makes_nobody_serve_an_old_copy() {
 }
 
 #[test]
-fn nor_do_half_of_all_edges() {
+fn nor_do_half_of_all_servers() {
     assert_harmless(&lying(Trial::lasting(14).lossy(0.0..14.0), "where = 'all', percent = 50").run());
 }
 
@@ -39,7 +39,7 @@ fn nor_do_liars_from_whom_others_catch_up() {
 }
 
 #[test]
-fn nor_do_liars_who_tell_an_edge_that_starts_in_a_split_where_to_begin() {
+fn nor_do_liars_who_tell_a_server_that_starts_in_a_split_where_to_begin() {
     let split =
         Trial::lasting(24).cut_off(1.0..22.0, &["eu"]).fault("kill", 3.0..4.0, "where = 'frankfurt-0'");
     let liars = (1..4).map(|server| format!("where = 'frankfurt-{server}'"));

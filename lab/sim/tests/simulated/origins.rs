@@ -1,4 +1,4 @@
-//! Origins that change while edges miss the news. The check of receipts fails any read by a former origin after `done`.
+//! Origins that change while servers miss the news. The check of receipts fails any read by a former origin after `done`.
 
 use std::ops::Range;
 
@@ -74,7 +74,7 @@ fn no_restart_of_the_intakes_ends_the_wait_or_outlasts_the_heal() {
 }
 
 #[test]
-fn edges_that_crash_and_return_hold_up_no_later_change() {
+fn servers_that_crash_and_return_hold_up_no_later_change() {
     let trial = small(30).fault("kill", 2.0..4.0, "where = 'all', role = 'edge', percent = 50");
     let trial = trial.fault("leave", 8.0..29.0, "where = 'all', role = 'edge', percent = 50");
     let run = trial.change("set_origin", 15.0, "publisher = 0").run();

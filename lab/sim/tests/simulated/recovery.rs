@@ -60,7 +60,7 @@ fn every_intake_loses_power_and_four_return() {
     run.recovers().refuses(15.0..21.0, &OTHER_FOUR).hits(18.0..22.0, &["all"]);
 }
 
-/// No intake can tell a new network from a restored one, whose edges may still have leases of the default bound.
+/// No intake can tell a new network from a restored one, whose servers may still have leases of the default bound.
 #[test]
 fn a_new_networks_first_receipts_are_true_under_a_short_bound() {
     let run = Trial::lasting(6).may_be_restored().bounds_s(&[2, 2, 2]).run();
@@ -146,7 +146,7 @@ fn intakes_crash_again_at_each_step_of_recovery() {
 fn new_machines_at_new_addresses_take_over() {
     let trial =
         Trial::lasting(40).intakes("replace", 2.0..5.0, &THREE).intakes("kill", 20.0..38.0, &OTHER_THREE);
-    // The restarted edges know only the old addresses.
+    // The restarted servers know only the old addresses.
     let run = trial.fault("kill", 24.0..25.0, "where = 'sa', role = 'edge'").run();
     run.recovers().acknowledges(10.0..20.0, &THREE).acknowledges(22.0..38.0, &THREE);
     run.hits(0.0..40.0, &["eu", "na", "as"]).hits(31.0..40.0, &["sa"]);
@@ -161,7 +161,7 @@ fn a_paused_intake_wakes_to_a_changed_world() {
 // The next two go beyond the stated faults, so the harness warns, and `is_safe` does not apply.
 
 #[test]
-fn with_every_disk_wiped_later_purges_still_reach_running_edges() {
+fn with_every_disk_wiped_later_purges_still_reach_running_servers() {
     let run = Trial::lasting(40).intakes("wipe", 15.0..16.0, &["all"]).run();
     run.acknowledges(22.0..40.0, &["all"]).passes(&["never-lost", "bounded-staleness", "receipt"]);
 }
@@ -196,7 +196,7 @@ fn four_of_seven_serve_again_once_three_of_them_have_restarted() {
 
 /// They are agents with empty caches. A built-in edge that starts in a split answers 503, and so has no copies to keep.
 #[test]
-fn edges_that_start_in_a_split_keep_their_copies() {
+fn servers_that_start_in_a_split_keep_their_copies() {
     let trial = Trial::lasting(35).agents().cut_off(2.0..28.0, &["eu"]);
     let run = trial.fault("wipe", 13.0..14.0, "where = 'eu', role = 'edge'").run();
     run.recovers().passes(&["kept"]).revalidates(20.0..28.0, &["eu"]).hits(30.0..35.0, &["eu"]);

@@ -208,7 +208,7 @@ fn a_transit_city_whose_link_shrinks_keeps_its_leases_and_makes_no_other_city_la
 }
 
 #[test]
-fn a_deployed_networks_first_receipts_keep_the_common_bound_though_an_edge_is_cut_off() {
+fn a_deployed_networks_first_receipts_keep_the_common_bound_though_a_server_is_cut_off() {
     Trial::lasting(14)
         .may_be_restored()
         .cut_off(0.0..14.0, &["oc"])

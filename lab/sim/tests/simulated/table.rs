@@ -8,7 +8,7 @@ fn small(seconds: u32) -> Trial {
 }
 
 #[test]
-fn a_host_moves_and_moves_back_while_edges_are_frozen_or_cut_off() {
+fn a_host_moves_and_moves_back_while_servers_are_frozen_or_cut_off() {
     let trial = small(16).fault("pause", 2.0..9.0, "where = 'as', role = 'edge'").cut_off(2.0..14.0, &["eu"]);
     let trial = trial.change("move_host", 3.0, "publisher = 0").change("move_host", 6.0, "publisher = 0");
     trial
@@ -27,7 +27,7 @@ fn a_revoked_token_works_at_no_intake_that_missed_it_or_has_an_old_disk() {
 }
 
 #[test]
-fn a_revocation_outlasts_a_bad_disk_while_its_other_holder_is_cut_off_with_every_edge() {
+fn a_revocation_outlasts_a_bad_disk_while_its_other_holder_is_cut_off_with_every_server() {
     for kind in ["wipe", "rollback", "replace"] {
         let intakes = ["washington", "oslo", "dakar"].map(String::from).into();
         let trial = Trial::lasting(60).args(|args| (args.servers, args.intakes) = (Some(1), intakes));

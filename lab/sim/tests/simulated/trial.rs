@@ -48,7 +48,7 @@ impl Trial {
         self
     }
 
-    /// Every edge keeps its cache when it restarts.
+    /// Every server keeps its cache when it restarts.
     pub fn agents(mut self) -> Self {
         self.settings += "\nagents_percent = 100";
         self

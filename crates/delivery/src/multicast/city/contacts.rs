@@ -1,4 +1,4 @@
-//! Those whom an edge asks inside its city: itself, its parents, its head, and the line of succession while the head is in doubt.
+//! Those whom a server asks inside its city: itself, its parents, its head, and the line of succession while the head is in doubt.
 
 use std::net::SocketAddr;
 use std::time::Duration;

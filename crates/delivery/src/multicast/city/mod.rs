@@ -1,7 +1,7 @@
-//! An edge's place in its city.
+//! A server's place in its city.
 //!
-//! One of the feeders is the *head*. It keeps the [`CityTree`], and gives each edge a *view* that names its parents.
-//! No frame waits for the head: an edge goes on by its last view until it gets another, from whichever head.
+//! One of the feeders is the *head*. It keeps the [`CityTree`], and gives each server a *view* that names its parents.
+//! No frame waits for the head: a server goes on by its last view until it gets another, from whichever head.
 
 mod contacts;
 mod sources;
@@ -43,7 +43,7 @@ pub struct Membership {
     /// The parent that pushed last, and so is the likeliest to be awake.
     last_pusher: Option<SocketAddr>,
     last_pushed: Time,
-    /// Those that still push to this edge, though it wants nothing of them.
+    /// Those that still push to this server, though it wants nothing of them.
     strays: BTreeSet<SocketAddr>,
     contacts: CityContacts,
     /// Only a feeder has one.
@@ -98,7 +98,7 @@ impl Membership {
         self.view.as_ref().map_or(&[], CityView::feeders)
     }
 
-    /// Those who carry this edge's asks for leases. It may be one of them.
+    /// Those who carry this server's asks for leases. It may be one of them.
     pub fn couriers(&self) -> &[SocketAddr] {
         self.view.as_ref().map_or(&[], |view| &view.couriers)
     }
@@ -154,12 +154,12 @@ impl Membership {
         Some(Rank { following: tree.following(), term: *term, incarnation: cx.incarnation() })
     }
 
-    /// How long every datagram lies in this edge's socket just now.
+    /// How long every datagram lies in this server's socket just now.
     pub fn queue(&self) -> Duration {
         self.lag.queue()
     }
 
-    /// An edge asks itself, and so sees a queue before its socket too.
+    /// A server asks itself, and so sees a queue before its socket too.
     fn queue_before_socket(&self) -> Duration {
         self.contacts.get(self.address).map_or(Duration::ZERO, |own| own.round_trip() / 2)
     }
@@ -203,7 +203,7 @@ impl Membership {
         }
     }
 
-    /// What the head tells the edge at `place`.
+    /// What the head tells the server at `place`.
     fn view_for(&self, now: Time, place: usize) -> Option<CityView> {
         let (CityState::Head { term, tree }, Some(overlay)) = (&self.standing, &self.overlay) else {
             return None;
@@ -253,7 +253,7 @@ impl Membership {
         }
     }
 
-    /// The head takes its own view from the tree, like any other edge.
+    /// The head takes its own view from the tree, like any other server.
     fn review_tree(&mut self, now: Time, cx: &mut Context) {
         let report = self.report(now);
         let CityState::Head { tree, .. } = &mut self.standing else { return };
@@ -278,7 +278,7 @@ impl Membership {
         }
     }
 
-    /// From now on this edge sheds its duties, and takes no new ones.
+    /// From now on this server sheds its duties, and takes no new ones.
     pub fn begin_leaving(&mut self, now: Time) {
         if std::mem::replace(&mut self.is_leaving, true) {
             return;

@@ -1,4 +1,4 @@
-//! Whom an edge subscribes to, asks and pulls from, in whichever place it is.
+//! Whom a server subscribes to, asks and pulls from, in whichever place it is.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -27,7 +27,7 @@ impl Membership {
         parents.copied().chain(self.stand_in).filter(|&parent| parent != self.address)
     }
 
-    /// The head moves only edges that it cannot hear itself, so it knows nothing of a broken path between two others.
+    /// The head moves only servers that it cannot hear itself, so it knows nothing of a broken path between two others.
     pub(super) fn review_parents(&mut self, now: Time) {
         let parents = self.view.as_ref().map_or(&[][..], |view| &view.parents);
         let is_cut_off =
@@ -35,7 +35,7 @@ impl Membership {
         self.stand_in = self.head().filter(|head| is_cut_off && !self.is_feeder() && !parents.contains(head));
     }
 
-    /// Whether any edge or city but another feeder, which has parents of its own, relies on this edge.
+    /// Whether any server or city but another feeder, which has parents of its own, relies on this server.
     pub fn is_needed(&self, subscribers: &[SocketAddr]) -> bool {
         self.tree().is_some_and(|tree| tree.addresses().len() > 1)
             || subscribers.iter().any(|&subscriber| self.near_parents().all(|parent| parent != subscriber))
@@ -87,7 +87,7 @@ impl Membership {
         Some(Subscription::new(feeds.collect(), None))
     }
 
-    /// Returns whether the push came from the parent on the way that this edge relays.
+    /// Returns whether the push came from the parent on the way that this server relays.
     pub fn hear_push(&mut self, now: Time, from: SocketAddr) -> bool {
         if self.near_parents().any(|parent| parent == from) {
             (self.last_pusher, self.last_pushed) = (Some(from), now);
@@ -138,7 +138,7 @@ impl Membership {
         line.chain([head]).collect()
     }
 
-    /// Whether this edge may pull from a peer. Only a feeder pulls from another city.
+    /// Whether this server may pull from a peer. Only a feeder pulls from another city.
     pub fn source(&self, now: Time, address: SocketAddr, is_far: bool) -> Option<PullSource> {
         match self.overlay() {
             Some(overlay) if is_far => overlay.source(now, address),

@@ -1,4 +1,4 @@
-//! How an edge finds its head, takes over as head, or steps down.
+//! How a server finds its head, takes over as head, or steps down.
 //!
 //! There is no election. Two heads in a city only cost traffic, and the lower-ranked steps down when it hears the other.
 
@@ -33,7 +33,7 @@ impl Membership {
             None
         };
         if let Some(head) = head {
-            cx.events.emit(now, Event::EdgeJoined { edge: joiner });
+            cx.events.emit(now, Event::EdgeJoined { server: joiner });
             cx.outbox.send(joiner, &Body::Welcome(head), network);
         }
     }
@@ -119,7 +119,7 @@ impl Membership {
         }
     }
 
-    /// Acts on who has fallen silent, and then keeps this edge's place up. It is called on every tick.
+    /// Acts on who has fallen silent, and then keeps this server's place up. It is called on every tick.
     pub fn review(&mut self, now: Time, cx: &mut Context, network: &mut impl Network) {
         self.review_lag(now);
         match self.standing {

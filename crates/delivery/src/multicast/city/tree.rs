@@ -1,6 +1,6 @@
-//! A head's list of its city's edges, which is also the city's tree.
+//! A head's list of its city's servers, which is also the city's tree.
 //!
-//! Each vertex of the tree is a *team* of one edge for each way, and every edge of a team feeds all the team's
+//! Each vertex of the tree is a *team* of one server for each way, and every server of a team feeds all the team's
 //! children. The first team is the feeders. With a fan-out of four, the places are:
 //!
 //! ```text
@@ -10,11 +10,11 @@
 //!    [8 9] [10 11]  [12 13] [14 15]
 //! ```
 //!
-//! Edges that share a machine need its frames to cross the network only once for each way. So just one team of them,
+//! Servers that share a machine need its frames to cross the network only once for each way. So just one team of them,
 //! the *hosts*, has places in that tree, and feeds the rest, the *guests*.
 //!
-//! A machine lags as much as the slowest of its edges, since they share its cores. So duties leave a starved machine
-//! together, on the first report, and never go to another edge on it.
+//! A machine lags as much as the slowest of its servers, since they share its cores. So duties leave a starved machine
+//! together, on the first report, and never go to another server on it.
 //!
 //! The head's work must not grow with its city. So most members of a large one *rest* between their asks, and each
 //! watches its own parents. The head *summons* a member whose view has changed or whose child suspects it, and then
@@ -37,10 +37,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// A city with more servers must be run as two. Further members get no place, and no answer but a digest.
 const MAX_MEMBERS: usize = 8192;
-/// So many edges share a courier. Their short asks fit one datagram, and so do their grants.
+/// So many servers share a courier. Their short asks fit one datagram, and so do their grants.
 const SQUAD: usize = 48;
 pub(super) const HEAD: usize = 0;
-/// The lag of an edge that asks to be spared all duties.
+/// The lag of a server that asks to be spared all duties.
 const SPARED: u8 = u8::MAX;
 /// A head that is behind with its reading waits for so many more asks, since its socket may be dropping most.
 const ASKS_AWAITED_IN_A_QUEUE: u32 = 10;
@@ -65,9 +65,9 @@ pub(super) struct CityTree {
     tree_len: usize,
     places: FxHashMap<SocketAddr, usize>,
     reviews: u64,
-    /// An edge that lags more is unfit to feed others.
+    /// A server that lags more is unfit to feed others.
     most_lag_ms: u8,
-    /// Only an edge that lags no more than this relieves another. It is well below the former, so that no duty goes to
+    /// Only a server that lags no more than this relieves another. It is well below the former, so that no duty goes to
     /// and fro, and none moves while all are slow.
     relief_lag_ms: u8,
     machine_lags_ms: FxHashMap<u64, u8>,
@@ -237,7 +237,7 @@ impl CityTree {
         places.filter(move |&place| self.entries[place].report.machine == machine)
     }
 
-    /// Changes a feeder or a relay for an edge below it wherever that mends a flaw. A recovery alone changes nothing.
+    /// Changes a feeder or a relay for a server below it wherever that mends a flaw. A recovery alone changes nothing.
     fn fill_teams(&mut self) {
         let leaves = self.leaves();
         for place in HEAD + 1..leaves.start {
@@ -263,7 +263,7 @@ impl CityTree {
         }
     }
 
-    /// Whether the edge now at `candidate` is unfit, and whether at `place` it would share a machine with its team.
+    /// Whether the server now at `candidate` is unfit, and whether at `place` it would share a machine with its team.
     fn flaws(&self, candidate: usize, place: usize) -> (bool, bool) {
         let machine = self.entries[candidate].report.machine;
         let mut mates = self.team(place / WAYS).filter(|&mate| mate != place);
@@ -279,7 +279,7 @@ impl CityTree {
         self.entries[place].lag_ms <= self.most_lag_ms
     }
 
-    /// Any edge does better than one that asks to be spared. Otherwise it must be prompt, both lately and just now.
+    /// Any server does better than one that asks to be spared. Otherwise it must be prompt, both lately and just now.
     fn may_relieve(&self, candidate: usize, place: usize) -> bool {
         let TreeMember { report, lag_ms, .. } = &self.entries[candidate];
         match self.entries[place].lag_ms {
@@ -320,7 +320,7 @@ impl CityTree {
         place >= self.tree_len || self.parent_team(place) > 0
     }
 
-    /// Who pushes to the edge at this place, in the order of their ways.
+    /// Who pushes to the server at this place, in the order of their ways.
     pub fn parents(&self, place: usize) -> ArrayVec<SocketAddr, WAYS> {
         if let Some(hosts) = self.hosts_of(place) {
             return hosts;
@@ -347,7 +347,7 @@ impl CityTree {
         Way::new((place + self.heads_way) % ways, ways)
     }
 
-    /// Who carries this edge's asks for leases. The first squad's couriers are the feeders. Any other's are its first
+    /// Who carries this server's asks for leases. The first squad's couriers are the feeders. Any other's are its first
     /// fit members, on two machines if it has them.
     pub fn couriers(&self, place: usize) -> ArrayVec<SocketAddr, WAYS> {
         let start = place - place % SQUAD;
@@ -362,12 +362,12 @@ impl CityTree {
         [first].into_iter().chain(second).map(|place| self.entries[place].address).collect()
     }
 
-    /// The order in which edges take over as head.
+    /// The order in which servers take over as head.
     pub fn line(&self) -> ArrayVec<SocketAddr, LINE> {
         self.addresses().take(LINE.min(self.tree_len)).collect()
     }
 
-    /// An edge in another part of the tree. Each is the peer of just one.
+    /// A server in another part of the tree. Each is the peer of just one.
     pub fn peer(&self, place: usize) -> SocketAddr {
         let count = self.entries.len();
         self.entries[(place + count / 2) % count].address
@@ -405,10 +405,10 @@ mod tests {
         ([192, 0, 2, 1], number).into()
     }
 
-    /// Edge number `n` is on machine `n / per_machine`. The head is number 0.
-    fn city(edges: u16, per_machine: u16, leavers: &[u16]) -> CityTree {
+    /// Server number `n` is on machine `n / per_machine`. The head is number 0.
+    fn city(servers: u16, per_machine: u16, leavers: &[u16]) -> CityTree {
         let mut tree = CityTree::new(address(0), 0, &Tuning::default(), 0);
-        for number in 1..edges {
+        for number in 1..servers {
             tree.hear(
                 address(number),
                 MemberReport { machine: (number / per_machine).into(), ..Default::default() },
@@ -421,28 +421,28 @@ mod tests {
 
     proptest! {
         #[test]
-        fn no_edge_or_machine_is_the_only_way_to_another(
-            edges in 2..200u16,
+        fn no_server_or_machine_is_the_only_way_to_another(
+            servers in 2..200u16,
             per_machine in prop_oneof![Just(1u16), 2..40u16],
             leavers in prop::collection::vec(0..200u16, 0..30),
         ) {
-            let tree = city(edges, per_machine, &leavers);
+            let tree = city(servers, per_machine, &leavers);
             let machine = |address: SocketAddr| address.port() / per_machine;
             let is_spread = tree.addresses().any(|it| machine(it) != 0);
-            for (place, edge) in tree.addresses().enumerate().skip(2) {
-                let [a, b] = tree.parents(place)[..] else { panic!("{edge} has not two parents") };
+            for (place, server) in tree.addresses().enumerate().skip(2) {
+                let [a, b] = tree.parents(place)[..] else { panic!("{server} has not two parents") };
                 prop_assert!(a != b && tree.places[&a] < place && tree.places[&b] < place);
-                prop_assert!(machine(a) != machine(b) || machine(a) == machine(edge), "{edge}: {a} {b}");
+                prop_assert!(machine(a) != machine(b) || machine(a) == machine(server), "{server}: {a} {b}");
             }
             prop_assert_eq!(tree.has_feeders_on_one_machine(), !is_spread);
         }
     }
 
     #[test]
-    fn a_frame_enters_a_machine_a_few_times_however_many_edges_it_runs() {
+    fn a_frame_enters_a_machine_a_few_times_however_many_servers_it_runs() {
         let tree = city(160, 20, &[]);
-        let crossings = tree.addresses().enumerate().map(|(place, edge)| {
-            tree.parents(place).iter().filter(|parent| parent.port() / 20 != edge.port() / 20).count()
+        let crossings = tree.addresses().enumerate().map(|(place, server)| {
+            tree.parents(place).iter().filter(|parent| parent.port() / 20 != server.port() / 20).count()
         });
         assert!(crossings.sum::<usize>() <= 8 * 4);
     }

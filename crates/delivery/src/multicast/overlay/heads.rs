@@ -1,4 +1,4 @@
-//! Which edge heads each city, for those who join. Heads ask each intake now and then, so intakes know them all.
+//! Which server heads each city, for those who join. Heads ask each intake now and then, so intakes know them all.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -15,12 +15,12 @@ struct KnownHead {
     has_room: bool,
 }
 
-/// The last edge that was heard as each city's head, or told to be it.
+/// The last server that was heard as each city's head, or told to be it.
 #[derive(Default)]
 pub(super) struct Heads(BTreeMap<CityId, KnownHead>);
 
 impl Heads {
-    /// Returns the edge that was known as head until now, if the sender has taken its place.
+    /// Returns the server that was known as head until now, if the sender has taken its place.
     pub fn hear(&mut self, now: Time, from: SocketAddr, profile: &Profile) -> Option<SocketAddr> {
         let known = self.of(now, profile.city);
         match profile.role {

@@ -226,7 +226,7 @@ impl Overlay {
             .is_some_and(|(_, it)| (it.is_lossy || it.link_bytes_per_s.is_some()) && self.is_sound())
     }
 
-    /// Whether no other site has answered for long. It then lets another edge try, in case the fault is its own.
+    /// Whether no other site has answered for long. It then lets another server try, in case the fault is its own.
     pub(crate) fn is_isolated(&self) -> bool {
         TICK * self.silent_ticks > PEER_STALE_AFTER
     }

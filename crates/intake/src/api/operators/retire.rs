@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use http::StatusCode;
 use larkspur_protocol::{
-    EdgeId, IDS_IN_A_MESSAGE, OperatorsWord, RETIRE_WAIT, ServerName, ServerState, ServerTraces,
+    IDS_IN_A_MESSAGE, OperatorsWord, RETIRE_WAIT, ServerId, ServerName, ServerState, ServerTraces,
 };
 use larkspur_publishers::{AuditAction, ChangeRequest, Operation, OperatorRole, check_edge_name};
 use larkspur_runtime::{CoreReport, Machine};
@@ -80,7 +80,7 @@ async fn retire_named(
     let is_named = |drained: &&String| names.binary_search(&drained.to_lowercase()).is_ok();
     let drained = Vec::from_iter(table.drains.servers.iter().filter(is_named));
     let is_drained = |name: &str| drained.iter().any(|it| it.to_lowercase() == name);
-    let is_in_table = |name: &str| table.revoked_edges().contains(EdgeId::named(name)) || is_drained(name);
+    let is_in_table = |name: &str| table.revoked_edges().contains(ServerId::named(name)) || is_drained(name);
     let unknown = those(&names, &found, |name, traces| traces.is_none() && !is_in_table(name));
     if !unknown.is_empty() {
         let text =
@@ -128,7 +128,7 @@ async fn retire_named(
 }
 
 fn parse_name(name: &str) -> Result<ServerName, ApiError> {
-    let enrolled = |_| check_edge_name(name).map(|()| ServerName::Enrolled(EdgeId::named(name)));
+    let enrolled = |_| check_edge_name(name).map(|()| ServerName::Enrolled(ServerId::named(name)));
     name.parse().map(ServerName::Address).or_else(enrolled).map_err(|error| denied(&error))
 }
 
@@ -206,7 +206,7 @@ async fn pause_until(visit: &OperatorRequest<'_>, time: Time, deadline: Time) ->
     Ok(())
 }
 
-fn are_off(ids: &[(EdgeId, u64)]) -> Vec<OperatorsWord> {
+fn are_off(ids: &[(ServerId, u64)]) -> Vec<OperatorsWord> {
     ids.chunks(IDS_IN_A_MESSAGE).map(|ids| OperatorsWord::AreOff(ids.into())).collect()
 }
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use larkspur_client::publishers::Method;
-use larkspur_protocol::EdgeId;
+use larkspur_protocol::ServerId;
 use larkspur_publishers::{Operation, check_edge_name};
 use larkspur_service::{Secrets, city_in_name, files, publishers_file};
 
@@ -70,7 +70,7 @@ fn enrol(name: &str, intake_secrets: &Path, out: Option<PathBuf>) -> Result<()> 
     let revoked = revoked_edges(&folder.join("publishers.jsonl"));
     let secrets = Secrets::load(intake_secrets)?.enrol_after(name, &revoked)?;
     ensure!(
-        !revoked.contains(&EdgeId::named(name)),
+        !revoked.contains(&ServerId::named(name)),
         "{name} has been revoked, which is for good: choose a new name"
     );
     let out = out.unwrap_or_else(|| folder.join(secrets_file_name(name)));
@@ -81,7 +81,7 @@ fn enrol(name: &str, intake_secrets: &Path, out: Option<PathBuf>) -> Result<()> 
 }
 
 /// As far as a publishers file knows, if there is one.
-pub(super) fn revoked_edges(file: &Path) -> BTreeSet<EdgeId> {
+pub(super) fn revoked_edges(file: &Path) -> BTreeSet<ServerId> {
     publishers_file::read(file).map(|file| file.publishers.revoked_edges().ids()).unwrap_or_default()
 }
 
@@ -108,7 +108,7 @@ impl Revoke {
         ensure!(
             self.unlisted
                 || folder.join(secrets_file_name(name)).exists()
-                || revoked_edges(&file).contains(&EdgeId::named(name)),
+                || revoked_edges(&file).contains(&ServerId::named(name)),
             "{} has no {}, so no edge may have been enrolled as {name}. `larkspur status` on an edge shows its name. \
              If this one is right, add --unlisted",
             folder.display(),

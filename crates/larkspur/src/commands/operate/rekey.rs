@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use larkspur_protocol::EdgeId;
+use larkspur_protocol::ServerId;
 use larkspur_service::servers::{ServerPage, ServerQuery};
 use larkspur_service::{Secrets, files};
 
@@ -49,12 +49,14 @@ impl RekeyArgs {
     fn take_step(&self) -> Result<()> {
         let before = Secrets::load(&self.old)?;
         let former_name = |secrets: &Secrets| {
-            secrets.former_intake_key.and_then(|_| secrets.keys().enrol(EdgeId::default()).former_key_name())
+            secrets
+                .former_intake_key
+                .and_then(|_| secrets.keys().enrol(ServerId::default()).former_key_name())
         };
         if let Some(name) = former_name(&before) {
             let table = files::folder_of(&self.old).join("publishers.jsonl");
             ensure!(
-                super::node::revoked_edges(&table).contains(&EdgeId::named(&name)),
+                super::node::revoked_edges(&table).contains(&ServerId::named(&name)),
                 "{} does not show the former key as revoked: first run `larkspur node revoke {name} --unlisted` there",
                 table.display()
             );

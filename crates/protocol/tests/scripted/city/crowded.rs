@@ -8,11 +8,11 @@ use super::*;
 fn crowded_city() -> (Net, Vec<NodeId>) {
     let mut net = deep_network();
     let city = Vec::from_iter((0..12).map(|number| {
-        let edge = net.add_edge("north");
-        net[edge].config.machine = number / 4;
-        net.restart(edge);
-        net.run_until(secs(5), |net| net.is_serving(edge));
-        edge
+        let server = net.add_server("north");
+        net[server].config.machine = number / 4;
+        net.restart(server);
+        net.run_until(secs(5), |net| net.is_serving(server));
+        server
     }));
     net.run(secs(3));
     assert_eq!(feeders_by_machine(&net, &city), [1, 1, 0]);
@@ -20,12 +20,12 @@ fn crowded_city() -> (Net, Vec<NodeId>) {
 }
 
 fn feeders_by_machine(net: &Net, city: &[NodeId]) -> Vec<usize> {
-    let is_feeder = |edge: &&NodeId| net.status(**edge).role == Role::Feeder;
+    let is_feeder = |server: &&NodeId| net.status(**server).role == Role::Feeder;
     city.chunks(4).map(|machine| machine.iter().filter(is_feeder).count()).collect()
 }
 
-fn starve(net: &mut Net, edges: &[NodeId], queue: Duration) {
-    edges.iter().for_each(|&edge| net[edge].reads_after = queue);
+fn starve(net: &mut Net, servers: &[NodeId], queue: Duration) {
+    servers.iter().for_each(|&server| net[server].reads_after = queue);
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn both_feeders_go_to_the_one_prompt_machine_and_stay_when_the_others_recover() 
     net.run_with_purges(secs(6), 0, ms(4));
     starve(&mut net, &crowded, ms(0));
     for _ in 0..30 {
-        assert!(city[4..6].iter().all(|&edge| net.status(edge).role == Role::Feeder));
+        assert!(city[4..6].iter().all(|&server| net.status(server).role == Role::Feeder));
         net.run(secs(1));
     }
 }
@@ -88,7 +88,7 @@ fn no_role_moves_while_every_machine_is_behind_and_drops_most_datagrams() {
 fn a_machine_that_loses_touch_with_its_city_deposes_no_head() {
     let (mut net, city) = crowded_city();
     let (others, stalled) = city.split_at(8);
-    stalled.iter().for_each(|&edge| others.iter().for_each(|&other| net.cut(edge, other)));
+    stalled.iter().for_each(|&server| others.iter().for_each(|&other| net.cut(server, other)));
     net.run_with_purges(secs(3), 0, ms(4));
     net.heal();
     net.run_while(secs(5), |net| net.is_head(city[0]));

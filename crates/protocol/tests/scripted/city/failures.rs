@@ -14,9 +14,9 @@ fn slowest_as_they_die(net: &mut Net, city: &[NodeId], victims: &[NodeId]) -> Du
 
 #[track_caller]
 fn assert_one_head_and_two_feeders(net: &Net, city: &[NodeId]) {
-    let running = || city.iter().filter(|&&edge| net[edge].is_running());
-    assert_eq!(running().filter(|&&edge| net.is_head(edge)).count(), 1);
-    assert_eq!(running().filter(|&&edge| net.status(edge).role == Role::Feeder).count(), 2);
+    let running = || city.iter().filter(|&&server| net[server].is_running());
+    assert_eq!(running().filter(|&&server| net.is_head(server)).count(), 1);
+    assert_eq!(running().filter(|&&server| net.status(server).role == Role::Feeder).count(), 2);
 }
 
 #[test]
@@ -78,8 +78,8 @@ fn a_server_that_alone_cannot_hear_the_head_is_fed_and_deposes_nobody() {
 #[test]
 fn a_joiner_that_cannot_hear_the_head_serves_alone_and_does_not_depose_it_later() {
     let (mut net, city @ [head, _]) = deep_city();
-    let (joiner, before) = (net.add_edge("north"), role_changes(&net, &city));
-    city.iter().for_each(|&edge| net.cut(joiner, edge));
+    let (joiner, before) = (net.add_server("north"), role_changes(&net, &city));
+    city.iter().for_each(|&server| net.cut(joiner, server));
     net.run_until(secs(2), |net| net.is_serving(joiner));
     net.heal();
     net.run_until(secs(5), |net| !net.is_head(joiner));
@@ -98,8 +98,8 @@ fn the_cities_behind_a_transit_city_do_not_notice_the_death_of_either_feeder() {
     for place in 0..2 {
         let mut net = Net::starting(1, Tuning { parents: 1, city_spacing_us: 4000, ..Tuning::default() });
         let (city, behind) = (net.add_city::<3>("transit"), net.add_city::<3>("behind"));
-        city.into_iter().for_each(|edge| net.set_delay(edge, 0, ms(60)));
-        behind.into_iter().for_each(|edge| net.set_delay(edge, 0, ms(200)));
+        city.into_iter().for_each(|server| net.set_delay(server, 0, ms(60)));
+        behind.into_iter().for_each(|server| net.set_delay(server, 0, ms(200)));
         net.run(secs(10));
         net.drop_if(|packet| packet.kind() == kind::PULL);
         let usual = slowest(&mut net, ms(500), &behind, |_, _| {});
@@ -136,20 +136,20 @@ fn feeders_whose_clocks_stop_are_passed_over() {
     for phase_ms in (0..100).step_by(20) {
         let (mut net, [head, other, next, _]) = deep_city();
         net.run(ms(phase_ms));
-        [head, other].into_iter().for_each(|edge| net[edge].set_clock_rate(0.0));
+        [head, other].into_iter().for_each(|server| net[server].set_clock_rate(0.0));
         net.run_until(secs(2), |net| net.is_head(next));
     }
 }
 
 #[test]
-fn an_edge_that_started_in_a_split_joins_soon_after_the_heal() {
+fn a_server_that_started_in_a_split_joins_soon_after_the_heal() {
     for phase_ms in (0..400).step_by(100) {
         let mut net = Net::new(3);
-        let edge = net.add_edge("north");
-        net.isolate(&[edge]);
+        let server = net.add_server("north");
+        net.isolate(&[server]);
         net.run(ms(1000 + phase_ms));
         net.heal();
-        net.run_until(ms(150), |net| net.is_head(edge));
+        net.run_until(ms(150), |net| net.is_head(server));
     }
 }
 
@@ -178,10 +178,10 @@ fn a_former_feeder_is_soon_sent_nothing_from_other_cities() {
 }
 
 #[test]
-fn an_edge_that_reaches_neither_parent_is_fed_by_the_head_until_it_does() {
+fn a_server_that_reaches_neither_parent_is_fed_by_the_head_until_it_does() {
     let (mut net, city) = deep_city::<8>();
     let (leaf, parents) = (city[7], net.status(city[7]).parents);
-    let is_parent = |&edge: &NodeId| parents.contains(&address(edge));
+    let is_parent = |&server: &NodeId| parents.contains(&address(server));
     city.into_iter().filter(is_parent).for_each(|parent| net.cut(leaf, parent));
     net.run(secs(2));
     let took = slowest(&mut net, secs(2), &[leaf], |_, _| {});

@@ -38,7 +38,7 @@ fn every_server_of_a_city_can_be_restarted_in_turn_unnoticed() {
 fn a_head_that_hands_over_to_another_leaver_delays_no_receipt() {
     let (mut net, [head, root, ..]) = deep_city::<5>();
     // Far enough that both hand-overs come before the first release.
-    (3..8).for_each(|edge| (0..3).for_each(|intake| net.set_delay(edge, intake, ms(60))));
+    (3..8).for_each(|server| (0..3).for_each(|intake| net.set_delay(server, intake, ms(60))));
     net.run(secs(3));
     net.hand_over(head);
     net.run_with_purges(ms(130), 0, ms(10));
@@ -71,7 +71,7 @@ fn a_former_head_is_fed_until_its_successor_is() {
     {
         let mut net = Net::starting(1, Tuning { parents: 1, ..Tuning::default() });
         let city @ [head, root] = net.add_city("north");
-        city.iter().for_each(|&edge| net.set_delay(edge, 0, ms(60)));
+        city.iter().for_each(|&server| net.set_delay(server, 0, ms(60)));
         net[root].jump_clock(ms(tick_ms));
         net.run(ms(3000 + report_ms));
         assert_unnoticed(&mut net, head, &[root]);
@@ -102,12 +102,12 @@ fn a_lone_head_sends_the_cities_behind_it_elsewhere_before_it_stops() {
 #[test]
 fn a_city_that_stops_as_a_whole_is_soon_gone_and_delays_no_receipt() {
     let (mut net, city) = deep_city::<8>();
-    city.iter().for_each(|&edge| net.hand_over(edge));
+    city.iter().for_each(|&server| net.hand_over(server));
     for _ in 0..1000 {
-        city.iter().for_each(|&edge| _ = net.has_handed_over(edge).then(|| net.leave(edge)));
+        city.iter().for_each(|&server| _ = net.has_handed_over(server).then(|| net.leave(server)));
         net.advance();
     }
-    assert!(city.iter().all(|&edge| !net[edge].is_running()));
+    assert!(city.iter().all(|&server| !net[server].is_running()));
     let purge = net.acknowledged_purge(0);
     net.run_until(ms(600), |net| net.is_done(purge));
 }

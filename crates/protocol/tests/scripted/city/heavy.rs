@@ -7,12 +7,12 @@ use crate::network::kind;
 
 const PURGES_PER_MS: usize = 100;
 
-/// Returns the longest that any of `edges` took to apply a request.
-fn flood(net: &mut Net, duration: Duration, edges: &[NodeId]) -> Duration {
-    slowest(net, duration, edges, |net, _| _ = net.submit(0, PURGES_PER_MS))
+/// Returns the longest that any of `servers` took to apply a request.
+fn flood(net: &mut Net, duration: Duration, servers: &[NodeId]) -> Duration {
+    slowest(net, duration, servers, |net, _| _ = net.submit(0, PURGES_PER_MS))
 }
 
-/// How many copies of the purges cross to the city, and reach its last edge.
+/// How many copies of the purges cross to the city, and reach its last server.
 fn copies(net: &mut Net, city: &[NodeId]) -> [f32; 2] {
     let sent = net.record(|net| _ = flood(net, ms(200), city));
     let frames = || sent.iter().filter(|it| it.carries_frames());
@@ -28,7 +28,7 @@ fn it_takes_under_two_copies_while_all_is_well_and_in_time_while_either_feeder_s
         let mut net = Net::new(1);
         net.checks_promises = false;
         let city = net.add_city::<4>("north");
-        city.iter().for_each(|&edge| net.set_delay(edge, 0, ms(10)));
+        city.iter().for_each(|&server| net.set_delay(server, 0, ms(10)));
         net.run(secs(3));
         flood(&mut net, ms(300), &city);
         let calm = copies(&mut net, &city);
@@ -41,7 +41,7 @@ fn it_takes_under_two_copies_while_all_is_well_and_in_time_while_either_feeder_s
 }
 
 #[test]
-fn an_announcement_far_beyond_what_an_edge_holds_starts_no_pull() {
+fn an_announcement_far_beyond_what_a_server_holds_starts_no_pull() {
     let mut net = Net::new(1);
     let [_, _, leaf] = net.add_city("north");
     net.run(secs(3));

@@ -25,11 +25,11 @@ fn deep_network() -> Net {
     Net::starting(3, Tuning { fan_out: 2, city_spacing_us: 4000, ..Tuning::default() })
 }
 
-/// The edges are in the order of their places.
-fn deep_city<const EDGES: usize>() -> (Net, [NodeId; EDGES]) {
+/// The servers are in the order of their places.
+fn deep_city<const SERVERS: usize>() -> (Net, [NodeId; SERVERS]) {
     let mut net = deep_network();
     let city = net.add_city("north");
-    city.iter().for_each(|&edge| (0..3).for_each(|intake| net.set_delay(edge, intake, FAR)));
+    city.iter().for_each(|&server| (0..3).for_each(|intake| net.set_delay(server, intake, FAR)));
     net.run(secs(3));
     (net, city)
 }
@@ -40,37 +40,37 @@ fn transit_city(parents: u8, upstream: [Duration; 2]) -> (Net, [NodeId; 2], [Nod
     let mut net = Net::starting(1, Tuning { parents, ..Tuning::default() });
     let [[first], [second], [east], [west]] = ["first", "second", "east", "west"].map(|it| net.add_city(it));
     let city = net.add_city("transit");
-    for edge in city.into_iter().chain([east, west]) {
-        let detour = if city.contains(&edge) { ms(0) } else { ms(70) };
-        net.set_delay(edge, 0, ms(240));
-        net.set_delay(edge, first, upstream[0] + detour);
-        net.set_delay(edge, second, upstream[1] + detour);
+    for server in city.into_iter().chain([east, west]) {
+        let detour = if city.contains(&server) { ms(0) } else { ms(70) };
+        net.set_delay(server, 0, ms(240));
+        net.set_delay(server, first, upstream[0] + detour);
+        net.set_delay(server, second, upstream[1] + detour);
     }
     net.run(secs(15));
     (net, [first, second], city, [east, west])
 }
 
-/// Each edge's parents in the city.
+/// Each server's parents in the city.
 fn tree(net: &Net, city: &[NodeId]) -> Vec<Vec<SocketAddr>> {
     let is_intake = |parent: &SocketAddr| (0..3).any(|intake| address(intake) == *parent);
     city.iter()
-        .map(|&edge| net.status(edge).parents.into_iter().filter(|it| !is_intake(it)).collect())
+        .map(|&server| net.status(server).parents.into_iter().filter(|it| !is_intake(it)).collect())
         .collect()
 }
 
 fn role_changes(net: &Net, city: &[NodeId]) -> u64 {
     city.iter()
-        .filter(|&&edge| net[edge].is_running())
-        .map(|&edge| net.status(edge).counters.role_changes)
+        .filter(|&&server| net[server].is_running())
+        .map(|&server| net.status(server).counters.role_changes)
         .sum()
 }
 
-/// Sends a purge every 4 ms, with a `step` of the script each millisecond. Returns the longest that any of `edges`
+/// Sends a purge every 4 ms, with a `step` of the script each millisecond. Returns the longest that any of `servers`
 /// took to apply one.
 fn slowest(
     net: &mut Net,
     duration: Duration,
-    edges: &[NodeId],
+    servers: &[NodeId],
     mut step: impl FnMut(&mut Net, u64),
 ) -> Duration {
     let (mut waiting, mut slowest) = (Vec::<(Ticket, Duration)>::new(), Duration::ZERO);
@@ -80,12 +80,12 @@ fn slowest(
             waiting.push((net.submit(0, 1), net.now()));
         }
         net.advance();
-        waiting.retain(|&(purge, _)| edges.iter().any(|&edge| net.lacks(edge, purge)));
+        waiting.retain(|&(purge, _)| servers.iter().any(|&server| net.lacks(server, purge)));
         slowest = waiting.first().map_or(slowest, |&(_, sent)| slowest.max(net.now() - sent));
     }
     slowest
 }
 
-fn without(edges: &[NodeId], left_out: &[NodeId]) -> Vec<NodeId> {
-    edges.iter().copied().filter(|edge| !left_out.contains(edge)).collect()
+fn without(servers: &[NodeId], left_out: &[NodeId]) -> Vec<NodeId> {
+    servers.iter().copied().filter(|server| !left_out.contains(server)).collect()
 }

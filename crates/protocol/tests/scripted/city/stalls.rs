@@ -92,11 +92,11 @@ fn a_machine_that_stalls_takes_only_one_of_any_servers_parents_with_it() {
     let mut net = deep_network();
     // Those on the first machine start first, and so would take every place that matters.
     let city = [0; 6].into_iter().chain([1; 6]).map(|machine| {
-        let edge = net.add_edge("north");
-        net[edge].config.machine = machine;
-        net.restart(edge);
-        net.run_until(secs(5), |net| net.is_serving(edge));
-        edge
+        let server = net.add_server("north");
+        net[server].config.machine = machine;
+        net.restart(server);
+        net.run_until(secs(5), |net| net.is_serving(server));
+        server
     });
     let city = Vec::from_iter(city);
     net.run(secs(3));
@@ -126,7 +126,7 @@ fn in_a_city_of_two_or_three_the_healthy_one_ends_as_head_and_stays() {
 fn keeps_its_places(percent: u64, delays_ms: std::ops::Range<u64>) {
     let (mut net, city @ [head, ..]) = deep_city::<10>();
     let (mut random, before) = (fastrand::Rng::with_seed(percent), tree(&net, &city));
-    net.filter(move |packet| match city.iter().any(|&edge| packet.involves(edge)) {
+    net.filter(move |packet| match city.iter().any(|&server| packet.involves(server)) {
         true if random.u64(..100) < percent => Fate::Drop,
         true => Fate::Delay(ms(random.u64(delays_ms.clone()))),
         false => Fate::Deliver,
@@ -153,7 +153,7 @@ fn no_place_changes_when_every_server_stalls_as_much_as_the_next() {
     let (mut net, city) = deep_city::<10>();
     let before = tree(&net, &city);
     slowest(&mut net, secs(20), &[], |net, at| {
-        (0..).zip(city).for_each(|(place, edge)| stall(net, &[edge], at + 170 * place));
+        (0..).zip(city).for_each(|(place, server)| stall(net, &[server], at + 170 * place));
     });
     assert_eq!(tree(&net, &city), before);
 }
@@ -163,7 +163,7 @@ fn a_load_that_slows_whoever_feeds_the_city_moves_the_role_seldom() {
     let (mut net, city) = deep_city::<6>();
     let before = role_changes(&net, &city);
     for _ in 0..100 {
-        let heads = city.map(|edge| net.is_head(edge).then_some(edge));
+        let heads = city.map(|server| net.is_head(server).then_some(server));
         net.heal();
         net.filter(
             move |packet| if heads.contains(&Some(packet.to)) { Fate::Delay(ms(30)) } else { Fate::Deliver },

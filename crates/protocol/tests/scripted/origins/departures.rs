@@ -1,6 +1,6 @@
 //! Origin leases that end early: by a goodbye, or on an operator's word.
 
-use larkspur_protocol::{EdgeId, OperatorsWord, RosterChange, ServerName};
+use larkspur_protocol::{OperatorsWord, RosterChange, ServerId, ServerName};
 
 use super::{assert_change_is_done_within, assert_change_waits_for, cut_off_with_a_lease_from, network};
 use crate::network::{Net, NodeId, edge_keys, intake_keys, ms, secs};
@@ -20,14 +20,14 @@ pub fn is_heeded(net: &mut Net, word: OperatorsWord) -> bool {
 #[test]
 fn intakes_learn_of_the_goodbyes_that_they_missed() {
     for uses_origins in [true, false] {
-        let (mut net, edges) = network(3);
-        for (intake, edge) in edges.into_iter().enumerate() {
-            net[edge].uses_origins = uses_origins;
-            net.restart(edge);
+        let (mut net, servers) = network(3);
+        for (intake, server) in servers.into_iter().enumerate() {
+            net[server].uses_origins = uses_origins;
+            net.restart(server);
             net.run(secs(2));
             net.isolate(&[intake]);
             net.run(secs(1));
-            net.leave(edge);
+            net.leave(server);
             net.run(secs(30));
             net.heal();
         }
@@ -38,63 +38,64 @@ fn intakes_learn_of_the_goodbyes_that_they_missed() {
 
 #[test]
 fn a_goodbye_is_repeated_until_a_majority_has_heard_it() {
-    let (mut net, [edge, _]) = network(3);
-    let is_heard = |net: &Net| net[edge].edge().unwrap().are_goodbyes_heard();
-    (0..2).for_each(|intake| net.cut(edge, intake));
-    net[edge].edge_mut().unwrap().end_origin_lease();
+    let (mut net, [server, _]) = network(3);
+    let is_heard = |net: &Net| net[server].server().unwrap().are_goodbyes_heard();
+    (0..2).for_each(|intake| net.cut(server, intake));
+    net[server].server_mut().unwrap().end_origin_lease();
     net.run_while(secs(3), |net| !is_heard(net));
     net.heal();
     net.run_until(secs(1), is_heard);
-    net.run_while(secs(2), |net| !net.has_origin_lease(edge));
-    net.crash(edge);
+    net.run_while(secs(2), |net| !net.has_origin_lease(server));
+    net.crash(server);
     assert_change_is_done_within(&mut net, 0, secs(10));
 }
 
 #[test]
 fn a_server_with_the_same_keys_and_address_speaks_for_no_other_without_proof() {
-    let (mut net, [edge, _]) = network(3);
-    let first = std::mem::take(&mut net[edge].lineage);
-    net.restart(edge);
+    let (mut net, [server, _]) = network(3);
+    let first = std::mem::take(&mut net[server].predecessors);
+    net.restart(server);
     let version = net.acknowledged_change(0, b"b");
     net.run_while(secs(70), |net| net.routes_done() < version);
-    net[edge].lineage.extend(first);
-    net.restart(edge);
+    net[server].predecessors.extend(first);
+    net.restart(server);
     net.run_until(secs(3), |net| net.routes_done() >= version);
 }
 
 #[test]
 fn a_former_names_lease_ends_once_the_new_name_has_one_even_if_it_is_revoked() {
-    let (mut net, [edge, _]) = network(3);
-    net.isolate(&[edge]);
-    net[edge].edge_mut().unwrap().set_keys(intake_keys().enrol(EdgeId::named("new")));
-    (0..3).for_each(|it| net.with_intake(it, |intake, _, _| intake.set_revoked([edge_keys(edge).id].into())));
-    assert_change_waits_for(&mut net, 0, edge);
+    let (mut net, [server, _]) = network(3);
+    net.isolate(&[server]);
+    net[server].server_mut().unwrap().set_keys(intake_keys().enrol(ServerId::named("new")));
+    (0..3)
+        .for_each(|it| net.with_intake(it, |intake, _, _| intake.set_revoked([edge_keys(server).id].into())));
+    assert_change_waits_for(&mut net, 0, server);
 }
 
 #[test]
 fn a_name_that_comes_back_after_its_goodbye_gets_no_lease() {
-    let (mut net, [edge, _]) = network(3);
-    for keys in [intake_keys().enrol(EdgeId::named("new")), edge_keys(edge)] {
-        net[edge].edge_mut().unwrap().set_keys(keys);
+    let (mut net, [server, _]) = network(3);
+    for keys in [intake_keys().enrol(ServerId::named("new")), edge_keys(server)] {
+        net[server].server_mut().unwrap().set_keys(keys);
         net.run(secs(5));
     }
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     assert_change_is_done_within(&mut net, 0, secs(10));
-    assert!(!net.has_origin_lease(edge));
+    assert!(!net.has_origin_lease(server));
 }
 
 #[test]
 fn an_operator_can_give_up_only_a_silent_server_and_only_until_it_is_heard_again() {
-    let (mut net, [edge, _]) = network(3);
-    let id = (edge_keys(edge).id, net[edge].config.incarnation);
+    let (mut net, [server, _]) = network(3);
+    let id = (edge_keys(server).id, net[server].config.incarnation);
     assert!(!is_heeded(&mut net, OperatorsWord::AreOff(vec![id])));
     net.run(secs(6));
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run(secs(4));
     let traces = net[0].intake().unwrap().traces_of(net[0].now(), ServerName::Enrolled(id.0)).unwrap();
     assert!(traces.processes == [id] && traces.silence > Some(secs(3)), "{traces:?}");
     net[2].is_paused = true;
-    net.excused.push(edge);
+    net.excused.push(server);
     assert!(is_heeded(&mut net, OperatorsWord::AreOff(vec![id])));
     assert_change_is_done_within(&mut net, 0, secs(10));
 
@@ -102,32 +103,32 @@ fn an_operator_can_give_up_only_a_silent_server_and_only_until_it_is_heard_again
     net.heal();
     net.run(secs(3));
     net.excused.clear();
-    net.isolate(&[edge]);
-    assert_change_waits_for(&mut net, 0, edge);
+    net.isolate(&[server]);
+    assert_change_waits_for(&mut net, 0, server);
 }
 
 #[test]
 fn a_word_on_unlisted_servers_leaves_the_wait_for_a_listed_one() {
-    let (mut net, [edge, _]) = network(3);
+    let (mut net, [server, _]) = network(3);
     for intake in 0..3 {
         net[intake].host.disk.origin_leases = Default::default();
         net.restart(intake);
     }
     net.run(secs(10));
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     assert!(is_heeded(&mut net, OperatorsWord::UnlistedAreOff));
-    assert_change_waits_for(&mut net, 0, edge);
+    assert_change_waits_for(&mut net, 0, server);
 }
 
 #[test]
 fn each_loss_holds_every_receipt_until_both_unlisted_and_listed_servers_are_accounted_for() {
-    let (mut net, [edge, _]) = network(3);
+    let (mut net, [server, _]) = network(3);
     let holding =
         |net: &Net| (0..3).filter(|&it| net[it].intake().unwrap().restore_awaits().is_some()).count();
     for is_cut_off in [false, true, false] {
         net.run(secs(5));
         if is_cut_off {
-            net.isolate(&[edge]);
+            net.isolate(&[server]);
         }
         let version = net.table(0).version + 1;
         (0..3).for_each(|it| net.with_intake(it, |intake, now, _| intake.notice_table(now, version)));
@@ -144,9 +145,9 @@ fn each_loss_holds_every_receipt_until_both_unlisted_and_listed_servers_are_acco
 
 #[test]
 fn giving_up_an_intake_after_a_power_cut_costs_no_wait_and_forgets_no_lease() {
-    let (mut net, [edge, _]) = network(3);
+    let (mut net, [server, _]) = network(3);
     net.step = ms(1);
-    cut_off_with_a_lease_from(&mut net, edge, &[0]);
+    cut_off_with_a_lease_from(&mut net, server, &[0]);
     (0..3).for_each(|intake| net.crash(intake));
     (0..2).for_each(|intake| net.restart(intake));
     net.run(secs(10));
@@ -156,18 +157,18 @@ fn giving_up_an_intake_after_a_power_cut_costs_no_wait_and_forgets_no_lease() {
     net.with_intake(0, |intake, now, _| intake.change_roster(now, removal)).unwrap();
     net.run_until(secs(90), |net| net.status(0).roster.voters().count() == 2);
     net.run(secs(1));
-    assert_change_waits_for(&mut net, 0, edge);
+    assert_change_waits_for(&mut net, 0, server);
 }
 
 #[test]
 fn a_step_of_the_clock_takes_only_its_size_off_the_lease() {
-    let (mut net, [edge, _]) = network(3);
-    net.isolate(&[edge]);
-    let until = net[edge].host.origins_until;
-    net[edge].lose_at_most(Some(secs(3)));
-    assert!(!net.is_serving(edge) && net[edge].host.origins_until == until - secs(3));
-    net[edge].lose_at_most(Some(secs(3660)));
-    assert!(!net.has_origin_lease(edge));
+    let (mut net, [server, _]) = network(3);
+    net.isolate(&[server]);
+    let until = net[server].host.origins_until;
+    net[server].lose_at_most(Some(secs(3)));
+    assert!(!net.is_serving(server) && net[server].host.origins_until == until - secs(3));
+    net[server].lose_at_most(Some(secs(3660)));
+    assert!(!net.has_origin_lease(server));
 }
 
 #[test]
@@ -192,10 +193,10 @@ fn a_listed_agent_is_waited_for_after_a_loss_and_for_no_later_change() {
 
 #[test]
 fn a_give_up_that_one_intake_missed_outlasts_a_power_cut() {
-    let (mut net, [edge, _]) = network(3);
-    let id = (edge_keys(edge).id, net[edge].config.incarnation);
+    let (mut net, [server, _]) = network(3);
+    let id = (edge_keys(server).id, net[server].config.incarnation);
     net.run(secs(1));
-    [edge, 2].into_iter().for_each(|node| net.crash(node));
+    [server, 2].into_iter().for_each(|node| net.crash(node));
     net.run(secs(6));
     assert!(is_heeded(&mut net, OperatorsWord::AreOff(vec![id])));
     (0..2).for_each(|intake| net.crash(intake));

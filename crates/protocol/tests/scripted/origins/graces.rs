@@ -42,9 +42,9 @@ fn a_soft_purge_waits_for_the_grace_and_a_hard_one_does_not_even_after_an_intake
 }
 
 #[test]
-fn a_silent_edge_delays_hard_purges_until_it_can_fall_back_no_more() {
-    let (mut net, [edge, _]) = network(3);
-    net.isolate(&[edge]);
+fn a_silent_server_delays_hard_purges_until_it_can_fall_back_no_more() {
+    let (mut net, [server, _]) = network(3);
+    net.isolate(&[server]);
     assert_between(time_of_purge(&mut net, false), 24_500, 26_500);
     net.run(secs(55));
     assert_between(time_of_purge(&mut net, false), 16_500, 17_500);
@@ -54,22 +54,22 @@ fn a_silent_edge_delays_hard_purges_until_it_can_fall_back_no_more() {
 
 #[test]
 fn an_agents_goodbye_does_not_speak_for_its_cache_but_its_successor_does() {
-    let (mut net, [edge, _]) = network(3);
-    net.leave(edge);
+    let (mut net, [server, _]) = network(3);
+    net.leave(server);
     assert_between(time_of_purge(&mut net, false), 0, 1000);
-    net[edge].uses_origins = false;
-    net.restart(edge);
+    net[server].uses_origins = false;
+    net.restart(server);
     net.run(secs(2));
-    net.leave(edge);
+    net.leave(server);
     assert_between(time_of_purge(&mut net, false), 16_500, 17_500);
-    net.restart(edge);
+    net.restart(server);
     assert_between(time_of_purge(&mut net, false), 0, 2000);
 }
 
 #[test]
-fn intakes_that_come_back_empty_one_by_one_still_wait_for_a_silent_edge() {
-    let (mut net, [edge, _]) = network(3);
-    super::cut_off_with_a_lease_from(&mut net, edge, &[2]);
+fn intakes_that_come_back_empty_one_by_one_still_wait_for_a_silent_server() {
+    let (mut net, [server, _]) = network(3);
+    super::cut_off_with_a_lease_from(&mut net, server, &[2]);
     for intake in 0..3 {
         net.crash(intake);
         net[intake].host.disk = Disk::empty(3);

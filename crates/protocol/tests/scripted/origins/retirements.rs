@@ -2,27 +2,27 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::{Credentials, EdgeId, EdgeKeys, OperatorsWord, ServerName, Symptom};
+use larkspur_protocol::{Credentials, EdgeKeys, OperatorsWord, ServerId, ServerName, Symptom};
 
 use super::departures::is_heeded;
 use super::{MINUTE, assert_change_is_done_within, assert_change_waits_for, network};
 use crate::network::{Net, NodeId, edge_keys, intake_keys, ms, secs};
 
-fn rename(net: &mut Net, edge: NodeId, name: &str) -> EdgeId {
-    let keys = EdgeKeys { name: name.into(), ..intake_keys().enrol(EdgeId::named(name)) };
-    net.leave(edge);
-    net[edge].config.credentials = Credentials::Edge(keys);
-    net.restart(edge);
+fn rename(net: &mut Net, server: NodeId, name: &str) -> ServerId {
+    let keys = EdgeKeys { name: name.into(), ..intake_keys().enrol(ServerId::named(name)) };
+    net.leave(server);
+    net[server].config.credentials = Credentials::Server(keys);
+    net.restart(server);
     net.run(secs(2));
-    EdgeId::named(name)
+    ServerId::named(name)
 }
 
-fn autoscale(net: &mut Net, edge: NodeId) -> EdgeId {
-    rename(net, edge, &larkspur_types::joined_name(&format!("n{edge}"), 0, Some("0123456789ab")))
+fn autoscale(net: &mut Net, server: NodeId) -> ServerId {
+    rename(net, server, &larkspur_types::joined_name(&format!("n{server}"), 0, Some("0123456789ab")))
 }
 
-fn retire(net: &mut Net, edge: EdgeId) {
-    let traces = net.with_intake(0, |intake, now, _| intake.traces_of(now, ServerName::Enrolled(edge)));
+fn retire(net: &mut Net, server: ServerId) {
+    let traces = net.with_intake(0, |intake, now, _| intake.traces_of(now, ServerName::Enrolled(server)));
     assert!(is_heeded(net, OperatorsWord::AreOff(traces.unwrap().processes)));
 }
 
@@ -42,13 +42,13 @@ fn is_purge_done_within(net: &mut Net, limit: Duration) -> bool {
 
 #[test]
 fn an_intake_that_was_cut_off_learns_of_a_retirement() {
-    let (mut net, [edge, _]) = network(3);
+    let (mut net, [server, _]) = network(3);
     net.run(secs(1));
     net.isolate(&[2]);
     net.run(secs(2));
-    net.crash(edge);
+    net.crash(server);
     net.run(secs(10));
-    retire(&mut net, edge_keys(edge).id);
+    retire(&mut net, edge_keys(server).id);
     net.run(secs(10));
     net.heal();
     net.run(secs(5));
@@ -60,79 +60,79 @@ fn an_intake_that_was_cut_off_learns_of_a_retirement() {
 #[test]
 fn an_intake_that_missed_a_servers_return_does_not_retire_it_again() {
     for renews in [false, true] {
-        let (mut net, [edge, _]) = network(3);
-        net.isolate(&[edge]);
+        let (mut net, [server, _]) = network(3);
+        net.isolate(&[server]);
         net.run(secs(10));
-        net.excused.push(edge);
-        retire(&mut net, edge_keys(edge).id);
+        net.excused.push(server);
+        retire(&mut net, edge_keys(server).id);
         net.heal();
         net.isolate(&[2]);
         net.run(if renews { secs(70) } else { secs(5) });
         net.excused.clear();
-        net.isolate(&[edge]);
+        net.isolate(&[server]);
         net.run(secs(5));
         net.heal();
-        net.isolate(&[edge]);
+        net.isolate(&[server]);
         net.run(secs(5));
         assert_eq!(shown(&net, 0), 2);
-        assert_change_waits_for(&mut net, 0, edge);
+        assert_change_waits_for(&mut net, 0, server);
     }
 }
 
 #[test]
 fn nor_does_it_once_the_intakes_that_heard_the_return_have_been_removed() {
-    let (mut net, [edge, _]) = network(3);
-    net.isolate(&[edge]);
+    let (mut net, [server, _]) = network(3);
+    net.isolate(&[server]);
     net.run(secs(10));
-    net.excused.push(edge);
-    retire(&mut net, edge_keys(edge).id);
+    net.excused.push(server);
+    retire(&mut net, edge_keys(server).id);
     net.run(secs(6));
     net.heal();
     net.isolate(&[0]);
     net.run(secs(5));
     net.excused.clear();
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run(secs(5));
     net.heal();
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run(secs(5));
     [2, 1].into_iter().for_each(|intake| crate::rosters::remove(&mut net, 0, intake));
-    assert_change_waits_for(&mut net, 0, edge);
+    assert_change_waits_for(&mut net, 0, server);
 }
 
 #[test]
 fn a_word_that_is_still_being_repeated_does_not_retire_a_server_that_has_returned() {
-    let (mut net, [edge, _]) = network(3);
-    net.isolate(&[edge]);
+    let (mut net, [server, _]) = network(3);
+    net.isolate(&[server]);
     net.run(secs(10));
-    net.excused.push(edge);
+    net.excused.push(server);
     net.isolate(&[2]);
-    retire(&mut net, edge_keys(edge).id);
+    retire(&mut net, edge_keys(server).id);
     net.heal();
     net.isolate(&[2]);
     net.run_until(secs(1), |net| shown(net, 0) == 2);
     net.heal();
     net.run(secs(1));
     net.excused.clear();
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run(secs(10));
     assert_eq!([0, 1, 2].map(|intake| shown(&net, intake)), [2; 3]);
-    assert_change_waits_for(&mut net, 0, edge);
+    assert_change_waits_for(&mut net, 0, server);
 }
 
 /// `retire --unlisted` begins with such a copy, and then ends the wait for whatever that intake does not list.
 #[test]
 fn an_intake_that_missed_a_servers_return_lists_it_once_it_has_copied_anothers_list() {
-    let (mut net, [edge, _]) = network(3);
-    net.crash(edge);
+    let (mut net, [server, _]) = network(3);
+    net.crash(server);
     net.run(secs(10));
-    retire(&mut net, edge_keys(edge).id);
+    retire(&mut net, edge_keys(server).id);
     net.run(secs(6));
     let retired = net.with_intake(2, |intake, now, _| intake.retirements(now));
     net.crash(2);
-    net.restart(edge);
+    net.restart(server);
     net.run(secs(6));
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run(secs(1));
     net.restart(2);
     net.with_intake(2, |intake, now, _| intake.recall_retirements(now, retired, secs(7)));
@@ -147,13 +147,13 @@ fn an_intake_that_missed_a_servers_return_lists_it_once_it_has_copied_anothers_l
 
 #[test]
 fn a_retirement_ends_the_hold_of_an_unguarded_cache_until_it_is_heard_again() {
-    let (mut net, [edge, _]) = network(3);
-    let id = rename(&mut net, edge, "bare");
-    net[edge].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    let (mut net, [server, _]) = network(3);
+    let id = rename(&mut net, server, "bare");
+    net[server].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     net.run(secs(1));
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     assert!(!is_purge_done_within(&mut net, secs(20)));
-    net.excused.push(edge);
+    net.excused.push(server);
     net[2].is_paused = true;
     retire(&mut net, id);
     net.run(secs(6));
@@ -166,19 +166,19 @@ fn a_retirement_ends_the_hold_of_an_unguarded_cache_until_it_is_heard_again() {
     net.isolate(&[2]);
     net.run(secs(3));
     net.heal();
-    net.isolate(&[edge]);
+    net.isolate(&[server]);
     net.run(secs(1));
     assert!(!is_purge_done_within(&mut net, secs(20)));
 }
 
 #[test]
 fn a_server_stays_retired_after_an_intake_was_cut_off_for_longer_than_its_lease() {
-    let (mut net, [edge, _]) = network(3);
+    let (mut net, [server, _]) = network(3);
     net.step = ms(50);
-    net.crash(edge);
+    net.crash(server);
     net.run(secs(10));
     net.isolate(&[2]);
-    retire(&mut net, edge_keys(edge).id);
+    retire(&mut net, edge_keys(server).id);
     net.run(85 * MINUTE);
     net.heal();
     net.run(secs(10));
@@ -189,12 +189,12 @@ fn a_server_stays_retired_after_an_intake_was_cut_off_for_longer_than_its_lease(
 fn a_dead_autoscaled_server_counts_against_its_city_only_if_all_of_that_is_silent() {
     let mut net = Net::new(3);
     let [dead, also_dead, last] = net.add_city("north");
-    [dead, also_dead, last].into_iter().for_each(|edge| _ = autoscale(&mut net, edge));
+    [dead, also_dead, last].into_iter().for_each(|server| _ = autoscale(&mut net, server));
     let figures = |net: &Net| {
         let city = net.intake_status(0).cities.remove(0);
         (city.servers, city.barred, city.silent.len(), city.autoscaled_down)
     };
-    [dead, also_dead].into_iter().for_each(|edge| net.crash(edge));
+    [dead, also_dead].into_iter().for_each(|server| net.crash(server));
     net.run(secs(15));
     assert_eq!(figures(&net), (1, 0, 0, 2));
     net.isolate(&[last]);
@@ -206,21 +206,21 @@ fn a_dead_autoscaled_server_counts_against_its_city_only_if_all_of_that_is_silen
 fn a_silent_autoscaled_server_leaves_once_its_origin_lease_is_over_unless_its_cache_is_unguarded() {
     let (mut net, [cut_off, _]) = network(3);
     let [unguarded, stopped] = net.add_city("east");
-    let ids = [cut_off, unguarded].map(|edge| autoscale(&mut net, edge));
+    let ids = [cut_off, unguarded].map(|server| autoscale(&mut net, server));
     net[stopped].uses_origins = false;
     net.leave(unguarded);
     net[unguarded].uses_origins = false;
     net.restart(unguarded);
     autoscale(&mut net, stopped);
-    net[unguarded].edge_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net[unguarded].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
     net.run(secs(1));
     net.leave(stopped);
     net.crash(unguarded);
     net.isolate(&[cut_off]);
     net.step = ms(50);
     let version = net.acknowledged_change(0, b"b");
-    let is_listed = |net: &Net, edge| {
-        let traces = net[0].intake().unwrap().traces_of(net[0].now(), ServerName::Enrolled(edge));
+    let is_listed = |net: &Net, server| {
+        let traces = net[0].intake().unwrap().traces_of(net[0].now(), ServerName::Enrolled(server));
         !traces.unwrap().is_gone
     };
     net.run_while(70 * MINUTE, |net| net.routes_done() < version && is_listed(net, ids[0]));

@@ -89,13 +89,13 @@ fn a_joining_intake_may_be_replaced_at_another_address() {
     assert_eq!(roster(&net, 0).members[3].address, address(replacement));
 }
 
-/// Their versions have leapt past the present ones. A change that they confirmed is lost, and that is reported.
+/// Their versions have jumped past the present ones. A change that they confirmed is lost, and that is reported.
 #[test]
 fn snapshots_that_were_told_to_give_up_the_rest_yield_to_the_present_intakes() {
     for added in 0..3 {
         let mut net = network(3);
         let [north] = net.add_city("north");
-        let edge = revive_former_voters(&mut net);
+        let server = revive_former_voters(&mut net);
         net.with_intake(1, |intake, _, _| intake.trust_disks());
         net.run(secs(2));
         let theirs = net.acknowledged_change(1, b"x");
@@ -103,7 +103,7 @@ fn snapshots_that_were_told_to_give_up_the_rest_yield_to_the_present_intakes() {
             let addition = RosterChange::Add { city: city.into(), address: address(node) };
             change(&mut net, 1, addition, city, Standing::Joining);
         }
-        net.run_until(secs(2), |net| net.table(edge).version >= theirs);
+        net.run_until(secs(2), |net| net.table(server).version >= theirs);
         let present = roster(&net, 0);
         net.heal();
         net.run(secs(20));
@@ -111,7 +111,7 @@ fn snapshots_that_were_told_to_give_up_the_rest_yield_to_the_present_intakes() {
         assert!([0, 4, 5].iter().all(|&it| net.state(it) == IntakeState::Accepting && net.takes_tokens(it)));
         assert!(roster(&net, 0) == present && reports_loss(present.version, net.table(0).version));
         let purge = net.acknowledged_purge(0);
-        net.run_until(secs(1), |net| [north, edge].iter().all(|&it| net.has_applied(it, purge)));
-        assert!([north, edge].iter().all(|&it| net.is_serving(it) && net.table(it).public == b"a"));
+        net.run_until(secs(1), |net| [north, server].iter().all(|&it| net.has_applied(it, purge)));
+        assert!([north, server].iter().all(|&it| net.is_serving(it) && net.table(it).public == b"a"));
     }
 }

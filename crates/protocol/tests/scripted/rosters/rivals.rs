@@ -8,7 +8,7 @@ use crate::network::{Net, NodeId, address, secs};
 
 const PRESENT: [NodeId; 3] = [0, 4, 5];
 
-/// Returns an edge of the present intakes, and one that is cut off with the snapshots, which are nodes 1 and 2.
+/// Returns a server of the present intakes, and one that is cut off with the snapshots, which are nodes 1 and 2.
 fn fork() -> (Net, [NodeId; 2]) {
     let mut net = network(3);
     let [north] = net.add_city("north");
@@ -20,12 +20,12 @@ fn fork() -> (Net, [NodeId; 2]) {
 
 /// Both sides have changed their voters, and then the split ends. Also returns the snapshots' side.
 fn contest() -> (Net, [NodeId; 2], [NodeId; 3]) {
-    let (mut net, edges) = fork();
+    let (mut net, servers) = fork();
     let lima = net.ids().end;
-    (0..lima).filter(|node| ![1, 2, edges[1]].contains(node)).for_each(|node| net.cut(node, lima));
+    (0..lima).filter(|node| ![1, 2, servers[1]].contains(node)).for_each(|node| net.cut(node, lima));
     assert_eq!(add(&mut net, 1, "lima"), lima);
     net.run(secs(2));
-    (net, edges, [1, 2, lima])
+    (net, servers, [1, 2, lima])
 }
 
 fn are_all(net: &Net, intakes: &[NodeId], state: IntakeState) -> bool {
@@ -33,30 +33,30 @@ fn are_all(net: &Net, intakes: &[NodeId], state: IntakeState) -> bool {
 }
 
 #[track_caller]
-fn assert_one_network(net: &mut Net, intake: NodeId, edges: [NodeId; 2]) {
+fn assert_one_network(net: &mut Net, intake: NodeId, servers: [NodeId; 2]) {
     net.run_until(secs(30), |net| {
-        let follows = |&edge: &NodeId| net.is_serving(edge) && roster(net, edge) == roster(net, intake);
-        net.state(intake) == IntakeState::Accepting && edges.iter().all(follows)
+        let follows = |&server: &NodeId| net.is_serving(server) && roster(net, server) == roster(net, intake);
+        net.state(intake) == IntakeState::Accepting && servers.iter().all(follows)
     });
     let purge = net.acknowledged_purge(intake);
     net.run_until(secs(10), |net| {
-        edges.iter().all(|&edge| net.has_applied(edge, purge)) && net.is_done(purge)
+        servers.iter().all(|&server| net.has_applied(server, purge)) && net.is_done(purge)
     });
 }
 
 #[test]
 fn neither_side_displaces_the_other_and_both_stop_until_an_operator_chooses() {
     for chooses_present in [true, false] {
-        let (mut net, edges, snapshots) = contest();
+        let (mut net, servers, snapshots) = contest();
         let before = [0, 1].map(|intake| roster(&net, intake));
         let purges = [0, 1].map(|intake| net.acknowledged_purge(intake));
         net.run(secs(11));
-        let emptied = edges.map(|edge| net[edge].host.last_resorts().len());
+        let emptied = servers.map(|server| net[server].host.last_resorts().len());
         net.heal();
         net.run_until(secs(3), |net| are_all(net, &[PRESENT, snapshots].concat(), IntakeState::Contested));
         net.run(secs(12));
         assert_eq!([0, 1].map(|intake| roster(&net, intake)), before);
-        assert!(!edges.iter().any(|&edge| net.is_serving(edge)));
+        assert!(!servers.iter().any(|&server| net.is_serving(server)));
         assert!(![0, 1].iter().any(|&intake| net.takes_tokens(intake)));
 
         let (chosen, unlisted) = if chooses_present { (0, &snapshots[..]) } else { (1, &PRESENT[1..]) };
@@ -67,11 +67,11 @@ fn neither_side_displaces_the_other_and_both_stop_until_an_operator_chooses() {
             assert!(has_reported || !net.takes_tokens(chosen), "a token that the rivals revoked may work");
             has_reported && are_all(net, unlisted, IntakeState::Unlisted)
         });
-        assert_one_network(&mut net, chosen, edges);
-        // Each edge gets the purge that the other side had acknowledged, unless the fork has cost it its copies.
+        assert_one_network(&mut net, chosen, servers);
+        // Each server gets the purge that the other side had acknowledged, unless the fork has cost it its copies.
         let is_safe = |net: &Net, side: usize| {
-            net.has_applied(edges[side], purges[1 - side])
-                || net[edges[side]].host.last_resorts().len() > emptied[side]
+            net.has_applied(servers[side], purges[1 - side])
+                || net[servers[side]].host.last_resorts().len() > emptied[side]
         };
         net.run_until(secs(10), |net| is_safe(net, 0) && is_safe(net, 1));
     }
@@ -79,22 +79,22 @@ fn neither_side_displaces_the_other_and_both_stop_until_an_operator_chooses() {
 
 #[test]
 fn a_server_alone_reports_rivals_that_are_off_and_a_sweep_stands_in_for_their_purges() {
-    let (mut net, edges, snapshots) = contest();
+    let (mut net, servers, snapshots) = contest();
     snapshots.into_iter().for_each(|intake| net.crash(intake));
     net.heal();
     net.run_until(secs(5), |net| are_all(net, &PRESENT, IntakeState::Contested));
-    let sweeps = |net: &Net| net[edges[0]].host.applied().filter(|frame| frame.is_sweep()).count();
+    let sweeps = |net: &Net| net[servers[0]].host.applied().filter(|frame| frame.is_sweep()).count();
     let before = sweeps(&net);
-    net.run_until(secs(10), |net| !net.is_serving(edges[0]));
+    net.run_until(secs(10), |net| !net.is_serving(servers[0]));
     net.with_intake(4, |intake, _, _| intake.trust_disks());
-    net.run_until(secs(10), |net| net.is_serving(edges[0]));
+    net.run_until(secs(10), |net| net.is_serving(servers[0]));
     assert!(sweeps(&net) > before);
-    assert_one_network(&mut net, 0, edges);
+    assert_one_network(&mut net, 0, servers);
 }
 
 #[test]
 fn snapshots_whose_list_has_grown_longer_yield_with_no_operator() {
-    let (mut net, edges) = fork();
+    let (mut net, servers) = fork();
     for (node, city) in (20..).zip(["lima", "cairo", "perth"]) {
         let addition = RosterChange::Add { city: city.into(), address: address(node) };
         change(&mut net, 1, addition, city, Standing::Joining);
@@ -106,6 +106,6 @@ fn snapshots_whose_list_has_grown_longer_yield_with_no_operator() {
         assert!(PRESENT.iter().all(|&intake| net.state(intake) != IntakeState::Contested));
         are_all(net, &[1, 2], IntakeState::Unlisted)
     });
-    assert_one_network(&mut net, 0, edges);
+    assert_one_network(&mut net, 0, servers);
     assert_eq!(roster(&net, 0).voters(), voters);
 }

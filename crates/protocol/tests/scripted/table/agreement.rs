@@ -27,11 +27,11 @@ fn without_a_proposal_nothing_is_written_sent_or_installed() {
 #[test]
 fn a_lone_intake_keeps_a_table_too() {
     let mut net = Net::new(1);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     assert_eq!([net.acknowledged_change(0, b"a"), net.acknowledged_change(0, b"b")], [1, 2]);
     net.restart(0);
     net.run_until(secs(12), |net| net.table_done() == 2);
-    assert_eq!([&net.table(0).public, &net.table(edge).public], [b"ab"; 2]);
+    assert_eq!([&net.table(0).public, &net.table(server).public], [b"ab"; 2]);
 }
 
 #[test]
@@ -68,29 +68,29 @@ fn a_failed_disk_settles_the_proposal() {
 #[test]
 fn nothing_is_in_force_until_a_majority_has_synced_it() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net.acknowledged_change(0, b"a");
     net.run(ms(100));
     (1..3).for_each(|intake| net[intake].host.disk.is_held = true);
     let ticket = net.propose(0, b"b");
     assert_eq!(outcome(&mut net, ticket), Err(TableRefusal::Unknown));
-    assert!([0, 1, 2, edge].iter().all(|&node| net.table(node).version == 1));
+    assert!([0, 1, 2, server].iter().all(|&node| net.table(node).version == 1));
     net[1].host.disk.is_held = false;
-    net.run_until(secs(4), |net| net.table(edge).version == 2);
+    net.run_until(secs(4), |net| net.table(server).version == 2);
 }
 
 #[test]
 fn a_chosen_change_is_not_in_force_until_a_majority_has_synced_that_it_is_chosen() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     net.propose(0, b"a");
     let has_accepted = |net: &Net, intake: usize| net[intake].host.disk.table.len() == 2;
     net.run_until(ms(50), |net| has_accepted(net, 1) && has_accepted(net, 2));
     (1..3).for_each(|intake| net[intake].host.disk.is_held = true);
-    net.run_while(secs(1), |net| net.table(0).version == 0 && net.table(edge).version == 0);
+    net.run_while(secs(1), |net| net.table(0).version == 0 && net.table(server).version == 0);
     assert_eq!(net[0].host.disk.open_table().version(), 1);
     net[1].host.disk.is_held = false;
-    net.run_until(ms(100), |net| net.table(edge).version == 1);
+    net.run_until(ms(100), |net| net.table(server).version == 1);
 }
 
 #[test]
@@ -198,9 +198,9 @@ fn the_table_outlives_every_disk_in_turn() {
 }
 
 #[test]
-fn edges_follow_intakes_that_were_all_restored_from_a_backup() {
+fn servers_follow_intakes_that_were_all_restored_from_a_backup() {
     let mut net = Net::new(3);
-    let edges = net.add_city::<2>("north");
+    let servers = net.add_city::<2>("north");
     net.acknowledged_change(0, b"a");
     net.run(ms(100));
     let backups = [0, 1, 2].map(|intake| net[intake].host.disk.clone());
@@ -215,7 +215,7 @@ fn edges_follow_intakes_that_were_all_restored_from_a_backup() {
         net.restart(intake);
     }
     net.run_until(secs(10), |net| net.all_have(5));
-    assert!(edges.iter().all(|&edge| net.table(edge).public == b"a"));
+    assert!(servers.iter().all(|&server| net.table(server).public == b"a"));
 }
 
 /// Each intake makes changes one after another.

@@ -1,4 +1,4 @@
-//! The table of publishers. The network itself checks that versions agree, that edges get no secrets, and that
+//! The table of publishers. The network itself checks that versions agree, that servers get no secrets, and that
 //! nobody is confirmed or trusted without a version that it should have.
 
 mod agreement;
@@ -16,9 +16,9 @@ fn carries_table(packet: &Packet) -> bool {
     matches!(packet.kind(), kind::TABLE_PARCEL | kind::TABLE_PIECE)
 }
 
-/// The edge goes on getting purges and grants, but no content.
-fn withhold_table(net: &mut Net, edge: NodeId) {
-    net.drop_if(move |packet| packet.to == edge && carries_table(packet));
+/// The server goes on getting purges and grants, but no content.
+fn withhold_table(net: &mut Net, server: NodeId) {
+    net.drop_if(move |packet| packet.to == server && carries_table(packet));
 }
 
 fn text(bytes: usize) -> Vec<u8> {

@@ -6,10 +6,10 @@ use crate::network::{Net, NodeId, Ticket, ms, secs};
 /// A network whose version 1 is in force everywhere, and its one city.
 fn with_table() -> (Net, [NodeId; 2]) {
     let mut net = Net::new(3);
-    let edges = net.add_city("north");
+    let servers = net.add_city("north");
     net.acknowledged_change(0, b"a");
     net.run_until(secs(1), |net| (0..3).all(|intake| net.intake_status(intake).table_done == 1));
-    (net, edges)
+    (net, servers)
 }
 
 /// From intake 0, for a publisher whose bound has been 2 s since this version.
@@ -19,7 +19,7 @@ fn receipt(net: &Net, purge: Ticket, since: u64) -> Receipt {
 }
 
 #[test]
-fn an_edge_that_has_a_purge_but_not_its_version_holds_the_receipt_until_it_is_barred() {
+fn a_server_that_has_a_purge_but_not_its_version_holds_the_receipt_until_it_is_barred() {
     let (mut net, [_, member]) = with_table();
     withhold_table(&mut net, member);
     net.acknowledged_change(0, b"b");

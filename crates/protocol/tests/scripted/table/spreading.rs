@@ -73,19 +73,21 @@ fn copies_from_the_busiest_of_a_new_city(seed: u64) -> f64 {
     net.acknowledged_change(0, &large);
     net.run(secs(61));
     add_loss(&mut net, 10, seed);
-    let edges: Vec<NodeId> = (0..16).map(|_| net.add_edge("south")).collect();
+    let servers: Vec<NodeId> = (0..16).map(|_| net.add_server("south")).collect();
     let began = net.now();
-    while !edges.iter().all(|&edge| net.is_serving(edge)) {
+    while !servers.iter().all(|&server| net.is_serving(server)) {
         let purge = net.acknowledged_purge(0);
         net.run_until(ms(300), |net| !net.lacks(old, purge));
         assert!(net.now() - began < secs(10));
     }
     let sent = |node| net.status(node).counters.table_bytes_sent as f64 / large.len() as f64;
-    let most = edges.iter().map(|&edge| sent(edge)).fold(0.0, f64::max);
+    let most = servers.iter().map(|&server| sent(server)).fold(0.0, f64::max);
     println!("{:?}; the busiest edge sent {most:.1} copies", net.now() - began);
     assert!(most < 11.0, "{most}");
     assert!(
-        edges.iter().all(|&edge| net.table(edge).public == large && net.table(edge).snapshots_installed == 1)
+        servers
+            .iter()
+            .all(|&server| net.table(server).public == large && net.table(server).snapshots_installed == 1)
     );
     most
 }
@@ -98,7 +100,7 @@ fn a_reader_whose_source_dies_finishes_from_another() {
     net.run_until(secs(5), |net| net.all_have(1));
     let sent = |net: &Net, node| net.status(node).counters.table_bytes_sent;
     let before = sent(&net, head);
-    let new = net.add_edge("north");
+    let new = net.add_server("north");
     net.run_until(secs(2), |net| sent(net, head) > before + (1 << 20));
     net.crash(head);
     net.run_until(secs(5), |net| net.is_serving(new));
@@ -106,14 +108,14 @@ fn a_reader_whose_source_dies_finishes_from_another() {
 }
 
 #[test]
-fn an_edge_that_is_a_little_behind_gets_changes_and_one_that_is_far_behind_a_snapshot() {
+fn a_server_that_is_a_little_behind_gets_changes_and_one_that_is_far_behind_a_snapshot() {
     for (bytes, snapshots) in [(10, 0), (20_000, 1)] {
         let mut net = Net::new(3);
-        let [_, edge] = net.add_city("north");
+        let [_, server] = net.add_city("north");
         net.acknowledged_change(0, b"a");
         net.run(ms(200));
-        let before = net.table(edge).snapshots_installed;
-        withhold_table(&mut net, edge);
+        let before = net.table(server).snapshots_installed;
+        withhold_table(&mut net, server);
         for _ in 0..30 {
             net.acknowledged_change(0, &text(bytes));
         }
@@ -121,7 +123,7 @@ fn an_edge_that_is_a_little_behind_gets_changes_and_one_that_is_far_behind_a_sna
         net.run(secs(62));
         net.heal();
         net.run_until(secs(2), |net| net.all_have(31));
-        assert_eq!(net.table(edge).snapshots_installed - before, snapshots);
+        assert_eq!(net.table(server).snapshots_installed - before, snapshots);
     }
 }
 
@@ -134,9 +136,9 @@ fn a_snapshot_that_is_ready_some_versions_later_stands_for_its_own_version() {
         net.run(ms(500));
     }
     net.run(secs(62));
-    let edge = net.add_edge("north");
-    net.run_until(secs(5), |net| net.is_serving(edge));
-    assert!(net.table(edge).public == net.table(0).public);
+    let server = net.add_server("north");
+    net.run_until(secs(5), |net| net.is_serving(server));
+    assert!(net.table(server).public == net.table(0).public);
 }
 
 #[test]
@@ -160,9 +162,9 @@ fn intakes_that_cannot_reach_each_other_agree_through_a_city() {
 }
 
 #[test]
-fn secrets_are_not_sent_to_an_edge_that_asks_for_them() {
+fn secrets_are_not_sent_to_a_server_that_asks_for_them() {
     let mut net = Net::new(3);
-    let [edge] = net.add_city("north");
+    let [server] = net.add_city("north");
     let packets = net.record(|net| _ = net.acknowledged_change(0, &text(200_000)));
     let request = packets.iter().find(|packet| (packet.from, packet.kind()) == (1, kind::TABLE_REQUEST));
     let mut request = request.unwrap().bytes.clone();
@@ -172,6 +174,6 @@ fn secrets_are_not_sent_to_an_edge_that_asks_for_them() {
     };
     assert!(replies(&mut net, &request) > 0);
     // The sender's port is the last byte before the kind.
-    request[6] = 1 + edge as u8;
+    request[6] = 1 + server as u8;
     assert_eq!(replies(&mut net, &request), 0);
 }

@@ -1,4 +1,4 @@
-//! A backlog of many times what an edge can keep in doubt, whose chunks come from its peers with no signature that it
+//! A backlog of many times what a server can keep in doubt, whose chunks come from its peers with no signature that it
 //! can check.
 
 use std::cell::RefCell;
@@ -66,11 +66,11 @@ fn catches_up_though(rewrite: fn(&mut Signatures)) {
 }
 
 #[test]
-fn an_edge_catches_up_though_its_peers_drop_the_signatures_of_chunks() {
+fn a_server_catches_up_though_its_peers_drop_the_signatures_of_chunks() {
     catches_up_though(Vec::clear);
 }
 
 #[test]
-fn an_edge_catches_up_from_chunks_that_were_signed_under_a_key_that_it_no_longer_accepts() {
+fn a_server_catches_up_from_chunks_that_were_signed_under_a_key_that_it_no_longer_accepts() {
     catches_up_though(|signatures| signatures.iter_mut().for_each(|it| it.1 = Signature([7; _])));
 }

@@ -11,20 +11,20 @@ use larkspur_wire::{Body, Message, Outbox};
 use crate::catch_up::pieces_during;
 use crate::network::{Net, NodeId, Packet, kind, ms, secs};
 
-/// What is on its way to one edge.
+/// What is on its way to one server.
 struct Stripper(Rc<RefCell<Vec<Packet>>>);
 
 impl Stripper {
-    /// The push is lost altogether, so the edge pulls every frame or reads it from a chunk.
-    fn before(edge: NodeId, net: &mut Net) -> Self {
-        Self::between(0.., edge, net)
+    /// The push is lost altogether, so the server pulls every frame or reads it from a chunk.
+    fn before(server: NodeId, net: &mut Net) -> Self {
+        Self::between(0.., server, net)
     }
 
-    fn between(senders: RangeFrom<NodeId>, edge: NodeId, net: &mut Net) -> Self {
+    fn between(senders: RangeFrom<NodeId>, server: NodeId, net: &mut Net) -> Self {
         let packets = Rc::new(RefCell::new(Vec::new()));
         let held = packets.clone();
         net.drop_if(move |packet| {
-            let is_held = packet.to == edge
+            let is_held = packet.to == server
                 && senders.contains(&packet.from)
                 && (packet.carries_frames() || packet.is_catch_up());
             held.borrow_mut().extend((is_held && packet.kind() != kind::PUSH).then(|| packet.clone()));
@@ -53,7 +53,7 @@ impl Stripper {
 }
 
 #[test]
-fn an_edge_that_gets_no_signature_applies_each_purge_once_an_intake_vouches_for_it() {
+fn a_server_that_gets_no_signature_applies_each_purge_once_an_intake_vouches_for_it() {
     let mut net = Net::new(3);
     let [_, member] = net.add_city("north");
     let (stripper, checked) =
@@ -70,7 +70,7 @@ fn an_edge_that_gets_no_signature_applies_each_purge_once_an_intake_vouches_for_
 }
 
 #[test]
-fn an_edge_catches_up_from_chunks_that_have_no_signatures() {
+fn a_server_catches_up_from_chunks_that_have_no_signatures() {
     let mut net = Net::new(3);
     let [_, member] = net.add_city("north");
     net.isolate(&[member]);
@@ -88,7 +88,7 @@ fn an_edge_catches_up_from_chunks_that_have_no_signatures() {
 
 /// The backlog is five times what the quarantine holds.
 #[test]
-fn an_edge_turns_to_the_logs_if_its_peers_chunks_have_no_signatures() {
+fn a_server_turns_to_the_logs_if_its_peers_chunks_have_no_signatures() {
     let mut net = Net::new(3);
     let [peers @ .., member] = net.add_city::<4>("north");
     net.checks_promises = false;
@@ -106,7 +106,7 @@ fn an_edge_turns_to_the_logs_if_its_peers_chunks_have_no_signatures() {
 }
 
 #[test]
-fn an_edge_that_reaches_no_log_reads_a_long_backlog_from_chunks_that_have_no_signatures() {
+fn a_server_that_reaches_no_log_reads_a_long_backlog_from_chunks_that_have_no_signatures() {
     let mut net = Net::new(3);
     net.add_city::<1>("north");
     let [member] = net.add_city("south");
