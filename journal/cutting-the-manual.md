@@ -16,7 +16,7 @@ The manual ended at about 34,800 words. **The project's prose shrank by far less
 grew by about 6,800 words. They now have the rules of leases, recovery and routes, the wire, and the lists of scenarios and faults.
 The former tables of the models' and the promises' READMEs, the changelog's full lists and the page of figures went to this journal.
 
-The three pages for an emergency did not shrink by much, and the one on backups grew. Each now begins with a table from what the reader
+The three pages for an emergency did not shrink by much, and the one on backups grew. Each now has a table from what the reader
 sees to what follows.
 
 ## Trials
