@@ -1,4 +1,4 @@
-"""Marks a test that shows one of the README's known issues."""
+"""Marks a test that shows one of the issues in docs/known-issues.md."""
 
 import functools
 from collections.abc import Callable

@@ -68,9 +68,9 @@ impl Fault {
 
 /// When a process that attends last ran. A frozen one keeps its lock.
 #[repr(C)]
-pub struct Heartbeat(AtomicU64);
+pub struct CacheHeartbeat(AtomicU64);
 
-impl Heartbeat {
+impl CacheHeartbeat {
     pub fn beat(&self) {
         self.0.store(boot_time().as_nanos(), Release);
     }
@@ -114,7 +114,7 @@ impl Sockets {
 pub struct CacheBeats([SocketBeat; 32]);
 
 #[repr(C)]
-struct SocketBeat(AtomicU64, Heartbeat);
+struct SocketBeat(AtomicU64, CacheHeartbeat);
 
 impl CacheBeats {
     fn find(&self, inode: u64) -> Option<&SocketBeat> {

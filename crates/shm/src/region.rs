@@ -18,7 +18,7 @@ use larkspur_tier::AppliedSet;
 use larkspur_types::{Fingerprint, LEASE_BORROWED_WITHIN, Time};
 use rustc_hash::FxBuildHasher;
 
-use crate::attendance::{CacheBeats, Fault, Heartbeat, MAX_SOCKETS, Sockets};
+use crate::attendance::{CacheBeats, CacheHeartbeat, Fault, MAX_SOCKETS, Sockets};
 use crate::file_arena::{CONTENTS_END, FileArena, allocate};
 use crate::file_id::FileId;
 use crate::hosts::{HOST_TABLES, HostEntry, Hosts};
@@ -78,7 +78,7 @@ pub struct RegionHeader {
     pub sender_key: SharedKey,
     pub edge_id: AtomicU64,
     pub cache_sockets: Sockets,
-    pub heartbeat: Heartbeat,
+    pub heartbeat: CacheHeartbeat,
     /// It keeps the later fields where the gates of earlier releases have them.
     _unused: [AtomicU64; 2 * MAX_SOCKETS],
     /// 1 while an operator has the server out of service.

@@ -1,7 +1,7 @@
 //! What the feed of purges rests on. The log says which purges there were, and the history only supplies their text.
 //!
 //! Invariant: a [`FeedCursor`] passes a frame only once each purge in it has a line, or a line says to flush. So no fault of
-//! the history can make the feed skip in silence. `docs/developers/feed.md` has the argument.
+//! the history can make the feed skip in silence. The crate's README has the argument.
 
 mod account;
 mod cursor;
