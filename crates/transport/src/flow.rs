@@ -254,7 +254,11 @@ impl<Name: Clone> Flow<Name> {
         let lacking = self.requests.range(self.answered..).find_map(|request| {
             let transfer = self.transfers.get(&request.ticket.transfer)?;
             let indexes = request.indexes.iter().copied().filter(|&index| transfer.lacks(index));
-            let indexes = Indexes::from_iter(indexes.take(PIECES_IN_A_PROBE));
+            let mut indexes = Indexes::from_iter(indexes.take(PIECES_IN_A_PROBE));
+            // This source's content may end before the lacking pieces, and then only an earlier one gets an answer.
+            if transfer.is_inherited && self.probes >= MOST_PROBES / 2 {
+                *indexes.first_mut()? = 0;
+            }
             (!indexes.is_empty()).then_some((request.ticket.transfer, indexes))
         });
         self.last_active = now;

@@ -261,6 +261,20 @@ fn another_source_finishes_a_transfer_if_it_has_the_same_content_and_begins_agai
 }
 
 #[test]
+fn a_transfer_begins_again_if_the_next_sources_content_ends_before_the_pieces_that_it_lacks() {
+    let mut pair = Pair::new(5_000_000, 0);
+    while pair.downloads.pieces_come(|_| true) < 3000 {
+        pair.step();
+    }
+    pair.loss_percent = 100;
+    assert!(pair.finish().is_none());
+    (pair.loss_percent, pair.blob) = (0, Some(blob(100_000, 2)));
+    pair.packets.clear();
+    pair.downloads.begin(pair.now, 7, source(), Duration::from_millis(40), 20_000);
+    assert_eq!(pair.finish().map(|it| it.label), Some(blob(100_000, 2).label));
+}
+
+#[test]
 fn a_blob_that_is_too_long_or_is_not_what_its_label_says_is_refused() {
     assert!(Pair::new(LIMITS.blob_bytes + 1, 0).finish().is_none());
     let mislabelled = Blob { bytes: blob(3000, 2).bytes, ..blob(3000, 1) };

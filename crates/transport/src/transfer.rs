@@ -18,7 +18,7 @@ pub(crate) struct Transfer<Name> {
     /// How often the unluckiest of those has been asked for.
     tries: u8,
     /// The pieces so far are another source's, and this one has yet to show that it has the same content.
-    is_inherited: bool,
+    pub is_inherited: bool,
 }
 
 pub(crate) enum TransferStatus {
