@@ -69,9 +69,14 @@ def no_going_back(story: Story) -> Verdicts:
 
 
 def may_have_lost(story: Story, earlier: Read, later: Read) -> bool:
-    """A sweep at an observing cache takes effect when it enforces."""
-    is_deferred = story.was_swept and story.during("observing", later.server, earlier.start, earlier.end)
-    since = 0 if is_deferred else earlier.start
+    """A sweep that reaches a copy at an observing cache takes effect when that enforces."""
+    deferred = (
+        sweep
+        for span in story.during("observing", later.server, earlier.start, earlier.end)
+        for sweep in story.sweeps
+        if max(span.start, story.fetched_at.get(earlier.body, earlier.start)) < sweep < earlier.start
+    )
+    since = min(deferred, default=earlier.start)
     return any(story.during(kind, later.server, since, later.end) for kind in ("emptied", "lost"))
 
 

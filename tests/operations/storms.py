@@ -116,6 +116,7 @@ class Storms:
         while await self.rests():
             async with self.one_of(self.network.intakes) as intake:
                 await self.strike(intake, "reboot", self.length())
+        await asyncio.gather(*map(self.await_status, self.network.intakes))
         self.recorder.span(start, "emptied")
 
     async def insist(self, words: str, on: Node | None = None) -> str:

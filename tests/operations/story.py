@@ -29,7 +29,8 @@ class Story:
         self.served_by_url = grouped(self.served, lambda read: read.url)
         self.served_by_copy = grouped(self.served, lambda read: (read.server, read.url))
         self.reached_origin = {fetch.read for fetch in self.all(Fetch)}
-        self.was_swept = any(line.flush == "sweep" for line in self.all(Line))
+        self.fetched_at = {fetch.number: fetch.start for fetch in self.all(Fetch)}
+        self.sweeps = [line.end for line in self.all(Line) if line.flush == "sweep"]
         self.spans = grouped(self.all(Span), lambda span: span.kind)
 
     def all(self, kind: type[AnyEvent]) -> list[AnyEvent]:

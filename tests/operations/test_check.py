@@ -91,11 +91,14 @@ def doctored(name: str, **fields: Any) -> dict[str, Event]:
     return events | ({name: dataclasses.replace(event, **fields)} if fields else {})
 
 
-# The sleeper was in a pilot when the intakes may have swept, and has been fetched again since.
-AFTER_A_PILOT = doctored("sleeper again", body=9) | {
-    "reboots": Span(0, 0.5, "emptied"),
-    "edge's pilot": Span(2.9, 3.2, "observing", "edge"),
-}
+def after_a_pilot(fetched: float, *sweeps: float) -> dict[str, Event]:
+    """The sleeper is observed at 3 s, after some reboots, and has a new body at its next read."""
+    return doctored("sleeper again", body=9) | {
+        "sleeper's fetch": Fetch(fetched, fetched, 6, 0),
+        "reboots": Span(0, 2.5, "emptied"),
+        "edge's pilot": Span(0, 3.2, "observing", "edge"),
+        **{f"sweep at {at}": Line(0, at, "late", flush="sweep") for at in sweeps},
+    }
 
 
 def failures(events: dict[str, Event]) -> set[str]:
@@ -115,7 +118,9 @@ DOCTORED = [
     ("no_over_purge", doctored("bystander again", cache_status="fwd=miss; detail=purged")),
     ("kept", doctored("sleeper again", body=9)),
     ("kept", doctored("sleeper again", body=9) | {"": Span(61, 62, "emptied", "another")}),
-    ("kept", AFTER_A_PILOT),
+    ("kept", after_a_pilot(1)),
+    ("kept", after_a_pilot(2.2, 2)),
+    ("kept", after_a_pilot(1, 90)),
     ("pilot_serves_as_before", doctored("observed stale", status=503)),
     ("pilot_serves_as_before", honest() | {"": Fetch(41, 41, 9, 410)}),
     ("feed_misses_nothing", doctored("line")),
@@ -171,7 +176,7 @@ class Checks(unittest.TestCase):
     def test_what_the_manual_allows_passes(self) -> None:
         for events in (
             doctored("sleeper again", body=9) | {"": Span(61, 62, "emptied", "edge")},
-            AFTER_A_PILOT | {"sweep": Line(0, 0.5, "late", flush="sweep")},
+            after_a_pilot(1, 2),
             doctored("line", id="", flush="records_missing"),
             doctored("search", entries=ENTRIES[:1], complete=False) | {"": Span(61, 62, "lost")},
         ):
