@@ -87,4 +87,5 @@ The emulator is no way out either: no function of it took over 0.5% of the serve
 
 Backlogs and thin sites have changed since, and the machines of [the 4,000](where-the-time-goes.md) are at hand. So:
 
-4. Do thin sites now keep their leases on real machines, and is the burst still slowed if its intake feeds fewer cities?
+4. Do thin sites now keep their leases on real machines?
+5. Does the burst hold on machines that it leaves about half busy, or if its intake feeds fewer cities? That takes 48 more machines, of five cores.
