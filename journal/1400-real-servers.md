@@ -77,7 +77,7 @@ Every purge was saved after retries, and p95 was back at 133 within four seconds
 Three limits were reached at once, and the run cannot rank them.
 
 - **The servers' processors.** Larkspur took 1.1 of a machine's three cores in the burst, the processes that carry its traffic 0.9, and the hypervisor 0.2. A real hop took 5 ms on average, where the world has 0.1 inside a city.
-- **The burst's intake** sends 28 times its stream's own bytes, with its sums, repairs and other streams. That is 86% of its emulated link, and nearly all that its tunnel carries. A queue there reaches every city.
+- **The burst's intake** sends 28 times its stream's own bytes, with its sums, repairs and other streams. That is 86% of its emulated link, and its tunnel was nearly at its limit. A queue there reaches every city.
 - **Thin links.** Sites on 25 to 45 Mbit/s were up to 14 s behind, as in the simulator.
 
 **Wrong guess.** The load generator took three cores on that intake's machine, and I suspected that it closed and opened connections. A profile of it on one machine, with requests refused alike, was flat.
@@ -89,3 +89,42 @@ Backlogs and thin sites have changed since, and the machines of [the 4,000](wher
 
 4. Do thin sites now keep their leases on real machines?
 5. Does the burst hold on machines that it leaves about half busy, or if its intake feeds fewer cities? That takes 48 more machines, of five cores.
+
+These are at 642d25a0, with thin link-time optimisation and fresh seeds. Seed 913 ran on the 200 four-core machines while the 48 others were being started. No seed cut a cable during the burst.
+
+**The burst is now carried in full, but servers still miss, and a few lose their lease.** The intakes took 500,000 purges a second, and no check failed but `fast`. `never-lost` was not judged.
+
+| Ms, p50 / p95 / p99.9 | Machines of servers (unsound) | The median one in the burst | Before the burst | In the burst | Servers that miss (on sound machines) | Lose their lease | An intake's busiest thread |
+|---|---|---|---|---|---|---|---|
+| Seed 913 | 200 (78) | 70% busy | 84 / 130 / 464 | 92 / 226 / 6,234 | 301 (97) | 7 | 54% |
+| Seed 914 | 248 (86) | 60% | 84 / 129 / 298 | 82 / 157 / 5,286 | 131 (40) | 4 | 54% |
+| Seed 915 | 248 (97) | 62% | 87 / 131 / 262 | 82 / 169 / 4,749 | 168 (28) | 3 | 50% |
+
+| The whole run, ms, with the floor in brackets | Half | 90% | 95% | 99% | The last server, for the typical purge | The same, on machines that were not starved | Acknowledgement |
+|---|---|---|---|---|---|---|---|
+| Seed 913 | 87 (53) | 137 (102) | 161 (118) | 1,165 (129) | 2,125 (142) | 286 | 124 (94) |
+| Seed 914 | 83 (55) | 129 (101) | 142 (118) | 544 (127) | 1,248 (142) | 228 | 118 (94) |
+| Seed 915 | 84 (55) | 130 (100) | 145 (110) | 440 (127) | 734 (142) | 228 | 120 (94) |
+
+| Seed 914, % of the protocol thread's time: running; waiting for a core | Idle | At 100,000 a second | In the burst's second second | Pulls a second, before and then |
+|---|---|---|---|---|
+| Leaf | 1; 0 | 6; 3 | 12; 14 | 5; 35 |
+| Feeder | 6; 1 | 18; 5 | 29; 17 | 4; 30 |
+| Intake | 16; 1 | 32; 2 | 42; 3 | 6; 40 |
+
+Both the code and the machines differ from the second run, so it does not show what either gained. Washington's intake still sent 108 MB a second, but here its tunnel took only half a core for that.
+Since the burst was no longer slowed, I did not try fewer children for it.
+
+**Why the last were last.**
+
+| Servers that miss, by their site | Seed 913 | Seed 914 | Seed 915 |
+|---|---|---|---|
+| On a thin link | 20 | 4 | 12 |
+| With a server on an unsound machine, as about 200 of the 330 sites had | 243 | 104 | 150 |
+| Neither | 38 | 23 | 6 |
+
+- **Leases.** In seeds 913 and 915 they were lost only at sites on 26 to 53 Mbit/s. In seed 914 they were lost only on one machine, from which a hypervisor took 72%.
+- **Far sites.** Those of the last row mostly had a floor of over 115 and a p95 of 151 to 162. A real hop inside a city took 6 to 8 ms on average, where the world has 0.1, and they have several to make.
+
+Going from 800 cores to 1,040 about halved the misses, with other seeds. But over a third of the machines were unsound in each of these runs, and most misses were at their sites.
+I infer that sound servers there waited behind slow feeders and relays. That, the real hops and the thinnest links are what stands in the way.

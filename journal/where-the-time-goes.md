@@ -125,6 +125,57 @@ The link layer has been rebuilt since the third set, and only the simulator has 
 
 6. Do the four scenarios keep every promise on every sound machine, and `long-split` twice? The seeds are 641 to 645, and every run will be listed.
 
+### The fourth set
+
+**The three short scenarios do. `long-split` does not, in either run.** This is 642d25a0 with thin link-time optimisation, on new machines of the same sizes: 16 to 24 servers on each of 200, which were 37 to 44% busy at the median.
+The intakes' machines were not chosen, and lost 1 to 39% of their time. No check failed but `fast`, no connected server lost its lease, and no cache was emptied. `never-lost` was not judged, since the runs settled for only 2 s.
+
+| Ms, with the limit in brackets | Half | 90% | 99% | The last server, for the typical purge | The same, on machines that were not starved | Acknowledgement | Receipt | Servers that miss | Of those, on sound machines | Unsound machines of the 200 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `lossy`, seed 641 | 82 (54) | 124 (110) | 141 (130) | 169 (133) | 145 | 105 (86) | 410 | 54 | 0 | 65 |
+| `burst`, seed 642 | 75 (45) | 124 (107) | 139 (123) | 194 (125) | 145 | 89 (77) | 403 | 46 | 0 | 64 |
+| `peak-failure`, seed 643 | 75 (45) | 123 (107) | 138 (123) | 181 (125) | 145 | 107 (77) | 461 | 32 | 0 | 67 |
+| `long-split`, seed 644 | 75 (42) | 125 (109) | 139 (123) | 171 (125) | 140 | 166 (77) | 380 | 65 | **7** | 61 |
+| `long-split`, seed 645 | 74 (42) | 127 (109) | 142 (123) | 166 (125) | 140 | 164 (77) | 372 | 99 | **35** | 84 |
+
+The p95 was 15 to 17 over its floor, against a goal of 6. An intake's busiest second took 42% of a core in `burst`, against a goal of 40, and 71% in `long-split`.
+
+| Europe's catch-up, with a million keys in each cache, s | Half, by their own logs | 90% | The last, from the heal | The limit: one copy at 1 Gbit/s | p95 elsewhere, before; meanwhile, ms |
+|---|---|---|---|---|---|
+| Seed 644 | 7.8 | 9.0 | 14.7 | 0.9 | 130; 135 |
+| Seed 645 | 7.6 | 8.5 | 15.4 | 0.9 | 140; 140 |
+
+In seed 645 the burst's intake lost about half of its time in the seconds before the split.
+
+| `lossy`, % of the protocol thread's time | Signatures | Other computing | Sending and receiving | Waiting for a core | Asleep | Turns a second | Datagrams in; out | Pulls |
+|---|---|---|---|---|---|---|---|---|
+| Leaf | 1.2 | 2.2 | 0.2 | 6 | 90 | 214 | 338; 62 | 0 |
+| Relay | 1.3 | 3.8 | 1.9 | 5 | 88 | 374 | 442; 1,760 | 1 |
+| Feeder | 1.9 | 8.6 | 3.1 | 7 | 79 | 665 | 1,834; 2,957 | 1 |
+| Intake | 0.5 | 28.0 | 0.9 | 2 | 68 | 954 | 6,415; 8,561 | 2 |
+| **`burst`** | | | | | | | | |
+| Leaf | 1.2 | 2.7 | 0.3 | 8 | 88 | 264 | 738; 72 | 1 |
+| Relay | 1.3 | 4.5 | 2.2 | 7 | 85 | 388 | 900; 4,047 | 2 |
+| Feeder | 1.9 | 9.9 | 3.7 | 10 | 75 | 652 | 2,722; 5,130 | 1 |
+| Intake | 0.6 | 28.9 | 1.0 | 2 | 68 | 977 | 7,405; 9,935 | 3 |
+| **Seed 645, 1 to 6 s after the heal, in the whole world** | | | | | | | | |
+| Leaf | 1.1 | 2.6 | 0.3 | 13 | 82 | 233 | 4,361; 3,961 | 9 |
+| Relay | 1.1 | 3.7 | 1.4 | 18 | 76 | 248 | 6,778; 9,192 | 12 |
+| Feeder | 1.6 | 8.5 | 3.0 | 30 | 57 | 481 | 8,184; 15,031 | 15 |
+| Intake | 1.1 | 34.8 | 1.3 | 2 | 61 | 1,288 | 19,380; 36,633 | 25 |
+
+Those last datagrams include the bulk thread's. No server touches a disk on this path, and an intake's log took 7 to 10% of a core on its own thread. So the new link layer left the cost about where it was.
+
+**Why the last were last.** Of the 132 misses in the short runs, 131 were on machines that lost over a third of their time, and the other on one that lost 15%. The last to catch up were on one machine in each run, which lost 55 and 57% in those 15 s.
+
+All 42 misses on sound machines were in Europe. A server there is judged only for the 40 s that it is connected, so two seconds of late purges are enough.
+
+- **Seed 644:** all seven sat on two machines that lost 6 and 8% over the whole run, but 44 and 43% in the 15 s after the heal. By the rule that was fixed beforehand they are sound.
+- **Seed 645:** that does not explain them, since nine of their eleven machines lost under 10% in those seconds. They were in Paris, Copenhagen, Moscow and Sofia, where fresh purges were late for up to 15 s after the heal. The median machine was then up to 87% busy.
+  The first three cities had servers on machines that lost 16 to 57%, and Sofia's own two lost under 5%. So I infer that they waited behind slow relays and feeders, in their own city or on the way. I did not trace the routes.
+
+The third set had one such miss in one run. Its machines differed, so these runs do not show whether the code got worse.
+
 ## Against 23fc18e8, on one machine
 
 a73cfb5c and 23fc18e8 ran in turn, three times each, on 32 cores with nothing else, without link-time optimisation. The world was `crowded-europe`, with 10% loss and seed 701.
@@ -148,16 +199,17 @@ In every run of both, at least 132 servers missed and `accepts` failed.
 
 ## What stands in the way
 
-- **Purges now mostly wait by choice.** The median is 27 ms over its limit and the p95 14 to 17, against a goal of 6. Each real hop inside a city also took over 1 ms in the tunnel. Shorter waits cost turns and checks, and so the cores that the slowest servers need.
+- **Purges now mostly wait by choice.** The median is about 30 ms over its limit and the p95 14 to 17, against a goal of 6. Each real hop inside a city also took 1 to 3 ms in the tunnel. Shorter waits cost turns and checks, and so the cores that the slowest servers need.
 - **Relays and feeders pay for datagrams.** The second way doubles them: a leaf takes in about three times the purges' own bytes in a burst.
 - **Catch-up shares four cores among six readers and fourteen other servers.** Each reader's bulk thread waited for a core three times as long as it ran.
+  Feeders' protocol threads wait 30% of the time meanwhile, where they had waited 10, and that is when sound servers miss. No cure has been tried since.
 - **One needless fetch is untraced.** In one run of `a_continent_that_is_cut_off_…`, at a load of over 50 on 32 cores, a server fetched one unpurged page whole 0.9 s after the heal.
 - **The simulator's prices are out of date.** They were measured again beside a full machine, where a signing took twice as long, and were not kept. A write to the gate is now counted once for a turn's frames, but still has the price of one frame, so the simulator charges too little for it.
 
 ## The large world, before and after the new link layer
 
 These are single simulations of `large --servers 1400 --cities 330 --settle 2`, at prices that predate the speed work. Their seeds differ, and a seed draws the thin sites and the cable cut, so the rows do not show what a change gained.
-All 20,000 servers were not run. [The real run](1400-real-servers.md) gave no latencies.
+All 20,000 servers were not run. The real runs have [their own entry](1400-real-servers.md).
 
 | Ms, with the limit in brackets | Half | 95% | 99.9% | The last server, for the typical purge | Miss | Lose their lease | Bytes a purge and city: usual; burst | An intake's busiest thread |
 |---|---|---|---|---|---|---|---|---|
