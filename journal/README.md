@@ -264,6 +264,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [leads-after-0.5.0](leads-after-0.5.0.md) | 2027-01-09 | Leads on wrong answers that testers left unproven. | |
 | [changes-in-full](changes-in-full.md) | 2027-01-10 | Every fix and cost of 0.6.0 and 0.5.1. | |
 | [proof-after-0.5.0](proof-after-0.5.0.md) | 2027-01-09 | Run the scripts, a record, upgrades and chaos on the fixes. | |
+| [proof-of-0.6.0](proof-of-0.6.0.md) | 2027-01-10 | Record clients through operations and faults, upgrade from every release, and run the scripts on the frozen code. | |
 | [proof-of-the-fixes-for-0.6.0](proof-of-the-fixes-for-0.6.0.md) | 2027-01-10 | Run chaos, the scripts, a record and the suite on the fixes of wrong answers. | |
 | [proof-of-0.5.0](proof-of-0.5.0.md) | 2027-01-08 | Freeze the product, and then measure it on one machine and on 200. | |
 | [figures-before-0.5.0](figures-before-0.5.0.md) | 2027-01-05 | The figures of 0.3.0, 0.4.0 and the builds that followed. | Mostly, by [performance.md](../docs/performance.md). |

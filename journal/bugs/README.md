@@ -12,7 +12,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 | [Leases, receipts and clocks](#leases-receipts-and-clocks) | 27 | 2 |
 | [Origin leases, graces and retirements](#origin-leases-graces-and-retirements) | 57 | 1 |
 | [Second purges](#second-purges) | 8 | 0 |
-| [The push and catch-up](#the-push-and-catch-up) | 33 | 6 |
+| [The push and catch-up](#the-push-and-catch-up) | 34 | 6 |
 | [Reading purge requests](#reading-purge-requests) | 35 | 0 |
 | [The intake and shared plumbing](#the-intake-and-shared-plumbing) | 15 | 1 |
 | [The history, `explain` and the status](#the-history-explain-and-the-status) | 54 | 0 |
@@ -273,6 +273,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A frame above a dead intake's hole purged again every minute](stray-frame-applied-every-minute.md)
 - [A hung spool stalled its neighbours' catch-up](a-hung-spool-stalled-its-neighbours.md)
 - [A link that a token bucket shapes can pass for ample](a-shaped-link-passes-for-ample.md)
+- [A moved download never ended](a-moved-download-never-ended.md)
 - [A region that came back through a far city waited on itself](catch-up-through-a-far-city.md)
 - [A stolen server emptied every cache](a-stolen-server-emptied-every-cache.md)
 - [A toll kept a city on a late route](a-toll-kept-a-city-on-a-late-route.md)
