@@ -29,3 +29,30 @@ An intake's thread reached 97%, but [a hash was priced far too high](counted-wor
 
 4. With the later changes to stubs and pacers, and with hashes at their own price, do that site and the intakes' threads still miss?
 5. Do three fresh seeds of 1,400 servers miss? One of them cuts the Atlantic in the burst.
+
+## The second runs
+
+642d25a0 with a release build, once each, with `--settle 2 --probe`, side by side on another such machine. The whole world took 13 minutes, 16,400 s of CPU and 32 GiB. Each of the others took 1,700 s and 11 GiB.
+No safety check failed. `never-lost` was not judged, since the runs settled for only 2 s.
+
+| Ms, with the limit in brackets | Half | 95% | 99.9% | The last server, for the typical purge | Miss | Lose their lease | Bytes a purge and city: usual; burst | An intake's busiest thread |
+|---|---|---|---|---|---|---|---|---|
+| 20,000, seed 903 | 73 (52) | 129 (109) | 175 (144) | 198 (142) | 4 | 2 | 41; 26 | 68% |
+| 1,400, seed 1001, which cuts Europe from Africa | 74 (54) | 130 (115) | 2,534 (144) | 191 (142) | 0 | 1 | 40; 23 | 54% |
+| Seed 1002, which cuts Asia from Europe | 75 (55) | 132 (118) | 2,470 (145) | 183 (142) | 17 | 0 | 40; 24 | 50% |
+| Seed 1008, which cuts the Atlantic in the burst | 85 (56) | 133 (119) | 3,066 (144) | 209 (142) | 16 | 1 | 40; 27 | 51% |
+
+So no run meets the whole goal. Seeds 1001 and 1002 were simply the first fresh ones, and 1008 the first that cut the Atlantic early in the burst.
+
+**Why the last were last.**
+
+- On 20,000, the four were at Perth and near Auckland, on 27 and 37 Mbit/s, with hardly any time to spare. Their late purges waited 16 ms in the link's queue, 15 on detours and 13 for pulls.
+- In seed 1002 all were in Australia, and fifteen on ample links. Their late purges waited 23 ms for pulls, much of it at one small site on the way, and 9 on detours.
+- In seed 1008 they were at twelve sites, and waited 165 ms for pulls. The worst were thin ones in Europe, whose feeders pulled from one city after another.
+
+**What is not shown.**
+
+- The site near Atlanta no longer missed, but I do not know that its cause is gone. Any change shifts the routes, and one server's own link still carried 973 Mbit/s.
+- The intakes' fall from 84 to 100% is mostly the new prices, which follow the earlier speed work. [The changes made here](intake-turns.md#in-the-large-worlds-burst) gained about a tenth on real processes. 1,400 real servers gave up to 54% too.
+- `bounded-cost` failed again on 20,000, with nine servers at up to 68 MiB. On 1,400, whose table is far smaller, the most was 48. I suspect a download of the table, and did not check.
+- Receipts took 8 s at the median on 20,000, and over a twentieth were open at the end. A server fails there three times a second, and a dead one delays receipts by up to 10 s.
