@@ -265,6 +265,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [changes-in-full](changes-in-full.md) | 2027-01-10 | Every fix and cost of 0.6.0 and 0.5.1. | |
 | [proof-after-0.5.0](proof-after-0.5.0.md) | 2027-01-09 | Run the scripts, a record, upgrades and chaos on the fixes. | |
 | [proof-of-0.6.0](proof-of-0.6.0.md) | 2027-01-10 | Record clients through operations and faults, upgrade from every release, and run the scripts on the frozen code. | |
+| [proof-of-0.6.0-timings](proof-of-0.6.0-timings.md) | 2027-01-10 | Time the frozen code against 0.5.1, the first version and NATS, on one machine. | |
 | [proof-of-the-fixes-for-0.6.0](proof-of-the-fixes-for-0.6.0.md) | 2027-01-10 | Run chaos, the scripts, a record and the suite on the fixes of wrong answers. | |
 | [proof-of-0.5.0](proof-of-0.5.0.md) | 2027-01-08 | Freeze the product, and then measure it on one machine and on 200. | |
 | [figures-before-0.5.0](figures-before-0.5.0.md) | 2027-01-05 | The figures of 0.3.0, 0.4.0 and the builds that followed. | Mostly, by [performance.md](../docs/performance.md). |
