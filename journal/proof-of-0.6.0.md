@@ -75,9 +75,32 @@ The rigs got only documented steps: `approve --new`, `plain_operators`, `node re
 | A server stays unconfirmed after heavy loss | Its set-up got no first receipt. A second run was right | Not traced |
 | No purge reaches Varnish behind nginx | Right. Its control's set-up failed, and a second run was right | Not traced |
 
+## On the final code
+
+The model that led the release ran these at d4f0d669, which has the last fix.
+
+Seed 201 of `tests/operations` passed all 25 checks, on 241,770 reads and 123 faults and steps. `scripts/demo` passed on a clean clone.
+
+### Random faults
+
+`larkspur sim chaos`, seeds 32000000 to 32002999. No purge was lost, and no old page was served. The table counts the seeds in which a check failed.
+
+| `no-over-purge` | `fast` | `accepts` | `receipt-time` | `in-force` | `not-hiding` | `catch-up` | `accepts-in-split` | `kept` |
+|---|---|---|---|---|---|---|---|---|
+| **2** | **302** | 19 | 8 | 5 | 5 | 4 | 3 | 1 |
+
+`no-over-purge` is a check of safety. **Neither failure is fixed, and neither has a test.**
+
+| Seed | What happened | Cause |
+|---|---|---|
+| 32001730 | One sweep dropped every copy. It also fails `kept`, `catch-up` and `not-hiding`. Its reduced scenario fails at 23fc18e8 too | Of three intakes, a wiped one heard the first before that died, and the second after a split. The second had rebooted, had only a bare majority, and swept as the manual says. By reading, the checker expects a wiped intake to recover only when it reaches both at once, and so allows no sweep |
+| 32001489 | One copy was fetched again, though it was 33 s newer than its purge | Every link had 4 Mbit/s, the server was unconfirmed from 45 to 92 s, and two intakes were wiped meanwhile. Probably the purge was kept away while its intake restarted, which the manual allows. The reduction did not end in three minutes, so that is not shown |
+
+The other failures were not traced. Before that, 500 seeds from 31000000 at 642d25a0 failed no check of safety, and 39 failed `fast`.
+
 ## Not run
 
-- After eff20eef, only 12 power cuts under a flood, which passed every check. The rest was not repeated.
+- After eff20eef: the upgrades and the scripts. Twelve power cuts under a flood did run, and passed every check.
 - The two scripts without a verdict, on an idle machine.
 - A loaded upgrade from 0.5.0 with built-in edges' disks.
 - In the new harness: `fast`, `in-force`, `receipt-time`, shields, serving stale, wrong clocks, the autoscaler, a pilot's metrics and the counts in a receipt.
