@@ -79,7 +79,8 @@ The rigs got only documented steps: `approve --new`, `plain_operators`, `node re
 
 The model that led the release ran these at d4f0d669, which has the last fix.
 
-Seed 201 of `tests/operations` passed all 25 checks, on 241,770 reads and 123 faults and steps. `scripts/demo` passed on a clean clone.
+Seed 201 of `tests/operations` passed all 25 checks, on 241,770 reads and 123 faults and steps. On a clean clone `scripts/demo` passed in 146 s,
+and `scripts/test` then passed its 3,631 tests in 941 s.
 
 ### Random faults
 
