@@ -116,11 +116,7 @@ impl FetchJob {
             Ok(None) => (FlightOutcome::Void, None, None),
             Ok(Some(answer)) if self.kind == FetchKind::Aside => {
                 self.proxy.metrics.unstored(Unstored::Duplicate).inc();
-                let outcome = FlightOutcome::Unshared {
-                    origin_status: answer.origin_status,
-                    had_credentials: credentials::are_in(&self.read.headers),
-                };
-                (outcome, Some(self.unstored_response(answer)), None)
+                (self.outcome_aside(&answer), Some(self.unstored_response(answer)), None)
             }
             Ok(Some(answer)) => match self.judge(&answer) {
                 Ok(accepted) => self.share(answer, accepted),
@@ -167,6 +163,21 @@ impl FetchJob {
 
     fn failed(&self, failure: OriginFailure) -> FlightOutcome {
         FlightOutcome::Failed { failure, had_credentials: credentials::are_in(&self.read.headers) }
+    }
+
+    fn outcome_aside(
+        &self,
+        answer @ &WholeReply { ref reply, origin_status, .. }: &WholeReply,
+    ) -> FlightOutcome {
+        match self.storable(reply.status, &reply.headers).and(self.keys(answer)) {
+            Some(keys) => {
+                FlightOutcome::Aside { origin_status, stamp: self.flight.fetch().finish(keys, None) }
+            }
+            None => FlightOutcome::Unshared {
+                origin_status,
+                had_credentials: credentials::are_in(&self.read.headers),
+            },
+        }
     }
 
     /// The keys to add to the reply's stamp: its tags, and those of a renewed copy or of the child that it is fetched

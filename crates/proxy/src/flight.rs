@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use http::{HeaderValue, StatusCode};
-use larkspur_gate::{Fetch, FetchState, ReaderStep, WaitingReader};
+use larkspur_gate::{Fetch, FetchState, ReaderStep, Stamp, WaitingReader};
 use larkspur_types::Time;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{SetOnce, watch};
@@ -80,6 +80,11 @@ pub enum FlightOutcome {
     Unshared {
         origin_status: StatusCode,
         had_credentials: bool,
+    },
+    /// A page that could have been stored, but was fetched for one reader, who must still ask the gate.
+    Aside {
+        origin_status: StatusCode,
+        stamp: Stamp,
     },
     /// The origin is failing or shedding load. Its reply may name the first reader, so others get only these fields.
     Declined {

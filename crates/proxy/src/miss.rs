@@ -1,9 +1,11 @@
 //! A read that no fresh copy can serve: it joins a fetch or begins one, and does as the gate says.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use http::header::{CACHE_CONTROL, RETRY_AFTER};
 use http::{HeaderValue, StatusCode};
 use larkspur_gate::{self as gate, Delivery, Doubt, Verdict, WaitingReader};
@@ -11,7 +13,7 @@ use larkspur_policy::{Forward, Occasion, Reason};
 use larkspur_types::Time;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::cache::{Object, Resource};
 use crate::children::sparing_origin;
@@ -28,7 +30,7 @@ use crate::{Proxy, resumption};
 /// If a fetch seems lost, a reader who has waited less than this starts over. Others get an error.
 const TIME_FOR_ANOTHER_TRY: Duration = Duration::from_secs(1);
 
-/// How long a reader waits for bodies that [await trailers](Object::awaits_trailers), before it fetches for itself.
+/// How long a reader waits for a body that [awaits trailers](Object::awaits_trailers), before it fetches for itself.
 const TRAILER_PATIENCE: Duration = Duration::from_secs(2);
 
 enum MissStep {
@@ -57,7 +59,7 @@ struct Miss {
     saw_failure: bool,
     /// Whether the last look found a copy.
     has_copy: bool,
-    /// What is left of [`TRAILER_PATIENCE`]. A wait in vain uses it all up.
+    /// For each body that awaits trailers. It is zero after a wait in vain.
     patience: Duration,
     /// It has waited for a reply that was only for another reader.
     waited_in_vain: bool,
@@ -87,7 +89,7 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
     }
     loop {
         let response = match miss.next_step(recalled.take()) {
-            MissStep::Answer(response) => Some(response),
+            MissStep::Answer(response) => miss.unless_disk_lags(response).await,
             MissStep::AwaitTrailers(object) => miss.await_hit(&object).await,
             MissStep::FetchAside(arriving) => miss.fetch_aside(arriving).await,
             MissStep::Gather(time) => {
@@ -97,9 +99,8 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
             MissStep::Join(flight) => miss.follow(&flight, None).await,
             MissStep::Lead(flight, own) => miss.follow(&flight, Some(own)).await,
         };
-        if let Some(response) = response {
-            miss.proxy.outlast_crash(&miss.read).await;
-            return Some(response);
+        if response.is_some() {
+            return response;
         }
         if !miss.proxy.is_current(&miss.read) {
             return None;
@@ -107,7 +108,19 @@ pub async fn answer(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, peer: SocketAdd
     }
 }
 
+// The gate is asked after a reader's last wait, since a purge may be `done` by the time that ends.
 impl Miss {
+    /// A reply that has had to wait for the disk's journal is chosen again.
+    async fn unless_disk_lags(&self, response: Response) -> Option<Response> {
+        let mut recorded = pin!(self.proxy.outlast_crash(&self.read));
+        if recorded.as_mut().now_or_never().is_some() {
+            return Some(response);
+        }
+        drop(response);
+        recorded.await;
+        None
+    }
+
     /// Waits for a flight's outcome. `None` tells the caller to start over, here and in the functions that this calls.
     async fn follow(
         &mut self,
@@ -126,6 +139,7 @@ impl Miss {
                 return (!has_time).then(|| self.fail(OriginFailure::Silent));
             }
         };
+        self.proxy.outlast_crash(&self.read).await;
         match own {
             _ if matches!(
                 outcome,
@@ -145,18 +159,18 @@ impl Miss {
             return true;
         }
         // A body that is not stored goes on arriving only while somebody holds its fill.
-        let (_fill, began) = (object.fill.upgrade(), Instant::now());
+        let _fill = object.fill.upgrade();
         let is_kept = timeout(self.patience, object.body.wait()).await.is_ok_and(Option::is_some);
-        self.patience = if is_kept { self.patience.saturating_sub(began.elapsed()) } else { Duration::ZERO };
+        self.patience = if is_kept { self.patience } else { Duration::ZERO };
         is_kept
     }
 
-    /// The copy is judged as of the wait's start, or a page that takes longer than its lifetime would serve nobody.
+    /// The copy's age is that at the wait's start, or a page that takes longer than its lifetime would serve nobody.
     async fn await_hit(&mut self, object: &Arc<Object>) -> Option<Response> {
         let proxy = Arc::clone(&self.proxy);
-        let hit = Some(object).filter(|it| it.is_hit(proxy.clock.now()));
-        self.outwait_trailers(object).await.then_some(())?;
-        self.unchecked(hit, proxy.clock.now(), reply::HIT, &proxy.metrics.hits)
+        let is_fresh = object.freshness.is_fresh(object.elapsed(proxy.clock.now()));
+        (self.outwait_trailers(object).await && is_fresh && self.accepts(object)).then_some(())?;
+        self.answer_from(object, proxy.clock.now(), reply::HIT, &proxy.metrics.hits)
     }
 
     /// If the origin or this edge has no room for the fetch, the reader goes back to waiting for the body.
@@ -204,15 +218,10 @@ impl Miss {
         if self.place.is_none() {
             self.place = proxy.waiting.admit(&read);
         }
-        let arriving = held.filter(|held| held.awaits_trailers() && held.stamp.may_store());
-        if let Some(arriving) = arriving.filter(|it| !it.freshness.is_single_use())
-            && self.place.is_some()
-            && !self.patience.is_zero()
-        {
-            return MissStep::AwaitTrailers(Arc::clone(arriving));
-        }
-        let held = held.filter(|held| self.may_open(held));
-        let hit = held.filter(|held| held.is_hit(now));
+        let arriving = held.filter(|held| held.awaits_trailers() && self.reader.may_have(&held.stamp));
+        let held =
+            resource.select_ready(&read.headers).filter(|it| read.allows_body(it) && self.may_open(it));
+        let hit = held.filter(|held| arriving.is_none() && held.is_hit(now));
         if let Some(response) = self.unchecked(hit, now, reply::HIT, &proxy.metrics.hits) {
             return MissStep::Answer(response);
         }
@@ -226,10 +235,16 @@ impl Miss {
             && let Some(response) =
                 self.unchecked(held, now, reply::stale(detail, Occasion::Revalidating), &proxy.metrics.stale)
         {
-            if !flights.contains_key(&key) {
+            if arriving.is_none() && !flights.contains_key(&key) {
                 flights.insert(key.clone(), self.begin(now, Some(key), FetchKind::Whole).0);
             }
             return MissStep::Answer(response);
+        }
+        if let Some(arriving) = arriving.filter(|it| !it.freshness.is_single_use())
+            && self.place.is_some()
+            && !self.patience.is_zero()
+        {
+            return MissStep::AwaitTrailers(Arc::clone(arriving));
         }
         if read.child.is_none() && fields::has_member(&read.headers, &CACHE_CONTROL, "only-if-cached") {
             return MissStep::Answer(
@@ -300,8 +315,7 @@ impl Miss {
         (flight, job.start())
     }
 
-    /// Answers from the held copy. If the reader has already waited for the origin, it counts as collapsed and not as a
-    /// hit.
+    /// Answers from the held copy, if it is recent enough for this reader.
     fn unchecked(
         &mut self,
         held: Option<&Arc<Object>>,
@@ -310,8 +324,19 @@ impl Miss {
         count: &Counter,
     ) -> Option<Response> {
         let held = held.filter(|held| self.read.allows_age(held))?;
+        (self.reason.is_none() || self.reader.may_have(&held.stamp)).then_some(())?;
+        self.answer_from(held, now, cache_status, count)
+    }
+
+    /// If the reader has already waited for the origin, it counts as collapsed and not as a hit.
+    fn answer_from(
+        &mut self,
+        held: &Arc<Object>,
+        now: Time,
+        cache_status: HeaderValue,
+        count: &Counter,
+    ) -> Option<Response> {
         if self.reason.is_some() {
-            self.reader.may_have(&held.stamp).then_some(())?;
             let response = self.reply_from(held, now, None)?;
             return Some(self.collapsed(response, None));
         }
@@ -378,7 +403,12 @@ impl Miss {
             }
             _ if self.read.child.is_some() => own,
             FlightOutcome::Void => None,
-            FlightOutcome::Unshared { origin_status, .. } | FlightOutcome::Declined { origin_status, .. } => {
+            FlightOutcome::Aside { ref stamp, .. } if self.reader.offer(stamp) == Delivery::FetchAgain => {
+                None
+            }
+            FlightOutcome::Aside { origin_status, .. }
+            | FlightOutcome::Unshared { origin_status, .. }
+            | FlightOutcome::Declined { origin_status, .. } => {
                 Some(reply::label(own?, self.forward(Some(origin_status))))
             }
             FlightOutcome::Shared { ref object, origin_status, stored, .. } => {
@@ -405,7 +435,7 @@ impl Miss {
                 self.variant = Some(object.variant.expected_for(&self.read.headers));
             }
             FlightOutcome::Shared { ref object, origin_status, .. } if !object.freshness.is_single_use() => {
-                if self.accepts(object) && self.outwait_trailers(object).await {
+                if self.accepts(object) && self.outwait_trailers(object).await && self.accepts(object) {
                     let response = self.reply_from(object, self.proxy.clock.now(), None)?;
                     return Some(self.collapsed(response, Some(origin_status)));
                 }
@@ -423,7 +453,7 @@ impl Miss {
                 }
                 return Some(self.collapsed(sparing_origin(response), Some(origin_status)));
             }
-            FlightOutcome::Void => {}
+            FlightOutcome::Void | FlightOutcome::Aside { .. } => {}
             // Guests may still share a fetch of their own.
             FlightOutcome::Unshared { had_credentials: true, .. }
                 if !credentials::are_in(&self.read.headers) => {}

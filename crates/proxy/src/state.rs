@@ -117,7 +117,8 @@ impl Proxy {
 
     /// The copy that a read gets if the origin fails, and why. A child gets the failure, and goes by its own rules.
     pub(crate) fn fallback(&self, read: &ReaderRequest, now: Time) -> Option<(&'static str, Arc<Object>)> {
-        let held = self.held(read).filter(|_| read.child.is_none())?;
-        Some((held.serves_stale(now, true)?, held))
+        let resource = self.store.peek(&read.key).filter(|_| read.child.is_none())?;
+        let held = resource.select_ready(&read.headers)?;
+        Some((held.serves_stale(now, true)?, Arc::clone(held)))
     }
 }

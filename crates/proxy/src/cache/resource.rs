@@ -47,6 +47,15 @@ impl Resource {
         self.objects.iter().find(|object| object.variant.matches(request))
     }
 
+    /// As [`Self::select`], but while that copy awaits trailers it is the one before, which may be served stale. That one
+    /// may lack a key that was purged, so it counts only while no purge has named the new one.
+    pub fn select_ready(&self, request: &HeaderMap) -> Option<&Arc<Object>> {
+        let newest = self.select(request)?;
+        let earlier =
+            self.displaced_by(newest).filter(|_| newest.awaits_trailers() && newest.stamp.may_store());
+        earlier.filter(|old| old.variant.matches(request)).or(Some(newest))
+    }
+
     pub(super) fn displaced_by(&self, object: &Arc<Object>) -> Option<&Arc<Object>> {
         self.displaced.iter().find(|(new, _)| Arc::ptr_eq(new, object)).map(|(_, old)| old)
     }
