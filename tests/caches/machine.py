@@ -82,6 +82,7 @@ class Site(unittest.TestCase):
         origin = self.enterContext(OriginServer(("127.0.0.1", 0), Origin))
         threading.Thread(target=origin.serve_forever, daemon=True).start()
         self.addCleanup(origin.shutdown)
+        self.origin_port = origin.server_port
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.checkpoint = self.folder / "checkpoint"
         self.listeners = self.folder / "checkpoint.listeners"
@@ -123,6 +124,15 @@ class Site(unittest.TestCase):
             config.write(self.folder / "cache", self.folder / "run" / "gate", self.port)
         subprocess.run([LARKSPUR, "node", "enrol", "agent"], cwd=self.folder, check=True, capture_output=True)
         self.start_intake()
+        self.approve()
+        self.uptime_s = 1_000_000
+        self.boot()
+        eventually("the hosts are known", self.knows_hosts)
+
+    def knows_hosts(self) -> bool:
+        return "larkspur_publishers_version 2.0" in self.metrics()
+
+    def approve(self) -> None:
         approval = [str(LARKSPUR), "publisher", "approve", "--new", "--no-wait"]
         eventually(
             "the first file is approved",
@@ -130,9 +140,6 @@ class Site(unittest.TestCase):
                 subprocess.run(approval, cwd=self.folder, capture_output=True, check=False).returncode == 0
             ),
         )
-        self.uptime_s = 1_000_000
-        self.boot()
-        eventually("the hosts are known", lambda: "larkspur_publishers_version 2.0" in self.metrics())
 
     def start(self, name: str, *command: str | Path) -> None:
         with (self.folder / f"{name}.log").open("a") as log:

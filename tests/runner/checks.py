@@ -22,9 +22,12 @@ USUAL = [
     "rust",
     "status-page",
     "structure",
+    "upgrade",
 ]
 # These run only when they are named. The first takes too long, and the second needs a later nginx than Debian's.
 FURTHER = ["ignored", "nginx-http2"]
+# Files of tests/caches that are checks of their own.
+OWN_CHECKS = ["test_nginx_http2", "test_upgrade"]
 CACHES = ["varnish", "nginx", "trafficserver"]
 
 PYTHON_TOOLS = step("build/python-tools", "need_python_tools")
@@ -104,9 +107,10 @@ def jobs_of(checks: list[str], folder: Path, wants: Callable[[str], bool]) -> li
         "command -v chromium >/dev/null || need_packages chromium; need_packages prometheus",
         needs=(PYTHON_TOOLS,),
     )
+    former = step("upgrade/build-former", 'tests/caches/build-former 23fc18e8 "$TARGET/former"', needs=(modules,))
     sdks = step("clients/install", "tests/clients/install")
     unittests = functools.partial(python_tests.listing, folder=folder, wants=wants)
-    usual_modules = [name for name in python_tests.modules_in("caches") if name != "test_nginx_http2"]
+    usual_modules = [name for name in python_tests.modules_in("caches") if name not in OWN_CHECKS]
     jobs = {
         "caches": [unittests("caches", needs=(plugins,), modules=usual_modules), *caches(modules)],
         "clients": [unittests("clients", needs=(build, sdks), python="../../target/clients/bin/python")],
@@ -128,5 +132,6 @@ def jobs_of(checks: list[str], folder: Path, wants: Callable[[str], bool]) -> li
             unittests("status-page", needs=(modules, browser), python="../../target/python/bin/python")
         ],
         "structure": [unittests("structure")],
+        "upgrade": [unittests("upgrade", needs=(former,), suite="caches", modules=["test_upgrade"])],
     }
     return [job for check in checks for job in jobs[check]]

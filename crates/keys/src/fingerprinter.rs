@@ -85,11 +85,12 @@ impl PublisherKeys {
 
     /// Every key that a copy of `url` carries besides its tags: the URL itself first, then
     /// everything, its host, each of its prefixes, [`Self::queries`] if it has a query, and last
-    /// [`Url::with_bare_question_marks`].
+    /// those two of [`Url::with_bare_question_marks`].
     pub fn implicit(&self, url: &Url) -> impl Iterator<Item = Fingerprint> {
         let fixed = [self.url(url), self.everything(), self.host(url.host())];
-        let (queries, bare) = (url.has_query().then(|| self.queries(url)), url.with_bare_question_marks());
-        fixed.into_iter().chain(self.prefixes(url)).chain(queries).chain(bare.map(|bare| self.url(&bare)))
+        let queries = url.has_query().then(|| self.queries(url));
+        let bare = url.with_bare_question_marks().map(|bare| [self.url(&bare), self.queries(&bare)]);
+        fixed.into_iter().chain(self.prefixes(url)).chain(queries).chain(bare.into_iter().flatten())
     }
 
     /// Tells one list of texts from another, byte for byte. No purge names it.

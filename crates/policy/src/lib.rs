@@ -29,6 +29,7 @@ mod delivery;
 mod directives;
 mod displace;
 pub mod head;
+mod inherited;
 pub mod note;
 mod observing;
 mod refill;

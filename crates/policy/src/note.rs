@@ -67,8 +67,7 @@ impl<'a> FileNote<'a> {
             .chain(changes::lines(self.changes))
     }
 
-    /// As [`Visit::judge`], for the file whose `head` ends in this note. An earlier release may have stored a reply that
-    /// this one would not, or under fewer tags. Such a note loses its stamp.
+    /// As [`Visit::judge_stored`], for the file whose `head` ends in this note.
     pub fn judge(
         &mut self,
         visit: &mut Visit,
@@ -76,15 +75,8 @@ impl<'a> FileNote<'a> {
         request: &CacheRequest<'_>,
         head: &[u8],
     ) -> bool {
-        let is_allowed = visit.judge(gate, request, self.stamp);
         let stored = || head::lines(&head[..head.len() - FOOTER_BYTES - self.room]);
-        if visit.found.is_some_and(|found| found.is_inherited)
-            && !gate.reads_alike(self.stamp, stored().chain(changes::lines(self.changes)))
-        {
-            self.stamp = &[];
-            return visit.judge(gate, request, self.stamp);
-        }
-        is_allowed
+        visit.judge_stored(gate, request, &mut self.stamp, || stored().chain(changes::lines(self.changes)))
     }
 }
 

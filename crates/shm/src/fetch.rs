@@ -101,10 +101,9 @@ impl ValidatorLines {
     }
 }
 
-/// Whether a trailer of this name forbids keeping its reply. A shield sends its own in place of the origin's.
+/// Whether a trailer of this name, in any case, forbids keeping its reply.
 pub fn is_late_header(name: &[u8]) -> bool {
-    HeaderLine { name: b"trailer", value: name }.keeps_reply_out()
-        || name.eq_ignore_ascii_case(b"larkspur-tags")
+    larkspur_tier::marks::is_late_header(&name.to_ascii_lowercase())
 }
 
 impl SharedFetch {
@@ -210,6 +209,8 @@ impl SharedFetch {
         }
         let Some(region) = self.region.as_deref() else { return stamp.to_text() };
         let keys = match renewal {
+            // The purges that come meanwhile may have other keys than this module would give the copy.
+            None if !region.has_own_rules() => None,
             None => Some(self.keys_of_new_copy(region, &stamp)),
             Some(renewal) => self.renew(region, &mut stamp, renewal),
         };
@@ -252,7 +253,8 @@ impl SharedFetch {
             is_from_shield: self.child.is_answered,
             is_shared: shields_copy.is_some(),
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),
-            is_current: true,
+            has_own_rules: true,
+            is_unaltered: true,
             hosts: self.asked.ownerships().chain(inherited.iter().copied()).collect(),
             keys: SmallVec::new(),
             has_short_keys: false,

@@ -52,7 +52,7 @@ pub struct GateFinding {
     pub validators: Usable,
     /// No purge can reach the copy.
     pub lacks_publisher: bool,
-    /// An earlier release stamped it, so the verdict holds only if [`SharedGate::reads_alike`].
+    /// It was stamped under other rules of reading, so the verdict holds only if [`SharedGate::reads_alike`].
     pub is_inherited: bool,
     /// Its last fetch was answered by a 304, or from a shield's copy.
     pub is_second_hand: bool,
@@ -102,7 +102,10 @@ impl SharedGate {
 
     /// Why the file cannot be used, for the cache's log.
     pub fn trouble(&self) -> Option<String> {
-        self.failure_to_open().map(|error| format!("cannot use {}: {error}", self.path.display()))
+        let is_foreign = || self.region.read().as_ref().is_some_and(|region| !region.has_own_rules());
+        let foreign = || io::Error::other("its agent is of another release, so restart the older of the two");
+        let error = self.failure_to_open().or_else(|| is_foreign().then(foreign))?;
+        Some(format!("cannot use {}: {error}", self.path.display()))
     }
 
     pub(crate) fn failure_to_open(&self) -> Option<io::Error> {
@@ -220,7 +223,7 @@ impl SharedGate {
             at_origin: observed_since.and(stamp.epochs_end(region)).map_or(Time::ZERO, |_| stamp.at_origin),
             validators: stamp.trust.usable(verdict, fits_reader && is_confirmed),
             lacks_publisher: stamp.lacks_publisher,
-            is_inherited: !stamp.is_current,
+            is_inherited: !stamp.has_own_rules,
             is_second_hand: stamp.is_second_hand,
             is_shared: stamp.is_shared,
             is_watched: request
@@ -363,7 +366,7 @@ fn fit_for_reader(
     let is_clean = |key| trusts_ledger && region.is_clean(key, stamp.at_origin);
     // The gate has lost the changes of hosts that came between a checkpoint and a reboot.
     let has_same_hosts = stamp.epochs_end(region).is_none_or(|end| stamp.stamped < end);
-    if stamp.is_current && has_same_hosts && fits_by_digests(region, stamp, request, is_clean) {
+    if stamp.has_own_rules && has_same_hosts && fits_by_digests(region, stamp, request, is_clean) {
         return Fit::Whole;
     }
     let asked = request.keys(region);

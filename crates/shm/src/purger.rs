@@ -34,7 +34,7 @@ impl Purger {
 
     /// As `larkspur_gate::Gate::apply_late`.
     pub fn apply(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
-        let lease_end = Time::from_nanos(self.region.header().confirmed_until.load(Relaxed));
+        let lease_end = self.region.unchecked_lease_end();
         self.region.tables.note_any_lapse(lease_end, drop_by.max(heard_by));
         let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.region.epochs().purge_time(date));
         in_batches(purges, |batch| {

@@ -14,7 +14,7 @@ use larkspur_gate::Quota;
 use larkspur_gate::raw::{Arena, GateEpochs, PinReason, Tables, random};
 use larkspur_gate::rule::{self, Purged};
 use larkspur_keys::{Host, PublisherKeys};
-use larkspur_tier::AppliedSet;
+use larkspur_tier::{AppliedSet, READING_RULES};
 use larkspur_types::{Fingerprint, LEASE_BORROWED_WITHIN, Time};
 use rustc_hash::FxBuildHasher;
 
@@ -62,7 +62,8 @@ pub struct RegionHeader {
     network: AtomicU64,
     /// The fingerprint key of hosts that have no publisher.
     pub nobody: [AtomicU64; 2],
-    pub confirmed_until: AtomicU64,
+    /// Releases up to 0.6.0 have their confirmation here. It stays zero, so that their modules give no hits.
+    former_confirmation: AtomicU64,
     /// Purges dated before this may never have been applied.
     pub skipped_until: AtomicU64,
     /// Every hit reads the fields above, so those that change often lie apart.
@@ -92,12 +93,21 @@ pub struct RegionHeader {
     pub observed: ObservedCounters,
     /// On the machine's clock, when a cache last began to attend while no other did.
     pub attended_since: AtomicU64,
+    pub confirmation: SharedConfirmation,
 }
 
 impl RegionHeader {
     pub fn tier_keys(&self) -> [&SharedKey; 3] {
         [&self.tier_key, &self.other_tier_keys[0], &self.other_tier_keys[1]]
     }
+}
+
+/// Every hit reads it, so it shares its cache line with nothing.
+#[repr(C, align(64))]
+pub struct SharedConfirmation {
+    pub until: AtomicU64,
+    /// The agent's [`READING_RULES`]. Under others a module could look for a purge by the wrong key.
+    rules: AtomicU64,
 }
 
 /// A reader that meets half of a new key makes one proof that is refused.
@@ -183,6 +193,7 @@ impl Region {
         header.nobody.iter().for_each(|word| word.store(random(), Relaxed));
         header.network.store(layout.network, Relaxed);
         header.clock_id.store(*CLOCK_ID, Relaxed);
+        region.set_own_rules();
         header.magic.store(MAGIC, Release);
         Ok(region)
     }
@@ -376,7 +387,23 @@ impl Region {
 
     /// It may not show a freeze yet, so no copy may be served by it.
     pub fn unchecked_lease_end(&self) -> Time {
-        Time::from_nanos(self.header().confirmed_until.load(Acquire))
+        // An agent names its rules before it confirms, so they are read last.
+        let until = Time::from_nanos(self.header().confirmation.until.load(Acquire));
+        if self.has_own_rules() { until } else { Time::ZERO }
+    }
+
+    /// Whether the gate's agent reads URLs and headers as this process does.
+    pub fn has_own_rules(&self) -> bool {
+        self.header().confirmation.rules.load(Acquire) == READING_RULES.into()
+    }
+
+    /// For a new agent. It withdraws any confirmation that was given under other rules.
+    pub fn set_own_rules(&self) {
+        if !self.has_own_rules() {
+            self.header().former_confirmation.store(0, SeqCst);
+            self.withdraw_confirmation();
+            self.header().confirmation.rules.store(READING_RULES.into(), SeqCst);
+        }
     }
 
     /// Under the bounds of the hosts with these ownership keys. It seldom needs to read them.
@@ -393,10 +420,10 @@ impl Region {
 
     /// Unlike a withdrawal, it leaves the time at which the cache was last known to hold every purge.
     pub fn end_confirmation(&self) {
-        self.header().confirmed_until.fetch_min(boot_time().as_nanos(), SeqCst);
+        self.header().confirmation.until.fetch_min(boot_time().as_nanos(), SeqCst);
     }
 
     pub fn withdraw_confirmation(&self) {
-        self.header().confirmed_until.store(0, SeqCst);
+        self.header().confirmation.until.store(0, SeqCst);
     }
 }

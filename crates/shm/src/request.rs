@@ -13,8 +13,7 @@ use crate::stamp::Digests;
 /// A reader can send any number, and each costs the copy keys. This leaves three beside those of a fragment's page.
 const MAX_FRONT_HOSTS: usize = 5;
 
-/// No query begins like this. Change it whenever a query's keys change, so that an older stamp's digest differs and the
-/// copy is judged by the reader's keys too. Up to 0.5.1 it was `/`, and `_rsc` was part of a URL's key.
+/// No query begins like this.
 const QUERIES_END: &[u8] = b"/2";
 
 /// A URL, as a reader or a cache's config wrote it.
@@ -58,16 +57,7 @@ impl HeaderLine<'_> {
     /// Whether no config may store a reply that has this line.
     pub(crate) fn keeps_reply_out(self) -> bool {
         let name = self.name.to_ascii_lowercase();
-        // A stamp is made before any trailer comes.
-        let comes_too_late = |late: &[u8]| Tag::is_header_in_any_case(late) || late.ends_with(b"-control");
-        let is_late = name == b"trailer"
-            && self
-                .value
-                .to_ascii_lowercase()
-                .split(|&byte| byte == b',')
-                .map(<[u8]>::trim_ascii)
-                .any(comes_too_late);
-        is_late
+        marks::announces_late_header(&name, self.value)
             || marks::forbids_storing(&name, self.value)
             || marks::is_from_another_cache(&name, self.value)
     }

@@ -7,6 +7,7 @@ use larkspur_gate::raw::PinReason;
 use larkspur_gate::rule::{Fetched, Purged};
 use larkspur_gate::validators::Trust;
 use larkspur_keys::PublisherKeys;
+use larkspur_tier::READING_RULES;
 use larkspur_types::{Fingerprint, Purge, Time};
 use smallvec::{SmallVec, smallvec};
 
@@ -19,6 +20,8 @@ const DIGITS: usize = 16;
 const READS_PER_ADMISSION: u64 = 31;
 
 // The third word has the count of keys, and then these.
+/// Eight bits for [`READING_RULES`]. A release that has none takes them for a wrong count, and so fetches the copy again.
+const RULES_SHIFT: u32 = 22;
 const HAS_SHORT_KEYS: u64 = 1 << 30;
 /// Releases up to 0.4.0 wrote claims in their place. See [`crate::inherited`].
 const HAS_KEYS: u64 = 1 << 31;
@@ -26,8 +29,8 @@ const HOSTS_SHIFT: u32 = 32;
 const HAS_VARIANT_KEY: u64 = 1 << 49;
 const HAS_SHIELDS_HEADERS: u64 = 1 << 50;
 const IS_SHARED: u64 = 1 << 51;
-/// Releases up to 0.4.0 left it zero.
-const IS_CURRENT: u64 = 1 << 52;
+/// No shield but a built-in edge had a part in the copy. Releases up to 0.4.0 left it zero.
+const IS_UNALTERED: u64 = 1 << 52;
 // Release 0.4.0 used the next two bits.
 const IS_FROM_SHIELD: u64 = 1 << 55;
 const TRUST_SHIFT: u32 = 56;
@@ -74,8 +77,10 @@ pub struct StoredStamp {
     /// It answered from a copy, which it may have fetched for another reader.
     pub is_shared: bool,
     pub lacks_publisher: bool,
-    /// False if an earlier release fetched the body, and so may have read other keys from its URL and headers.
-    pub is_current: bool,
+    /// False if the body was fetched under other [`READING_RULES`], which may have given it other keys.
+    pub has_own_rules: bool,
+    /// See [`IS_UNALTERED`].
+    pub is_unaltered: bool,
     /// The ownership key of each host by which the copy can be purged.
     pub hosts: SmallVec<[Fingerprint; 2]>,
     /// All the copy's keys, sorted. They include those in `hosts`.
@@ -103,7 +108,8 @@ impl StoredStamp {
             | flag(HAS_SHIELDS_HEADERS, self.shields_headers.is_some())
             | flag(IS_SHARED, self.is_shared)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
-            | flag(IS_CURRENT, self.is_current)
+            | flag(u64::from(READING_RULES) << RULES_SHIFT, self.has_own_rules)
+            | flag(IS_UNALTERED, self.is_unaltered)
             | flag(HAS_REQUEST, self.request.is_some())
             | flag(HAS_AT_ORIGIN, at_origin.is_some())
             | flag(HAS_QUERIES, queries.is_some())
@@ -136,10 +142,10 @@ impl StoredStamp {
         // After a 304 from the origin, only the body's age shows that it came through a shield.
         let has_been_at_shield = shape & IS_FROM_SHIELD != 0 || at_origin.is_some_and(|time| time != 0);
         // An earlier release's shield could be Varnish or nginx, whose config altered replies.
-        let may_be_altered = has_been_at_shield && shape & IS_CURRENT == 0;
+        let may_be_altered = has_been_at_shield && shape & IS_UNALTERED == 0;
         // The gate was rebuilt from a checkpoint, and has missed nothing since that began.
         let end = region.and_then(|region| region.epochs().end_of(epoch)).unwrap_or(Time::NEVER);
-        let mut stamp = (keys.len() as u64 == shape % HAS_SHORT_KEYS).then(|| Self {
+        let mut stamp = (keys.len() as u64 == shape % (1 << RULES_SHIFT)).then(|| Self {
             epoch: Some(epoch).filter(|&epoch| epoch != 0 && !may_be_altered),
             began: Time::from_nanos(if clock_id == *CLOCK_ID { began } else { 0 }),
             stamped: Time::from_nanos(stamped),
@@ -153,7 +159,8 @@ impl StoredStamp {
             is_from_shield: shape & IS_FROM_SHIELD != 0,
             is_shared: shape & IS_SHARED != 0,
             lacks_publisher: shape & LACKS_PUBLISHER != 0,
-            is_current: shape & IS_CURRENT != 0,
+            has_own_rules: (shape >> RULES_SHIFT) as u8 == READING_RULES,
+            is_unaltered: shape & IS_UNALTERED != 0,
             hosts: hosts.iter().map(|bytes| Fingerprint::from_hash(word(bytes))).collect(),
             keys: keys.iter().map(|bytes| Fingerprint::from_hash(word(bytes))).collect(),
             has_short_keys: shape & HAS_SHORT_KEYS != 0,

@@ -73,7 +73,8 @@ impl GateWriter {
         let lock = open(&lock)?;
         lock.try_lock().map_err(|_| io::Error::other("another agent is using it"))?;
         // Caches look for a new file once the old one is unconfirmed.
-        let old = Region::open(path, true).ok().inspect(Region::end_confirmation);
+        let old =
+            Region::open(path, true).ok().inspect(Region::set_own_rules).inspect(Region::end_confirmation);
         let (region, inheritance) = if let Some(old) = old.filter(|old| layout.fits(old.network())) {
             old.tables.set_quota(layout.quota);
             (old, Inheritance::Gate)
@@ -157,7 +158,7 @@ impl GateWriter {
             return;
         }
         self.region.tables.lapses().confirm(self.region.confirmed_until(), as_of);
-        self.region.header().confirmed_until.fetch_max(rule::confirmed_until(as_of).as_nanos(), Release);
+        self.region.header().confirmation.until.fetch_max(rule::confirmed_until(as_of).as_nanos(), Release);
         for (host, (_, bound)) in self.waiting.extract_if(|_, (set_at, _)| *set_at < as_of) {
             if let Some(entry) = self.region.hosts().find(host) {
                 entry.shorten(rule::shortening(bound));

@@ -26,6 +26,7 @@ mod backend;
 mod demand;
 mod label;
 pub mod marks;
+mod reading;
 pub mod vcl;
 mod words;
 
@@ -34,3 +35,4 @@ pub use applied_set::{AppliedSet, FrameChain, HeldStream, MAX_RUNS, MAX_STREAMS}
 pub use backend::backend_key;
 pub use demand::{CopyTerms, DEMAND_HEADER, Demand, DemandStatus, POLL_INTERVAL, TierKeys};
 pub use label::{BadLabel, CopyProvenance, LABEL_HEADER, ShieldLabel};
+pub use reading::READING_RULES;

@@ -1,6 +1,9 @@
 //! The header lines that keep a reply out of every Larkspur cache, whatever its config says.
 
+use larkspur_keys::Tag;
 use sfv::{BareItem, Dictionary, ListEntry, Parser};
+
+use crate::label::LABEL_HEADER;
 
 /// On a reply from which a Larkspur cache has removed tags, or which it may have had in store.
 pub const HIDDEN_TAGS_HEADER: &str = "larkspur-tags";
@@ -50,6 +53,26 @@ fn dictionary_forbids(line: &[u8]) -> bool {
         }
         ListEntry::InnerList(_) => is_prohibition(name),
     })
+}
+
+/// Whether a reply's header says who may have the reply, for how long, or what purges it. As a trailer it comes too late
+/// to be obeyed, so it keeps the reply out. `name` is in lower case.
+pub fn governs_caching(name: &[u8]) -> bool {
+    matches!(name, b"age" | b"content-encoding" | b"expires" | b"pragma" | b"set-cookie" | b"vary")
+        || name.ends_with(b"-control")
+        || name == LABEL_HEADER.as_bytes()
+        || Tag::is_header_in_any_case(name)
+}
+
+/// Whether a trailer that has come keeps its reply out. A shield always announces [`HIDDEN_TAGS_HEADER`], and sends it only
+/// in place of such a trailer of the origin's. `name` is in lower case.
+pub fn is_late_header(name: &[u8]) -> bool {
+    governs_caching(name) || name == HIDDEN_TAGS_HEADER.as_bytes()
+}
+
+/// Whether this line of a reply announces a trailer that [`governs_caching`]. `name` is in lower case.
+pub fn announces_late_header(name: &[u8], value: &[u8]) -> bool {
+    name == b"trailer" && members(&value.to_ascii_lowercase()).any(|late| governs_caching(late.trim_ascii()))
 }
 
 /// Whether this line of a reply shows that another Larkspur cache had a part in it. That cache may lack a purge, and

@@ -17,6 +17,8 @@ use crate::transaction::Transaction;
 /// What the latest lookup found. Traffic Server may have freed its head by the delivery.
 pub struct FoundCopy {
     stamp: Vec<u8>,
+    /// The stamp does not count. See [`Visit::judge_stored`].
+    pub is_void: bool,
     status: u16,
     /// It is a range of another version than the reader has, or a body that the reader may not join.
     pub is_unwanted: bool,
@@ -30,6 +32,7 @@ impl FoundCopy {
         let is_unwanted = conditions::is_unwanted_range(transaction, copy);
         Self {
             stamp: stored::stamp(copy).into(),
+            is_void: false,
             status: copy.status(),
             is_unwanted,
             terms: None,
@@ -39,7 +42,8 @@ impl FoundCopy {
 
     /// The visit as it would be if the reader got the copy now. `None` if it must not.
     pub fn permit(&self, gate: &SharedGate, names: &RequestNames, mut visit: Visit) -> Option<Visit> {
-        if !self.is_unwanted && names.lend(|request| visit.judge(gate, request, &self.stamp)) {
+        let stamp = if self.is_void { &[][..] } else { &self.stamp };
+        if !self.is_unwanted && names.lend(|request| visit.judge(gate, request, stamp)) {
             return Some(visit);
         }
         self.stand_in(gate, names, visit, Occasion::Failed)

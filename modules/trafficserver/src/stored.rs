@@ -43,6 +43,13 @@ pub fn lines<'a>(copy: &'a MessageHead<'_>) -> impl Iterator<Item = HeaderLine<'
     copy.lines().into_iter().chain(tag_lines(copy))
 }
 
+/// As they were before [`write`].
+pub fn upstream_lines<'a>(copy: &'a MessageHead<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
+    lines(copy)
+        .filter(|line| !line.name.eq_ignore_ascii_case(TAGS.as_bytes()))
+        .map(|line| HeaderLine { value: line.value.strip_suffix(UNGUARDED).unwrap_or(line.value), ..line })
+}
+
 /// Call it for each upstream reply. A 304's lines take the place of those of the copy that it has `renewed`.
 pub fn write(
     reply: &mut MessageHead<'_>,

@@ -3,6 +3,7 @@
 //! Any write may be dropped, lost or undone, so none is relied on to replace an older record. A record carries a stamp
 //! with one key, which stands for its name, and is revoked by a purge of that key in this edge's own gate.
 
+mod inherited;
 mod journal;
 mod recall;
 mod record;
@@ -232,7 +233,7 @@ impl DiskCache {
             return false;
         };
         let stamp = self.gate.begin_fetch(self.clock.now(), [self.key_of(&name)]).finish([], None);
-        let record = Arc::new(DiskRecord { stamp, objects: objects.clone() });
+        let record = Arc::new(DiskRecord { stamp, objects: objects.clone(), has_own_rules: true });
         self.transfers.lock().insert(Arc::clone(&name), DiskTransfer::Writing(Arc::clone(&record)));
         self.writes.send((name, record, room)).is_ok()
     }

@@ -4,27 +4,17 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use larkspur_keys::{PublisherKeys, Url};
 use larkspur_publishers::HostRoute;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::inherited::reads_alike;
 use super::record::DiskRecord;
 use super::{DiskAnswer, DiskTransfer, Recalled};
 use crate::Proxy;
-use crate::cache::{CacheKey, Object, Objects, Resource};
+use crate::cache::{CacheKey, Objects, Resource};
 use crate::read::{ReaderRequest, routed_uri};
 use crate::rules::partition::Partition;
-use crate::rules::tags;
-
-/// An earlier release may have read other keys from a copy's URL and headers, so that today's purges would miss it.
-fn has_todays_keys(object: &Object, keys: &PublisherKeys, url: &Url) -> bool {
-    let groups = tags::groups(&object.hidden, "cache-groups", keys, url.host());
-    let tags = tags::fingerprints(&object.hidden, keys);
-    tags.is_some_and(|tags| {
-        tags.into_iter().chain(groups).chain([keys.url(url)]).all(|key| object.stamp.carries(key))
-    })
-}
 
 impl Proxy {
     /// Brings what the disk has for a read into memory, and returns it, since it may be evicted again at once. Readers
@@ -81,7 +71,9 @@ impl Proxy {
             let resource = proxy.store.install(&key, || {
                 let DiskAnswer { record, is_near_its_end, .. } = found.as_ref().filter(|_| end())?;
                 let mut objects = record.as_ref().map(DiskRecord::live_objects).unwrap_or_default();
-                objects.retain(|object| has_todays_keys(object, &keys, &url));
+                if record.as_ref().is_some_and(|record| !record.has_own_rules) {
+                    objects.retain(|object| reads_alike(object, &keys, &url, proxy.default_ttl_s));
+                }
                 disk.counts.reads.inc_by((!objects.is_empty()).into());
                 let is_saved =
                     objects.is_empty() || !is_near_its_end || disk.save(Arc::clone(&name), &objects);

@@ -1,5 +1,5 @@
-//! All the copies under one key, as bytes: a description in postcard, and then their bodies. These types, with
-//! `Freshness` and `Variant`, are a disk format.
+//! All the copies under one key, as bytes: a description in postcard, their bodies, and a byte for the rules by which they
+//! were read. Releases up to 0.6.0 wrote no such byte. These types, with `Freshness` and `Variant`, are a disk format.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use larkspur_gate::validators::Trust;
 use larkspur_gate::{Gate, Stamp};
+use larkspur_tier::READING_RULES;
 use larkspur_types::Time;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
@@ -21,6 +22,8 @@ pub struct DiskRecord {
     pub stamp: Stamp,
     /// Each has its whole body.
     pub objects: Objects,
+    /// False if they were stored under other [`READING_RULES`].
+    pub has_own_rules: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,7 +92,8 @@ impl DiskRecord {
             objects: objects.collect(),
         };
         let description = postcard::to_stdvec(&description).unwrap_or_default();
-        write(&Vec::from_iter([&description[..]].into_iter().chain(bodies(&self.objects))))
+        let parts = [&description[..]].into_iter().chain(bodies(&self.objects));
+        write(&Vec::from_iter(parts.chain([&[READING_RULES][..]])))
     }
 
     /// The name that it was written under.
@@ -135,7 +139,8 @@ impl DiskRecord {
                 fill: Weak::new(),
             }))
         });
-        Some(Some(Self { stamp, objects: objects.collect::<Option<_>>()? }))
+        let objects = objects.collect::<Option<_>>()?;
+        Some(Some(Self { stamp, objects, has_own_rules: rest == [READING_RULES] }))
     }
 }
 

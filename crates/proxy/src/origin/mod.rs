@@ -18,14 +18,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http::header::{CONNECTION, CONTENT_LENGTH, DATE, TRAILER, TRANSFER_ENCODING};
+use http::header::{CONNECTION, CONTENT_LENGTH, DATE, TRANSFER_ENCODING};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, Version};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use larkspur_runtime::Clock;
 use larkspur_service::pool::{FairPool, PoolShare};
 use larkspur_tier::CopyProvenance;
-use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
+use larkspur_tier::marks;
 use larkspur_types::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::timeout;
@@ -180,16 +180,14 @@ impl OriginClient {
         if status.is_informational() || !body.is_end_stream() && fields::has_transfer_coding(&headers) {
             return Err(OriginFailure::BadReply);
         }
-        let governs_caching =
-            |name| HeaderName::from_bytes(name).is_ok_and(|name| fields::governs_caching(&name));
         let has_late_headers =
-            Arc::new(AtomicBool::new(fields::list(&headers, &TRAILER).any(governs_caching)));
+            Arc::new(AtomicBool::new(fields::has_mark(&headers, marks::announces_late_header)));
         let may_have_trailers = headers.contains_key(TRANSFER_ENCODING);
         if may_have_trailers {
             headers.remove(CONTENT_LENGTH);
         }
         state_length_once(&mut headers);
-        fields::remove_hop_by_hop(&mut headers, fields::governs_caching);
+        fields::remove_hop_by_hop(&mut headers, |name| marks::governs_caching(name.as_ref()));
         if fields::date(&headers, DATE).is_none() {
             headers.extend(
                 HeaderValue::try_from(httpdate::fmt_http_date(self.clock.wall())).map(|now| (DATE, now)),
@@ -198,8 +196,7 @@ impl OriginClient {
         let length = body.size_hint().exact();
         let late = Arc::clone(&has_late_headers);
         let body = body.map_frame(move |frame| {
-            // A shield always announces `HIDDEN_TAGS_HEADER` as a trailer, and sends it in place of the origin's.
-            let is_late = |name| fields::governs_caching(name) || name == HIDDEN_TAGS_HEADER;
+            let is_late = |name: &HeaderName| marks::is_late_header(name.as_ref());
             if frame.trailers_ref().is_some_and(|trailers| trailers.keys().any(is_late)) {
                 late.store(true, Ordering::Relaxed);
             }

@@ -3,9 +3,8 @@
 use std::time::SystemTime;
 
 use http::header::{
-    AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, CONTENT_LENGTH, COOKIE, EXPIRES,
-    PRAGMA, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, SET_COOKIE, TE, TRAILER, TRANSFER_ENCODING, UPGRADE,
-    VARY,
+    CONNECTION, CONTENT_LENGTH, COOKIE, PROXY_AUTHENTICATE, PROXY_AUTHORIZATION, TE, TRAILER,
+    TRANSFER_ENCODING, UPGRADE,
 };
 use http::{HeaderMap, HeaderName, HeaderValue};
 use larkspur_keys::Tag;
@@ -89,13 +88,6 @@ pub fn has_transfer_coding(headers: &HeaderMap) -> bool {
     let mut codings =
         list(headers, &TRANSFER_ENCODING).filter(|coding| !coding.eq_ignore_ascii_case(b"identity"));
     codings.next().is_some_and(|first| !first.eq_ignore_ascii_case(b"chunked")) || codings.next().is_some()
-}
-
-/// Whether a reply's header says who may have the reply, for how long, or what purges it.
-pub fn governs_caching(name: &HeaderName) -> bool {
-    is_hidden(name)
-        || [AGE, CACHE_CONTROL, CDN_CACHE_CONTROL, CONTENT_ENCODING, EXPIRES, PRAGMA, SET_COOKIE, VARY]
-            .contains(name)
 }
 
 /// Those that `is_kept` stay even if `Connection` names them.

@@ -56,6 +56,14 @@ impl Freshness {
         self.lifetime.saturating_add(stale_s).min(UNKNOWN_AGE.as_secs())
     }
 
+    /// Whether it allows every use that `other` does.
+    pub fn lasts_as_long_as(&self, other: &Self) -> bool {
+        self.initial_age <= other.initial_age
+            && self.lifetime >= other.lifetime
+            && self.stale_while_revalidate >= other.stale_while_revalidate
+            && self.stale_if_error >= other.stale_if_error
+    }
+
     /// For a shield's copy. Whether a stale one will do is for each child's own rules to say.
     pub fn never_stale(self) -> Self {
         Self { stale_while_revalidate: 0, stale_if_error: 0, ..self }

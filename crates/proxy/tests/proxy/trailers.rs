@@ -159,3 +159,74 @@ async fn a_crowd_at_a_slow_page_keeps_within_the_limit_on_fetches_and_is_served(
     }
     assert!(asked < 8, "{asked} further fetches");
 }
+
+#[tokio::test]
+async fn a_trailer_that_was_meant_for_another_cdn_keeps_the_page_private_too() {
+    for name in ["Cloudflare-CDN-Cache-Control", "Edge-Control", "Akamai-Cache-Control"] {
+        for announcement in [String::new(), format!("\nTrailer: {name}")] {
+            let rig = Rig::with(patient()).await;
+            let (first, mut origin) = begin(&rig, &rig, &format!("{FRESH}{announcement}")).await;
+            origin.write(&format!("0\r\n{name}: no-store\r\n\r\n")).await;
+            Got::read(first).await;
+            assert_eq!(rig.read("", "/", 200, ANOTHER_VERSION).await.0.header("etag"), "\"2\"", "{name}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_purge_during_the_wait_for_trailers_has_the_readers_fetch_again() {
+    let rig = Rig::with(patient()).await;
+    let (first, mut origin) = (rig.stream("/"), rig.asked().await);
+    let before_the_head = rig.get("/");
+    rig.until_forwarded(2).await;
+    origin.start(200, &format!("{FRESH}\nTransfer-Encoding: chunked")).await;
+    origin.chunk("first").await;
+    let _first = first.await.unwrap();
+    let after_the_head = rig.get("/");
+    let_readers_come().await;
+    rig.purge(tag("t"), true);
+    origin.chunk("").await;
+    for got in answer_all(&rig, vec![before_the_head, after_the_head], 200, ANOTHER_VERSION).await {
+        assert_eq!(got.header("etag"), "\"2\"");
+    }
+}
+
+#[tokio::test]
+async fn a_reader_who_fetches_for_itself_asks_again_if_a_purge_overtakes_that() {
+    let rig = Rig::with(patient()).await;
+    let _arriving = begin(&rig, &rig, FRESH).await;
+    let (second, asked) = (rig.get("/"), rig.asked().await);
+    rig.purge(tag("t"), false);
+    asked.reply(200, FRESH, "old").await;
+    assert_eq!(answer_all(&rig, vec![second], 200, ANOTHER_VERSION).await[0].header("etag"), "\"2\"");
+}
+
+#[tokio::test]
+async fn the_stale_copy_is_served_while_its_successor_arrives_unless_a_purge_names_that() {
+    const EXPIRED: &str = "Cache-Control: max-age=10, stale-while-revalidate=3600\nAge: 20";
+    let rig = Rig::with(patient()).await;
+    rig.miss("/", EXPIRED, "stale").await;
+    assert_eq!(rig.get("/").await.unwrap().body, "stale");
+    let mut origin = rig.asked().await;
+    origin.start(200, &format!("{FRESH}\nTransfer-Encoding: chunked")).await;
+    origin.chunk("first").await;
+    let_readers_come().await;
+    let others = Vec::from_iter((0..5).map(|_| rig.get("/")));
+    for got in answer_all(&rig, others, 200, ANOTHER_VERSION).await {
+        assert_eq!(got.body, "stale");
+    }
+    assert_eq!(rig.metric("origin_requests"), 2);
+    rig.purge(tag("t"), false);
+    assert_eq!(rig.read("", "/", 200, ANOTHER_VERSION).await.0.header("etag"), "\"2\"");
+}
+
+#[tokio::test]
+async fn unconfirmed_readers_share_a_fetch_of_their_own_and_wait_for_no_earlier_body() {
+    let rig = Rig::unconfirmed(patient()).await;
+    let _arriving = begin(&rig, &rig, FRESH).await;
+    let others = Vec::from_iter((0..5).map(|_| rig.get("/")));
+    for got in answer_all(&rig, others, 200, ANOTHER_VERSION).await {
+        assert_eq!(got.header("etag"), "\"2\"");
+    }
+    assert_eq!(rig.metric("cache_unstored/duplicate"), 0);
+}

@@ -41,7 +41,7 @@ impl Exchange {
         self.found = transaction.copy().map(|copy| FoundCopy::of(transaction, &copy));
         self.has_met_copy |= self.found.is_some();
         let is_allowed = transaction.copy().is_some_and(|copy| {
-            let stamp = stored::stamp(&copy);
+            let mut stamp = stored::stamp(&copy);
             if !self.visit.is_stock() && arriving::contains(stamp) {
                 self.found.iter_mut().for_each(|found| found.is_unwanted = true);
             }
@@ -51,7 +51,9 @@ impl Exchange {
                 conditions::limit_validators(transaction, &copy);
             }
             self.names.lend(|request| {
-                let is_allowed = self.visit.judge(gate, request, stamp);
+                let is_allowed =
+                    self.visit.judge_stored(gate, request, &mut stamp, || stored::upstream_lines(&copy));
+                self.found.iter_mut().for_each(|found| found.is_void = stamp.is_empty());
                 if is_allowed {
                     self.visit.show(gate, request, || (stamp, copy.status(), stored::lines(&copy)));
                 }
