@@ -77,7 +77,8 @@ fn identify(
         if named.is_some_and(|id| table.by_id(id).is_none()) {
             return Err(ApiError::NotFound("there is no such publisher"));
         }
-        let publisher = named.map(|id| (id.into(), table.ownership_began_ms(id)));
+        // An operator also gets the purges of an earlier holder of that ID, whose pages the follower may still have.
+        let publisher = named.map(|id| (id.into(), 0));
         return Ok((FeedAudience { publisher, scope: None }, None));
     }
     let caller = service.authenticate(head, token, BEARER_HEADER)?;

@@ -63,7 +63,7 @@ impl HeartbeatLine {
 /// Whose purges a follower gets.
 #[derive(Clone, Default, PartialEq)]
 pub struct FeedAudience {
-    /// With its ownership. `None` is every publisher.
+    /// With the first ownership whose purges it may see. `None` is every publisher.
     pub publisher: Option<(String, u64)>,
     pub scope: Option<ReadScope>,
 }
@@ -164,19 +164,26 @@ impl FeedBatch {
         let mut text = Vec::new();
         for line in self.lines.iter().filter(|line| line.position > sent[line.stream.into()]) {
             let whole = &self.text[line.text.clone()];
-            match (&line.item, &audience.publisher, &audience.scope) {
-                (FeedItem::Flush(_), ..) if line.position <= flushed[line.stream.into()] => {}
-                (FeedItem::Flush(_), ..) => {
+            let names = || serde_json::from_slice::<LineNames>(whole).expect("it was written here");
+            let mut flush = |cause| {
+                if line.position > flushed[line.stream.into()] {
                     flushed.clone_from(saved);
-                    text.extend_from_slice(whole);
+                    write_line(&mut text, &FlushLine { cursor: names().cursor, flush: true, cause });
                 }
-                (FeedItem::Purge { record, .. }, Some((id, ownership)), _)
-                    if record.request.publisher != *id || record.request.keys.ownership() < *ownership => {}
+            };
+            match (&line.item, &audience.publisher, &audience.scope) {
+                (&FeedItem::Flush(cause), ..) => flush(cause),
+                (FeedItem::Purge { record, .. }, Some((id, _)), _) if record.request.publisher != *id => {}
+                // The keys of an earlier holder of the ID are secret, but its pages may be in the follower's cache.
+                (FeedItem::Purge { record, .. }, Some((_, ownership)), _)
+                    if record.request.keys.ownership() < *ownership =>
+                {
+                    flush(FlushCause::RecordsMissing)
+                }
                 (FeedItem::Purge { record, is_repeat }, _, Some(scope)) => {
                     let keys = FeedKeys::of(&record.request.keys, Some(scope));
                     if keys != FeedKeys::default() {
-                        let LineNames { cursor, id } =
-                            serde_json::from_slice(whole).expect("it was written here");
+                        let LineNames { cursor, id } = names();
                         write_purge(&mut text, [cursor, id], record, keys, *is_repeat);
                     }
                 }
@@ -190,5 +197,6 @@ impl FeedBatch {
 #[derive(Deserialize)]
 struct LineNames<'a> {
     cursor: &'a str,
+    #[serde(default)]
     id: &'a str,
 }

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use reqwest::blocking::RequestBuilder;
 use serde_json::{Value, json};
 
 use crate::common::{client, eventually};
@@ -156,4 +157,24 @@ fn megabytes_of_urls_come_past_a_follower_that_reads_nothing_and_an_overlong_req
         assert!(lines[..12].iter().all(|line| line["urls"] == json!(urls(900)) && line["all"] == false));
         assert_eq!(lines[12]["all"], true);
     }
+}
+
+#[test]
+fn a_publisher_that_is_added_again_gets_a_flush_for_its_former_purges_and_an_operator_gets_them() {
+    let network = Network::start(&THREE);
+    let start = network.cursor("london");
+    let id = network.purge("london", 0, json!({"tags": ["secret"]}));
+    let url = format!("{}/v1/publishers/p0", network.url("london"));
+    let is_taken =
+        |request: RequestBuilder| request.bearer_auth(network.operator()).send().unwrap().status() != 503;
+    eventually("it is removed", || is_taken(client().delete(&url)));
+    let publisher = json!({"hosts": ["p0.example"], "origin": network.cluster.origin});
+    eventually("it is added", || is_taken(client().put(&url).json(&publisher)));
+    let issued = network.post("london", "/v1/publishers/p0/tokens", network.operator(), &json!({}));
+
+    let lines = network.lines_after("london", network.operator(), &format!("{start}&publisher=p0"));
+    assert!(field(&lines, "id").contains(&&id), "{lines:?}");
+    let lines = network.lines_after("london", issued["token"].as_str().unwrap(), &start);
+    assert!(field(&lines, "flush").contains(&&json!(true)), "{lines:?}");
+    assert!(!json!(lines).to_string().contains("secret"), "{lines:?}");
 }
