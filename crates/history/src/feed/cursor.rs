@@ -1,7 +1,7 @@
 //! How far a follower has come. It names places in the log, which every intake has.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use larkspur_protocol::{Frame, Link, NetworkId, PerIntake, Position, Positions};
+use larkspur_protocol::{Frame, Link, NetworkId, PerIntake, Position, Positions, Span};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,12 +39,23 @@ impl StreamPlace {
         own.or(stored.first().map(before)).unwrap_or(Self::new(position, Link::default()))
     }
 
-    /// Whether a log whose `stored` frames overlap this place has the same past. If not, the frames that it has up to here
-    /// were never sent. A sweep that covers the place makes up for that, with its flush.
+    /// The span whose frames can prove this place.
+    pub fn surroundings(self) -> Span {
+        Span { through: Position(self.position().0.saturating_add(1)), ..Span::at(self.position()) }
+    }
+
+    /// Whether a log with these `stored` frames in the [`Self::surroundings`] surely has the same past. If not, the frames
+    /// that it has up to here may never have been sent. A sweep makes up for that, with its flush.
     pub fn is_among(self, stored: &[Frame]) -> bool {
-        let is_shown_by =
-            |frame: &Frame| Self::of(frame) == self || frame.position > self.position() && frame.is_sweep();
-        self.link == [0; 4] || stored.is_empty() || stored.iter().any(is_shown_by)
+        let here = self.position();
+        let is_shown_by = |frame: &Frame| {
+            Self::of(frame) == self
+                || frame.borrowed().named().is_some_and(|tip| Self::new(tip.position, tip.link) == self)
+                || frame.position > here && frame.is_sweep()
+        };
+        // An intake that never had a stream's last frame gives out no hash, and must take its own cursors.
+        let is_unknown_to_both = self.link == [0; 4] && stored.iter().all(|frame| frame.span().after >= here);
+        is_unknown_to_both || stored.iter().any(is_shown_by)
     }
 
     pub fn position(self) -> Position {
@@ -104,6 +115,8 @@ impl FeedCursor {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_protocol::{MacKey, Payload};
+
     use super::*;
 
     #[test]
@@ -119,5 +132,27 @@ mod tests {
             altered.replace_range(index..=index, if &text[index..=index] == "A" { "B" } else { "A" });
             assert_eq!((FeedCursor::decode(&altered), FeedCursor::decode(&text[..index])), (None, None));
         }
+    }
+
+    /// An empty frame after one with that link.
+    fn frame(position: u64, stamp_us: u64, follows: Link) -> Frame {
+        let bare =
+            Frame { stream: 0, position: Position(position), skipped: 0, stamp_us, payload: Payload(&[]) };
+        bare.sealed(Some(follows), &MacKey::new(&[0; 32]))
+    }
+
+    #[test]
+    fn only_its_own_frame_or_the_next_ones_link_proves_a_place() {
+        let [own, other] = [1, 2].map(|stamp_us| frame(9, stamp_us, Link([7; _])));
+        let after = |before: &Frame| frame(10, 3, before.borrowed().tip().link);
+        let place = StreamPlace::of(&own);
+        assert!(place.is_among(&[after(&own)]) && place.is_among(std::slice::from_ref(&own)));
+        for stored in [vec![], vec![after(&other)], vec![frame(10, 3, Link::default())], vec![other.clone()]]
+        {
+            assert!(!place.is_among(&stored), "{stored:?}");
+        }
+        let unhashed = StreamPlace::at(Position(9), &[]);
+        assert!(unhashed.is_among(&[]) && unhashed.is_among(&[after(&own)]) && !unhashed.is_among(&[other]));
+        assert!(StreamPlace::default().is_among(&[frame(1, 0, Link::default())]));
     }
 }

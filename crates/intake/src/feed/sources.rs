@@ -163,7 +163,7 @@ impl FeedSources {
     pub fn continues(&self, cursor: &FeedCursor) -> bool {
         (0..MAX_INTAKES as u8).all(|stream| {
             let place = cursor.place(stream);
-            place.is_among(&self.parts.frames_at(stream, place.position()))
+            place.is_among(&self.parts.log.read(Read { stream, span: place.surroundings() }))
                 && self.read_after(stream, place, 1).is_ok()
         })
     }
