@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// Replies, receipts and searches list so many bytes of a request's keys.
 pub const BRIEF_KEY_BYTES: usize = 2 << 10;
-/// Keys past this are counted, but their text is not kept.
-const MAX_LIST_BYTES: usize = 1 << 20;
+/// Keys past this are counted, but their text is not kept. Their spellings count towards it.
+pub const MAX_LIST_BYTES: usize = 1 << 20;
 /// UTF-8 never has this byte.
 const END: u8 = 0xff;
 /// In place of a [`KeyKind`], each begins a label. Labels go before the keys, and a release passes over those it does not know.
@@ -73,18 +73,28 @@ impl KeyList {
 
     /// Call it after [`Self::push_url`], with the text that the URL was read from.
     pub fn push_spelling(&mut self, url: &Url, written: &[u8]) {
-        if !written.ends_with(url.target())
+        // Most URLs are written in their one spelling, and reading the host again would cost more than this.
+        let is_authority = |text: &[u8]| {
+            let text = text.strip_prefix(b"https://").or(text.strip_prefix(b"http://")).unwrap_or(text);
+            memchr::memchr3(b'/', b'?', b'#', text).is_none()
+        };
+        if !written.strip_suffix(url.target()).is_some_and(is_authority)
             && let Ok((.., target @ [b'/' | b'?', ..])) = Url::split(written)
         {
             let target = &target[..memchr::memchr(b'#', target).unwrap_or(target.len())];
             let slash = if target[0] == b'/' { "" } else { "/" };
-            self.add_spelling([url.host().as_str(), slash, &as_requested(target)].concat().as_bytes());
+            if target != url.target() {
+                self.add_spelling([url.host().as_str(), slash, &as_requested(target)].concat().as_bytes());
+            }
         }
     }
 
+    /// A follower's cache may know the page by no other text, so a list that lacks a spelling is abridged.
     fn add_spelling(&mut self, text: &[u8]) {
         if self.packed.len() < MAX_LIST_BYTES {
             self.packed.extend([&[SPELLING], text, &[END]].into_iter().flatten());
+        } else {
+            self.omitted = self.omitted.max(1);
         }
     }
 
@@ -310,13 +320,10 @@ impl KeyKind {
     }
 }
 
-/// Escapes only what a request cannot carry, and a last `*`, which would be read as a wildcard.
+/// Escapes only what a request cannot carry.
 pub(crate) fn as_requested(text: &[u8]) -> Cow<'_, str> {
     const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'#');
-    match text.strip_suffix(b"*") {
-        Some(rest) => format!("{}%2A", percent_encode(rest, ESCAPED)).into(),
-        None => percent_encode(text, ESCAPED).into(),
-    }
+    percent_encode(text, ESCAPED).into()
 }
 
 /// A key as a publisher would write it. In a path, whatever could be read as a pattern or a separator is escaped.

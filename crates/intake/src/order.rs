@@ -79,14 +79,23 @@ struct Interpretation<'a> {
     is_widened: bool,
 }
 
-/// How many purges Larkspur's own API will make of one key, or why it will refuse the key whoever sends it.
-pub fn count_readings(kind: LiteralKind, text: &[u8]) -> anyhow::Result<usize> {
+/// How many purges Larkspur's own API will make of one key, and the most bytes that they will take in the request's
+/// record. It fails if the API will refuse the key whoever sends it.
+pub fn count_readings(kind: LiteralKind, text: &[u8]) -> anyhow::Result<(usize, usize)> {
     if kind == LiteralKind::Tag {
         refuse_tag_pattern(text)?;
     }
     let order = PurgeOrder::new(false).with(kind, [text]).within(1).checked()?;
-    Parsed::new(order.readings[0].kind, &order.readings[0].text)?;
-    Ok(order.size())
+    let mut record = KeyList::default();
+    for Interpretation { kind, text, is_guess, .. } in &order.readings {
+        let parsed = match Parsed::new(*kind, text) {
+            Err(_) if *is_guess => continue,
+            parsed => parsed?,
+        };
+        // Only the intake knows whether the publisher has `www_alias`.
+        parsed.www_twin().iter().chain([&parsed]).for_each(|key| key.write_spelt(&mut record, text));
+    }
+    Ok((order.size(), record.bytes()))
 }
 
 /// For Larkspur's own API, whose callers may hope for wildcards. Code that was written for another API has none.
@@ -239,10 +248,7 @@ impl<'a> PurgeOrder<'a> {
                 }
                 if key.host().is_none() || owned.is_some() {
                     purges.push(Purge::new(key.fingerprint(&keys), self.manner.soft));
-                    key.write(&mut text);
-                    if let Parsed::Url(url) = key {
-                        text.push_spelling(url, written);
-                    }
+                    key.write_spelt(&mut text, written);
                     if *is_widened {
                         widened_to.add(key);
                     }
@@ -332,6 +338,13 @@ impl Parsed {
             Self::Prefix(prefix) => list.push_prefix(prefix),
             Self::Host(host) => list.push_host(host),
             Self::Everything => list.push_everything(),
+        }
+    }
+
+    fn write_spelt(&self, list: &mut KeyList, written: &[u8]) {
+        self.write(list);
+        if let Self::Url(url) = self {
+            list.push_spelling(url, written);
         }
     }
 

@@ -42,11 +42,14 @@ pub struct GivenKey {
     pub text: String,
     /// How many keys the intake will make of it.
     pub readings: usize,
+    /// The most that those take in the request's record.
+    pub record_bytes: usize,
 }
 
 impl GivenKey {
     pub fn checked(kind: GivenKind, text: &str) -> Result<Self> {
-        Ok(Self { kind, text: text.into(), readings: count_readings(kind.at_intake(), text.as_bytes())? })
+        let (readings, record_bytes) = count_readings(kind.at_intake(), text.as_bytes())?;
+        Ok(Self { kind, text: text.into(), readings, record_bytes })
     }
 }
 
