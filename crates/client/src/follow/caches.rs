@@ -1,21 +1,21 @@
 //! Passes the feed on to caches that know nothing of Larkspur: URLs as `PURGE` requests, and the rest to a command.
+//!
+//! Invariant: a line is dealt with only if every cache has confirmed each of its URLs, or the command has taken it.
 
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::thread::{scope, sleep};
+use std::sync::Arc;
+use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use reqwest::Method;
-use reqwest::blocking::{Client, ClientBuilder};
-use reqwest::header::HOST;
+use rustls::ClientConfig;
 use serde::Deserialize;
 use url::Url;
 
-/// To each cache.
-const CONNECTIONS: usize = 16;
-const TIMEOUT: Duration = Duration::from_secs(5);
+use super::cache::{Page, StockCache};
+
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default, Deserialize)]
@@ -30,67 +30,49 @@ struct ReadLine {
 }
 
 pub struct StockCaches {
-    client: Client,
-    caches: Vec<Url>,
+    /// Nearest the origin first.
+    caches: Vec<StockCache>,
     /// The lines that `PURGE` requests have not dealt with in full.
     unmet: Vec<u8>,
+    /// Why a cache may have kept a URL, the last time that one did.
+    pub doubt: Option<String>,
 }
 
 impl StockCaches {
-    pub fn new(caches: &[Url], client: ClientBuilder) -> Result<Self> {
-        let client =
-            client.no_proxy().timeout(TIMEOUT).redirect(reqwest::redirect::Policy::none()).build()?;
-        Ok(Self { client, caches: caches.into(), unmet: Vec::new() })
+    pub fn new(caches: &[Url], tls: ClientConfig) -> Self {
+        let tls = Arc::new(tls);
+        let caches = caches.iter().map(|url| StockCache::new(url.clone(), &tls)).collect();
+        Self { caches, unmet: Vec::new(), doubt: None }
     }
 
-    /// Returns once every cache has answered for every URL, however long that takes.
-    pub fn purge(&mut self, lines: &[u8]) -> Result<()> {
-        let (mut urls, mut unmet) = (Vec::new(), BTreeSet::new());
-        for line in lines.split_inclusive(|&byte| byte == b'\n') {
+    /// Finishes each cache before the next, which might otherwise fetch an old page from it again.
+    pub fn purge(&mut self, text: &[u8]) -> Result<()> {
+        let lines = Vec::from_iter(text.split_inclusive(|&byte| byte == b'\n'));
+        let (mut pages, mut line_of_page, mut unmet) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (number, line) in lines.iter().enumerate() {
             let read: ReadLine = serde_json::from_slice(line)?;
+            let (wide, exact): (Vec<_>, Vec<_>) =
+                read.urls.iter().flat_map(|url| Page::spellings_of(url)).partition(Page::is_for_any_query);
             let has_wider = [&read.tags, &read.prefixes, &read.hosts].iter().any(|keys| !keys.is_empty());
-            if has_wider || read.all || read.flush || read.urls.iter().any(|url| url.ends_with('*')) {
-                unmet.insert(line);
+            if has_wider || read.all || read.flush || !wide.is_empty() {
+                unmet.insert(number);
             }
-            urls.extend(read.urls.into_iter().filter(|url| !url.ends_with('*')).map(|url| (url, line)));
+            pages.extend(exact);
+            line_of_page.resize(pages.len(), number);
         }
-        let (this, shares) = (&*self, urls.chunks(urls.len().div_ceil(CONNECTIONS).max(1)));
-        scope(|threads| {
-            let jobs = this.caches.iter().flat_map(|cache| shares.clone().map(move |share| (cache, share)));
-            let senders = Vec::from_iter(jobs.map(|(cache, share)| {
-                threads.spawn(move || Vec::from_iter(share.iter().filter(|(url, _)| !this.send(cache, url))))
-            }));
-            let refused =
-                senders.into_iter().flat_map(|sender| sender.join().expect("a sender does not panic"));
-            unmet.extend(refused.map(|&(_, line)| line));
-        });
-        unmet.into_iter().for_each(|line| self.unmet.extend_from_slice(line));
+        for cache in &mut self.caches {
+            let kept = cache.purge(&pages);
+            unmet.extend(kept.iter().map(|&(place, _)| line_of_page[place]));
+            if let Some((_, reason)) = kept.first() {
+                let doubt = format!("{} may have kept a purged URL: {reason}", cache.url);
+                if self.doubt.as_ref() != Some(&doubt) {
+                    tracing::warn!("{doubt}. Such purges need --flush-with");
+                }
+                self.doubt = Some(doubt);
+            }
+        }
+        unmet.into_iter().for_each(|number| self.unmet.extend_from_slice(lines[number]));
         Ok(())
-    }
-
-    /// Returns false if this URL cannot be sent as it is, which must not hold up the others for good.
-    fn send(&self, cache: &Url, url: &str) -> bool {
-        let rest = url.trim_start_matches("https://");
-        let (host, target) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
-        let address = format!("{}{target}", cache.as_str().trim_end_matches('/'));
-        // The client escapes signs such as `'` and `^`, which readers may have sent bare.
-        let is_as_written = !target.bytes().all(|byte| byte.is_ascii_graphic())
-            || Url::parse(&address).is_ok_and(|sent| sent.as_str().ends_with(target));
-        let method = Method::from_bytes(b"PURGE").expect("it is a token");
-        loop {
-            let reply = self.client.request(method.clone(), &address).header(HOST, host).send();
-            // The body is read so that the connection can be used again.
-            let error = match reply.map(|reply| (reply.status().as_u16(), reply.bytes())) {
-                // Squid and nginx's purge module answer 404 or 412 if they have no copy.
-                Ok((200..300 | 404 | 412, _)) => return is_as_written,
-                Ok((400 | 414 | 431, _)) => return false,
-                Err(error) if error.is_builder() => return false,
-                Ok((status, _)) => format!("it answered {status}"),
-                Err(error) => format!("{:#}", anyhow::Error::from(error.without_url())),
-            };
-            tracing::warn!(%cache, error, "cannot purge the cache, and will try again");
-            sleep(RETRY_PAUSE);
-        }
     }
 
     /// Gives `owed` and the lines that are unmet to the command, until it succeeds. Returns false if it needed one.
@@ -105,11 +87,50 @@ impl StockCaches {
     }
 }
 
+/// Refuses what a shell would run with success, though it names no program.
+pub fn flush_command(text: &str) -> Result<String, &'static str> {
+    let is_blank = |word: &str| match word.trim_matches(['"', '\'', ';']).strip_prefix('$') {
+        Some(name) => {
+            let name = name.trim_start_matches('{').trim_end_matches('}');
+            name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+                && std::env::var_os(name).is_none_or(|value| value.to_string_lossy().trim().is_empty())
+        }
+        None => word.trim_matches(['"', '\'', ';']).is_empty(),
+    };
+    let mut words =
+        text.lines().flat_map(|line| line.split_whitespace().take_while(|it| !it.starts_with('#')));
+    if words.all(is_blank) { Err("it names no command, and so would flush nothing") } else { Ok(text.into()) }
+}
+
 fn run(command: &str, input: &[u8]) -> Result<()> {
-    let mut child = Command::new("sh").args(["-c", command]).stdin(Stdio::piped()).spawn()?;
+    // A step that fails, or a variable that is not set, must not pass for a flush.
+    let mut child = Command::new("sh").args(["-euc", command]).stdin(Stdio::piped()).spawn()?;
     // A command that empties the whole cache need not read its input.
     _ = child.stdin.take().expect("it is piped").write_all(input);
     let status = child.wait()?;
     anyhow::ensure!(status.success(), "{status}");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_command_must_name_something_to_run() {
+        for text in
+            ["", " \t\n", "# flush", "\n # a\n#b", "$NEVER_SET_HERE", "\"${NEVER_SET_HERE}\" # a", "''"]
+        {
+            assert!(flush_command(text).is_err(), "{text:?}");
+        }
+        for text in ["flush", "# a\nflush", "$PATH", "$(cat command)", "$NEVER_SET_HERE/flush"] {
+            assert!(flush_command(text).is_ok(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_command_fails_with_any_of_its_steps_or_variables() {
+        assert!(run("true", b"").is_ok());
+        assert!(run("false; true", b"").is_err() && run("true $NEVER_SET_HERE", b"").is_err());
+    }
 }

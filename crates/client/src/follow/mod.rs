@@ -1,31 +1,36 @@
 //! `larkspur follow`: prints the feed of purges, or sends it on to caches that have no agent.
 //!
 //! Invariant: a cursor is saved, and a heartbeat counts towards `/readyz`, only once every line before it has been
-//! dealt with.
+//! dealt with. If any of those may yet be lost, the cursor is saved with a flush owed.
 
+mod cache;
 mod caches;
+mod printer;
+mod purge_request;
 mod readiness;
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, ErrorKind, Write, stdout};
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use larkspur_intake::HeartbeatLine;
-use larkspur_service::{LogGuard, files};
+use larkspur_service::{LogGuard, files, tls};
 use reqwest::StatusCode;
 use reqwest::blocking::{Client, Response};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use url::Url;
 
-use self::caches::StockCaches;
+use self::cache::cache_url;
+use self::caches::{StockCaches, flush_command};
+use self::printer::FeedPrinter;
 use self::readiness::FollowerReadiness;
-use crate::connection::{Access, web_url};
+use crate::connection::Access;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a reply's head, and then for each read. Heartbeats come four times a second.
@@ -36,6 +41,7 @@ const LONGEST_REPLY: Duration = Duration::from_secs(600);
 /// A cursor ages even if no purge comes.
 const IDLE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const BUFFER_BYTES: usize = 256 << 10;
+const NEEDS_FLUSH: &str = "the caches may hold purged pages, since the feed has had a purge that no PURGE has done, or has said to flush";
 
 #[derive(clap::Args)]
 pub struct FollowArgs {
@@ -47,11 +53,11 @@ pub struct FollowArgs {
     /// With an operator's token, follow only this publisher
     #[arg(long, value_name = "ID")]
     publisher: Option<String>,
-    /// Send a PURGE for each URL to this cache, in place of printing. Give it once for each cache
-    #[arg(long, value_name = "URL", value_parser = web_url, requires = "cursor_file")]
+    /// Send a PURGE for each URL to this cache, in place of printing. Give it once for each, nearest the origin first
+    #[arg(long, value_name = "URL", value_parser = cache_url, requires = "cursor_file")]
     purge_to: Vec<Url>,
-    /// A shell command that empties the caches, for what no PURGE can do. It gets the feed's lines as its input
-    #[arg(long, value_name = "COMMAND", requires = "purge_to")]
+    /// A shell command that empties the caches, for what no PURGE has surely done. It gets those lines as its input
+    #[arg(long, value_name = "COMMAND", value_parser = flush_command, requires = "purge_to")]
     flush_with: Option<String>,
     /// Serve /readyz at this address
     #[arg(long, value_name = "ADDRESS")]
@@ -67,7 +73,7 @@ struct FollowerState {
     /// It may be null, but a file that lacks it is damaged.
     #[serde(deserialize_with = "Option::deserialize")]
     cursor: Option<String>,
-    /// Some purges before the cursor have not been passed on.
+    /// Some purges before the cursor may not have been passed on.
     owes_flush: bool,
 }
 
@@ -78,8 +84,15 @@ struct FeedClient {
     state: FollowerState,
     /// When the state was saved, unless lines have come since.
     saved: Option<Instant>,
-    caches: Option<StockCaches>,
+    /// Whether this run has printed a line that the program behind it could lose.
+    has_lines_at_risk: bool,
+    outlet: Outlet,
     readiness: FollowerReadiness,
+}
+
+enum Outlet {
+    Caches(StockCaches),
+    Printer(FeedPrinter),
 }
 
 enum FeedBreak {
@@ -95,11 +108,26 @@ pub fn run(args: FollowArgs) -> Result<ExitCode> {
     let (client, token) = (client.redirect(reqwest::redirect::Policy::none()).build()?, args.access.token()?);
     let (_lock, state) = args.cursor_file.as_deref().map(load).transpose()?.unzip();
     let readiness = FollowerReadiness::start(args.admin, Duration::from_secs(args.max_lag.into()))?;
-    let caches = (!args.purge_to.is_empty()).then(|| StockCaches::new(&args.purge_to, args.access.client()?));
-    let (state, caches) = (state.unwrap_or_default(), caches.transpose()?);
-    match (FeedClient { args, client, token, state, saved: None, caches, readiness }).follow() {
-        // A reader that has left, such as `head`, has all that it wants.
+    let outlet = match &args.purge_to[..] {
+        [] => Outlet::Printer(FeedPrinter::new()?),
+        caches => Outlet::Caches(StockCaches::new(caches, tls::client_config(args.access.ca.as_deref())?)),
+    };
+    let (is_lasting, state) = (state.is_some(), state.unwrap_or_default());
+    match (FeedClient {
+        args,
+        client,
+        token,
+        state,
+        saved: None,
+        has_lines_at_risk: false,
+        outlet,
+        readiness,
+    })
+    .follow()
+    {
+        // A reader that has left, such as `head`, has all that it wants, unless it was meant to miss nothing.
         Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
+            ensure!(!is_lasting, "the program that reads the feed has ended");
             Ok(ExitCode::SUCCESS)
         }
         outcome => outcome,
@@ -187,11 +215,13 @@ impl FeedClient {
             }
             let is_heartbeat = lines[start..].starts_with(HeartbeatLine::START);
             let heartbeat = is_heartbeat.then(|| serde_json::from_slice(&lines[start..])).transpose()?;
-            self.saved.take_if(|_| !is_heartbeat);
+            if !is_heartbeat {
+                self.note_line();
+            }
             if is_heartbeat || reply.buffer().is_empty() || lines.len() >= BUFFER_BYTES {
-                match &mut self.caches {
-                    Some(caches) => caches.purge(&lines)?,
-                    None => print(&lines)?,
+                match &mut self.outlet {
+                    Outlet::Caches(caches) => caches.purge(&lines)?,
+                    Outlet::Printer(printer) => printer.print(&lines)?,
                 }
                 lines.clear();
             }
@@ -204,36 +234,57 @@ impl FeedClient {
         }
     }
 
+    fn note_line(&mut self) {
+        self.saved = None;
+        self.has_lines_at_risk |=
+            matches!(&self.outlet, Outlet::Printer(printer) if printer.can_lose_lines());
+    }
+
     /// A flush that is owed comes only now, so that the feed has every purge after it.
     fn take_heartbeat(&mut self, heartbeat: HeartbeatLine, asked: Instant) -> Result<()> {
         let HeartbeatLine { cursor, complete_until_ms, .. } = heartbeat;
         let owed =
             self.state.owes_flush.then(|| json!({"cursor": cursor, "flush": true, "cause": "purges_missed"}));
         let owed = owed.map_or_else(String::new, |line| format!("{line}\n"));
-        let owes_flush = match &mut self.caches {
-            Some(caches) => !caches.flush(self.args.flush_with.as_deref(), owed.as_bytes()),
-            None => print(owed.as_bytes()).map(|()| false)?,
-        };
-        let is_news = self.state.owes_flush != owes_flush;
-        if is_news && owes_flush {
-            tracing::error!("{}", readiness::OWES_FLUSH);
-        }
-        self.state = FollowerState { cursor: Some(cursor), owes_flush };
-        if let Some(path) = &self.args.cursor_file
-            && (is_news || self.saved.is_none_or(|at| at.elapsed() >= IDLE_SAVE_INTERVAL))
-        {
-            files::replace(path, &serde_json::to_vec(&self.state)?, files::PRIVATE)?;
-            self.saved = Some(Instant::now());
-        }
         let complete = complete_until_ms.and_then(|ms| match Duration::from_millis(ms.unsigned_abs()) {
             later if ms >= 0 => asked.checked_add(later),
             earlier => asked.checked_sub(earlier),
         });
-        self.readiness.note(complete, owes_flush);
+        let (complete, debt) = match &mut self.outlet {
+            Outlet::Caches(caches) => {
+                let is_flushed = caches.flush(self.args.flush_with.as_deref(), owed.as_bytes());
+                let cause = caches.doubt.as_deref().unwrap_or(NEEDS_FLUSH);
+                (
+                    complete,
+                    (!is_flushed).then(|| format!("{cause}. Start again with a --flush-with that works")),
+                )
+            }
+            Outlet::Printer(printer) => {
+                printer.print(owed.as_bytes())?;
+                (printer.taken_until(complete)?, None)
+            }
+        };
+        if self.state.owes_flush != debt.is_some() {
+            debt.iter().for_each(|debt| tracing::error!("{debt}"));
+            self.note_line();
+        }
+        self.state = FollowerState { cursor: Some(cursor), owes_flush: debt.is_some() };
+        if self.saved.is_none_or(|at| at.elapsed() >= IDLE_SAVE_INTERVAL) {
+            self.save()?;
+        }
+        self.readiness.note(complete, debt);
         Ok(())
     }
-}
 
-fn print(lines: &[u8]) -> Result<()> {
-    Ok(stdout().write_all(lines)?)
+    fn save(&mut self) -> Result<()> {
+        let Some(path) = &self.args.cursor_file else { return Ok(()) };
+        if let Outlet::Printer(printer) = &self.outlet {
+            printer.sync()?;
+        }
+        let owes_flush = self.state.owes_flush || self.has_lines_at_risk;
+        let state = FollowerState { cursor: self.state.cursor.clone(), owes_flush };
+        files::replace(path, &serde_json::to_vec(&state)?, files::PRIVATE)?;
+        self.saved = Some(Instant::now());
+        Ok(())
+    }
 }

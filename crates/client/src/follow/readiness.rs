@@ -9,19 +9,17 @@ use larkspur_service::http::{ConnectionBudget, HttpLimits, listen, serve};
 use larkspur_service::{CancellationToken, workers};
 use tokio::sync::watch;
 
-pub const OWES_FLUSH: &str = "the caches may hold purged pages, since the feed has had a purge that no PURGE can express, \
-                              or has said to flush. Start again with a --flush-with that works";
-
-/// The time until which every purge has been passed on, and whether a flush is owed.
-pub struct FollowerReadiness(watch::Sender<(Option<Instant>, bool)>);
+/// The time until which every purge has been passed on, and why a flush is owed.
+pub struct FollowerReadiness(watch::Sender<(Option<Instant>, Option<String>)>);
 
 impl FollowerReadiness {
     pub fn start(address: Option<SocketAddr>, max_lag: Duration) -> Result<Self> {
-        let (state, shown) = watch::channel((None::<Instant>, false));
+        let (state, shown) = watch::channel((None::<Instant>, None::<String>));
         let answer = move |path: &str| {
-            let (status, text) = match (path, *shown.borrow()) {
+            let shown = shown.borrow();
+            let (status, text) = match (path, &*shown) {
                 ("/healthz", _) => (StatusCode::OK, "ok"),
-                ("/readyz", (_, true)) => (StatusCode::SERVICE_UNAVAILABLE, OWES_FLUSH),
+                ("/readyz", (_, Some(debt))) => (StatusCode::SERVICE_UNAVAILABLE, debt.as_str()),
                 ("/readyz", (Some(until), _)) if until.elapsed() <= max_lag => (StatusCode::OK, "ready"),
                 ("/readyz", _) => {
                     (StatusCode::SERVICE_UNAVAILABLE, "recent purges may not have been passed on")
@@ -48,7 +46,7 @@ impl FollowerReadiness {
         Ok(Self(state))
     }
 
-    pub fn note(&self, complete_until: Option<Instant>, owes_flush: bool) {
-        self.0.send_modify(|state| *state = (state.0.max(complete_until), owes_flush));
+    pub fn note(&self, complete_until: Option<Instant>, debt: Option<String>) {
+        self.0.send_modify(|state| *state = (state.0.max(complete_until), debt));
     }
 }

@@ -127,3 +127,29 @@ fn it_refuses_a_damaged_cursor_file_and_leaves_it_as_it_is() {
         assert_eq!(fs::read_to_string(&file).unwrap(), text);
     }
 }
+
+#[test]
+fn a_start_brings_a_flush_after_lines_went_into_a_pipe_and_not_after_they_went_into_a_file() {
+    let network = Network::start(&THREE);
+    for is_piped in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, mut command) = (folder.path(), command(&network, &THREE, folder.path()));
+        let follower = match is_piped {
+            true => Follower(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()),
+            false => Follower::start(&network, &THREE, folder),
+        };
+        let saved = || serde_json::from_slice::<Value>(&fs::read(folder.join("cursor")).unwrap()).unwrap();
+        eventually("it has a cursor", || folder.join("cursor").exists());
+        let id = network.purge("london", 0, json!({"tags": ["unread"]}));
+        eventually("the cursor has passed the purge", || {
+            let rest = network.lines_after("london", network.operator(), saved()["cursor"].as_str().unwrap());
+            !field(&rest, "id").contains(&&id)
+        });
+        drop(follower);
+
+        let _follower = Follower::start(&network, &THREE, folder);
+        let later = network.purge("london", 0, json!({"tags": ["later"]}));
+        eventually("it goes on", || field(&printed(folder), "id").contains(&&later));
+        assert_eq!(field(&printed(folder), "cause").contains(&&json!("purges_missed")), is_piped);
+    }
+}
