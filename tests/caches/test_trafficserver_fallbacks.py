@@ -15,7 +15,7 @@ from rig import HANGS_UP, PAGES, PATIENCE_S, Origin, OriginServer, Page, Reply, 
 from shielded import serving
 from sites import Site
 from traffic_server import Config
-from traffic_server_case import COMPRESSING, PLAIN, Case, scripted
+from traffic_server_case import COMPRESSING, PLAIN, Case, await_fallback, scripted
 
 LUA_HITS = """function do_remap()
     ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
@@ -47,22 +47,6 @@ def no_names() -> dict[str, int | str]:
         "dns.retries": 0,
         "hostdb.lookup_timeout": 1,
     }
-
-
-def await_fallback(case: Case, site: Site, publisher: str) -> tuple[str, Page]:
-    host = f"{publisher}.example"
-    path, page = case.page(Cache_Control="max-age=3600, stale-if-error=3600")
-
-    def falls_back() -> bool:
-        page.status = 200
-        site.warm(path, host)
-        page.status = 429
-        case.cluster.purge(publisher, False, urls=[host + path], soft=True)
-        eventually("the purge applies", lambda: not site.get(path, host).is_hit)
-        return site.get(path, host).status == 200
-
-    eventually("the setting is in force", falls_back)
-    return path, page
 
 
 class Fallbacks(Case):

@@ -9,7 +9,7 @@ from typing import ClassVar
 
 import sites
 import traffic_server
-from rig import PAGES, Cluster, Page
+from rig import PAGES, Cluster, Page, eventually
 from sites import Site
 from traffic_server import PLUGIN, Config
 
@@ -96,3 +96,19 @@ class Case(unittest.TestCase):
             page.version += 1
             self.cluster.purge("p0", True, **{kind: [key]})
             self.assertEqual(int(site.get(path).body), page.version, f"{path} is old")
+
+
+def await_fallback(case: Case, site: Site, publisher: str) -> tuple[str, Page]:
+    host = f"{publisher}.example"
+    path, page = case.page(Cache_Control="max-age=3600, stale-if-error=3600")
+
+    def falls_back() -> bool:
+        page.status = 200
+        site.warm(path, host)
+        page.status = 429
+        case.cluster.purge(publisher, False, urls=[host + path], soft=True)
+        eventually("the purge applies", lambda: not site.get(path, host).is_hit)
+        return site.get(path, host).status == 200
+
+    eventually("the setting is in force", falls_back)
+    return path, page

@@ -7,6 +7,7 @@ use crate::transaction::Transaction;
 
 /// It answers 304 by rules under which a reader could keep a version that was purged.
 pub fn limit_validators(transaction: &Transaction, reply: &MessageHead<'_>) -> Option<()> {
+    transaction.is_read().then_some(())?;
     let (mut request, line) = (transaction.request()?, |name| reply.get(name).unwrap_or_default());
     // A template's validators stay the same when a fragment changes.
     let has_date = |since| reader_has_date(since, line("Last-Modified"), line("Date"));

@@ -89,7 +89,9 @@ impl OriginFetch {
     /// Leaves the request no validators but those of the copy that can be trusted. A reader's would renew the copy too.
     pub fn limit_validators(&mut self, transaction: &Transaction) {
         self.forget_validators();
-        let (Some(copy), Some(mut request)) = (transaction.copy(), transaction.upstream_request()) else {
+        // Any other method gets none of the copy's, and its own conditions may guard a write.
+        let copy = transaction.copy().filter(|_| transaction.is_read());
+        let (Some(copy), Some(mut request)) = (copy, transaction.upstream_request()) else {
             return;
         };
         for (condition, validator, sent, is_usable) in [
@@ -132,6 +134,14 @@ impl OriginFetch {
         let (new_vary, mut fate) = (vary::of(reply.lines()), self.refill.fate(reply.status(), self.sent));
         if fate == Fate::Replaced && (old_vary.is_some() || self.passes_copy) && self.refill.cannot_drop() {
             fate = Fate::Spared;
+        }
+        // Traffic Server keeps the copy when a POST is refused.
+        if fate == Fate::Replaced
+            && reply.status() >= 400
+            && !transaction.is_read()
+            && !self.may_be_stored(transaction)
+        {
+            fate = Fate::Left;
         }
         match (fate, &old_vary) {
             // Traffic Server could answer it with the copy.

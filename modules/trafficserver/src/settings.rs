@@ -9,6 +9,7 @@ use larkspur_policy::{DEFAULT_GATE, SharedGate};
 use crate::esi;
 use crate::route::Upstream;
 use crate::sys::*;
+use crate::transaction::record;
 
 pub struct PluginSettings {
     pub gate: SharedGate,
@@ -90,12 +91,6 @@ pub fn uses_of(plugin: &str, folder: &str) -> Vec<(&'static str, String)> {
 fn check_records(folder: &str) -> Result<(), String> {
     const PUSH: &CStr = c"proxy.config.http.push_method_enabled";
     const ACTION: &CStr = c"proxy.config.http.cache.open_write_fail_action";
-    let record = |name: &CStr| {
-        let mut value = 0;
-        // SAFETY: it only reads the name.
-        unsafe { TSMgmtIntGet(name.as_ptr(), &mut value) };
-        value
-    };
     let (name, reason) = if record(PUSH) != 0 {
         (PUSH, "nothing shows whether a pushed page is older than a purge")
     // See [`crate::write_lock`]. Only these two actions never look at the copy again.

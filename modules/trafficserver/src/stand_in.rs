@@ -24,7 +24,7 @@ pub fn choose(
     found: &FoundCopy,
     visit: &mut Visit,
 ) -> Option<StandIn> {
-    let copy = transaction.copy()?;
+    let copy = transaction.copy().filter(|_| transaction.has_cached_method())?;
     let stamp = stored::stamp(&copy);
     let allowed = |occasion| found.stand_in(gate, names, *visit, occasion);
     let fallback = allowed(Occasion::Failed).and_then(|visit| Some((visit, hash(transaction.cache_key()?))));

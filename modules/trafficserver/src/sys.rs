@@ -32,6 +32,7 @@ pub const TS_CACHE_LOOKUP_HIT_STALE: c_int = 1;
 pub const TS_CACHE_LOOKUP_HIT_FRESH: c_int = 2;
 pub const TS_CACHE_LOOKUP_SKIPPED: c_int = 3;
 pub const TS_CACHE_DATA_TYPE_HTTP: c_int = 1;
+pub const TS_HTTP_CNTL_REQUEST_CACHEABLE: c_int = 3;
 pub const TS_HTTP_CNTL_SERVER_NO_STORE: c_int = 4;
 pub const TS_HTTP_CNTL_SKIP_REMAPPING: c_int = 6;
 pub const TS_MILESTONE_SERVER_CLOSE: c_int = 11;

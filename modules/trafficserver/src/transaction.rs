@@ -1,6 +1,6 @@
 //! One of Traffic Server's transactions, for the length of one hook.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::net::IpAddr;
 use std::os::fd::BorrowedFd;
 use std::ptr::{null, null_mut};
@@ -21,6 +21,14 @@ fn key_of(setting: &str) -> c_int {
     key
 }
 
+/// A setting that is the same for all transactions.
+pub fn record(name: &CStr) -> i64 {
+    let mut value = 0;
+    // SAFETY: it only reads the name.
+    unsafe { TSMgmtIntGet(name.as_ptr(), &mut value) };
+    value
+}
+
 impl Transaction {
     pub unsafe fn new(handle: Handle) -> Self {
         Self(handle)
@@ -29,6 +37,18 @@ impl Transaction {
     pub fn request(&self) -> Option<MessageHead<'_>> {
         // SAFETY: the head borrows `self`, so it does not outlast the hook.
         unsafe { MessageHead::of(self.0, TSHttpTxnClientReqGet) }
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.request().is_some_and(|request| matches!(request.method(), b"GET" | b"HEAD"))
+    }
+
+    /// Traffic Server looks up other methods too, but only to remove the copy once the write has succeeded.
+    pub fn has_cached_method(&self) -> bool {
+        self.is_read()
+            || self.control(TS_HTTP_CNTL_REQUEST_CACHEABLE)
+            || self.request().is_some_and(|request| request.method() == b"POST")
+                && record(c"proxy.config.http.cache.post_method") == 1
     }
 
     pub fn reply(&self) -> Option<MessageHead<'_>> {

@@ -50,7 +50,9 @@ impl Exchange {
         } else {
             request.remove(READER);
         }
-        if self.was_looked_up {
+        if self.was_looked_up && !transaction.has_cached_method() {
+            self.served = Served::Bypass;
+        } else if self.was_looked_up {
             let begin = || Box::new(OriginFetch::begin(gate, transaction, &self.names));
             self.fetch.get_or_insert_with(begin).choose_validators(gate, transaction, &self.names);
         }
@@ -80,9 +82,8 @@ impl Exchange {
 
     /// Whether a guarded cache behind this one keeps the reply under a URL that a purge of the reader's would miss.
     fn escapes_purges(&self, transaction: &Transaction, reply: &MessageHead<'_>) -> bool {
-        let is_read = |request: MessageHead<'_>| matches!(request.method(), b"GET" | b"HEAD");
         stacked::is_from_cache(reply.lines())
-            && (self.was_looked_up || transaction.request().is_some_and(is_read))
+            && (self.was_looked_up || transaction.is_read())
             // A relay does not know whose page it is, so it may change nothing.
             && (self.relay.is_some() && !self.asks_as_reader(transaction)
                 || transaction.upstream_request().is_none_or(|sent| self.names.escape_in(&sent)))
@@ -224,6 +225,10 @@ impl Exchange {
         if self.fetch.is_none() && self.relay().is_none() {
             stored::write(&mut reply, "", &[], None);
         }
+        // A write that succeeds removes its copy, and the variants which that has hidden must not come back.
+        if let Some(copy) = transaction.copy().filter(|_| self.fetch.is_none() && reply.status() < 400) {
+            self.settings.gate.drop_copies(stored::stamp(&copy), false);
+        }
         self.unblock_redirect(transaction)
     }
 
@@ -237,10 +242,12 @@ impl Exchange {
 
     /// Since the lookup, a purge may have come, or a rule may have changed the settings or the reply's status.
     fn reconsider_copy(&mut self, transaction: &Transaction, status: u16) -> Option<()> {
-        self.found.as_mut()?.upstream_status = Some(status);
+        // Traffic Server may answer a write's 304 with the copy, which nothing has renewed.
+        self.found.as_mut()?.upstream_status = Some(status).filter(|_| status != 304 || self.fetch.is_some());
         let is_made_up = status == 304 && self.heard_status != 304;
         (policy::is_failure(status) || is_made_up).then_some(())?;
         let permit = self.found.as_ref()?.permit(&self.settings.gate, &self.names, self.visit);
+        let permit = permit.filter(|visit| !visit.is_refused() || self.fetch.is_some());
         if permit.is_none_or(|visit| visit.is_refused()) {
             self.stand_in = permit.and_then(|_| transaction.cache_key()).map(route::hash);
             fallback::set_open(transaction, self.has_stand_in(transaction));
