@@ -1,7 +1,9 @@
 """Tags that follow a body."""
 
+import itertools
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from unittest import mock
 
@@ -22,6 +24,11 @@ LUA_COPYING = "function do_remap() ts.hook(TS_LUA_RESPONSE_TRANSFORM, function(.
 LUA_DAWDLING = """function do_remap()
     ts.hook(TS_LUA_HOOK_READ_RESPONSE_HDR, function() ts.sleep(0) end)
     ts.hook(TS_LUA_HOOK_SEND_RESPONSE_HDR, function() ts.sleep(0) end)
+end"""
+LUA_NOTING = """function do_remap()
+    ts.hook(TS_LUA_HOOK_CACHE_LOOKUP_COMPLETE, function()
+        local file = io.open("FILE", "a"); file:write("."); file:close()
+    end)
 end"""
 # The shield refuses it, so a child goes on to the origin.
 REFUSED_HOST = "www.p0.example"
@@ -160,6 +167,24 @@ class Joiners(Case):
         site, path = self.start(Config(PLAIN)), self.page()[0]
         with arriving(self, site, path, TAG, OLD_BODY + FALSE_END):
             self.assertEqual(ask(self, site, path).headers["ETag"], '"new"')
+
+    def test_a_reader_waits_for_a_body_that_ends_soon(self) -> None:
+        lookups = self.cluster.folder / self.id()
+        site, numbers = (
+            self.start(scripted(PLAIN, LUA_NOTING.replace("FILE", str(lookups)))),
+            itertools.count(),
+        )
+
+        def joins() -> bool:
+            path = self.page(next(numbers))[0]
+            with ThreadPoolExecutor() as pool, arriving(self, site, path, b"") as may_end:
+                before, reply = lookups.read_text(), pool.submit(site.get, path)
+                eventually("it has found the copy", lambda: lookups.read_text() != before)
+                may_end.set()
+            return reply.result().body == OLD_BODY
+
+        # A reader who comes in a moment of doubt asks the origin.
+        eventually("a reader gets the first body", joins)
 
     def test_a_slow_page_is_stored_though_its_other_readers_have_fetched_for_themselves(self) -> None:
         assert_slow_page_is_stored(self, self.start(Config(PLAIN)))

@@ -3,7 +3,9 @@
 import contextlib
 import gzip
 import http.client
+import random
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 from contract import LONG_AGO
 from rig import PAGES, PATIENCE_S, Page
@@ -65,6 +67,22 @@ class Transforms(Case):
         site = self.start(Config(f"{PLAIN} @plugin=tslua.so @pparam=a.lua", files={"a.lua": script}))
         site.warm(path := self.page()[0])
         self.assertEqual(site.get(path).body, b"one")
+
+    def test_readers_who_would_store_one_output_together_crash_nothing(self) -> None:
+        waiting = "@plugin=conf_remap.so @pparam=proxy.config.http.cache.open_write_fail_action=2"
+        files = {"compress.config": COMPRESSING["compress.config"] + "\nremove-accept-encoding true"}
+        site = self.start(Config(f"{PLAIN} {waiting}", {}, "compress.so compress.config", files))
+        text = random.Random(0).randbytes(200_000).hex()
+
+        def read(path: str) -> str:
+            reply = site.get(path, Accept_Encoding="gzip")
+            return (gzip.decompress(reply.body) if reply.headers["Content-Encoding"] else reply.body).decode()
+
+        with ThreadPoolExecutor(16) as pool:
+            for path, page in map(self.page, range(20)):
+                page.text = text
+                site.warm(path)
+                self.assertEqual(set(pool.map(read, [path] * 16)), {text})
 
     def read_with_a_late_part(self) -> tuple[Site, str, Page]:
         rules = f"map http://p0.example/made ORIGIN/made @plugin=tslua.so @pparam=made.lua\n{PLAIN}"

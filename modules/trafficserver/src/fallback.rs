@@ -8,6 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use larkspur_policy::{Directives, Occasion, SharedGate, Visit, is_failure};
 
+use crate::arriving::BodyWait;
 use crate::conditions;
 use crate::head::MessageHead;
 use crate::names::RequestNames;
@@ -22,6 +23,8 @@ pub struct FoundCopy {
     status: u16,
     /// It is a range of another version than the reader has, or a body that the reader may not join.
     pub is_unwanted: bool,
+    /// If the reader may have that body once it has ended.
+    pub body_wait: Option<BodyWait>,
     pub terms: Option<StaleTerms>,
     /// That of the reply to its refill, as the config left it.
     pub upstream_status: Option<u16>,
@@ -35,6 +38,7 @@ impl FoundCopy {
             is_void: false,
             status: copy.status(),
             is_unwanted,
+            body_wait: None,
             terms: None,
             upstream_status: None,
         }

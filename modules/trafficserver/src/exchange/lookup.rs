@@ -1,9 +1,9 @@
 //! The cache has been searched: the copy is judged, and the fetch is planned.
 
-use larkspur_policy::{Occasion, Served, unkept};
+use larkspur_policy::{Occasion, Served, Visit, unkept};
 
 use super::{Exchange, NextHook, store_only_template};
-use crate::arriving;
+use crate::arriving::{self, BodyWait};
 use crate::conditions;
 use crate::fallback::{self, FoundCopy, StaleTerms};
 use crate::head::MessageHead;
@@ -42,9 +42,7 @@ impl Exchange {
         self.has_met_copy |= self.found.is_some();
         let is_allowed = transaction.copy().is_some_and(|copy| {
             let mut stamp = stored::stamp(&copy);
-            if !self.visit.is_stock() && arriving::contains(stamp) {
-                self.found.iter_mut().for_each(|found| found.is_unwanted = true);
-            }
+            let is_arriving = !self.visit.is_stock() && arriving::contains(stamp);
             stored::targets(&copy).for_each(|target| self.names.note_target(target));
             is_template = copy.is_assembled();
             if !self.visit.is_stock() {
@@ -54,6 +52,12 @@ impl Exchange {
                 let is_allowed =
                     self.visit.judge_stored(gate, request, &mut stamp, || stored::upstream_lines(&copy));
                 self.found.iter_mut().for_each(|found| found.is_void = stamp.is_empty());
+                if let Some(found) = self.found.as_mut().filter(|_| is_arriving) {
+                    // esi fills a template in only if that is fresh from the first.
+                    let is_wanted = status == TS_CACHE_LOOKUP_HIT_FRESH && !found.is_unwanted && !is_template;
+                    let may_wait = is_allowed && is_wanted && self.fetch.is_none() && transaction.is_read();
+                    (found.is_unwanted, found.body_wait) = (true, may_wait.then(|| BodyWait::of(stamp)));
+                }
                 if is_allowed {
                     self.visit.show(gate, request, || (stamp, copy.status(), stored::lines(&copy)));
                 }
@@ -89,8 +93,8 @@ impl Exchange {
         if has_lost_lock && self.has_stand_in(transaction) {
             self.wait = self.hidden.take().map(HiddenCopy::into_wait);
         }
-        if is_hit && (self.was_looked_up || !is_allowed) {
-            // Another reader is likely to hold the lock.
+        if is_hit {
+            // A hit wants the lock only to store a transform's output.
             write_lock::end_wait(transaction);
         }
         if is_hit && self.is_for_same_page {
@@ -113,6 +117,9 @@ impl Exchange {
 
     /// It must not touch the copy, which Traffic Server frees if the reader hangs up during a pause.
     pub fn await_outcome(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        if let Some(wait) = &mut self.found.as_mut()?.body_wait {
+            return if wait.goes_on() { Some(NextHook::Pause) } else { self.join_body(transaction) };
+        }
         if self.wait.as_mut()?.goes_on() {
             return Some(NextHook::Pause);
         }
@@ -122,6 +129,22 @@ impl Exchange {
             self.found.as_ref()?.stand_in(&self.settings.gate, &self.names, self.visit, Occasion::Failed)?;
         (self.stand_in, self.served) = (None, Served::Hit);
         transaction.set_lookup_status(TS_CACHE_LOOKUP_HIT_FRESH);
+        None
+    }
+
+    /// Makes a hit of a copy whose body has ended, unless its trailers or a purge have ended the copy too.
+    fn join_body(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        let found = self.found.as_mut()?;
+        found.body_wait.take().filter(BodyWait::has_body_ended)?;
+        transaction.lookup_status().filter(|&status| status == TS_CACHE_LOOKUP_HIT_STALE)?;
+        found.is_unwanted = false;
+        // As for a reader who came only now. One who came before the fetch began may have even a dead copy.
+        let permit = found.permit(&self.settings.gate, &self.names, Visit::arrive());
+        found.is_unwanted = permit.is_none_or(|visit| visit.is_refused());
+        if !found.is_unwanted {
+            self.served = Served::Hit;
+            transaction.set_lookup_status(TS_CACHE_LOOKUP_HIT_FRESH);
+        }
         None
     }
 
