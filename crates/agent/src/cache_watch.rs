@@ -8,6 +8,9 @@
 //!
 //! A cache that stops or starts leaves such a socket for a moment. So until something is seen to take its connections, and
 //! for a second at most, it is only *suspect*. Receipts wait for that too, but not beyond the lease if the agent dies.
+//!
+//! An unguarded cache keeps a copy's stamp through a 304, which may bring a tag that the stamp lacks. So no stamp outlasts
+//! such a time. A sound cache looks unguarded for a moment as it starts or finds a new gate, and must not pay that price.
 
 mod paused;
 
@@ -18,7 +21,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use larkspur_runtime::boot_time;
 use larkspur_shm::{Attendance, SocketGuard};
+use larkspur_types::Purge;
 
 use crate::cache_state::CacheState;
 use crate::list_file::ListFile;
@@ -32,6 +37,9 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const GUARDED_INTERVAL: Duration = Duration::from_secs(1);
 /// After a longer gap between looks, the agent was paused, and cannot say what a socket has served.
 const LONGEST_GAP: Duration = Duration::from_secs(5);
+/// After so many looks in a row that find a socket unguarded, its cache has had time to attend. They are counted and not
+/// timed, since a busy machine delays the cache as it does the agent.
+const LOOKS_BEFORE_SWEEP: u32 = 10;
 
 pub struct CacheWatch {
     gate: Arc<SharedGateOwner>,
@@ -52,6 +60,8 @@ pub struct CacheWatch {
     last_look: Option<Instant>,
     /// Since when there has been a socket that is neither vouched for nor idle.
     suspected_since: Option<Instant>,
+    /// How many of the latest looks have found it unguarded.
+    unguarded_looks: u32,
 }
 
 impl CacheWatch {
@@ -73,6 +83,7 @@ impl CacheWatch {
             sources_file,
             last_look: None,
             suspected_since: None,
+            unguarded_looks: 0,
         };
         watch.update();
         let run = move || {
@@ -85,11 +96,17 @@ impl CacheWatch {
     }
 
     fn update(&mut self) {
-        // Enforcing does this too, but the counts of hits should show what it will cost.
-        self.gate.writer.lock().sweep_unattended();
+        let was_unguarded = self.unguarded_looks >= LOOKS_BEFORE_SWEEP;
         let state = self.look().unwrap_or_else(|error| {
             CacheState::Unguarded(format!("the agent cannot see who listens: {error}"))
         });
+        // After the look, so that the last sweep follows the mend, and before the state lets receipts resume.
+        let mut writer = self.gate.writer.lock();
+        if was_unguarded {
+            writer.apply([Purge::SWEEP], boot_time());
+        }
+        writer.sweep_unattended();
+        drop(writer);
         self.gate.set_cache_state(state);
     }
 
@@ -128,6 +145,11 @@ impl CacheWatch {
         let is_overdue = self.suspected_since.is_some_and(|since| since.elapsed() > IDLE_AFTER);
         let (impostor, has_served) = self.find_impostor(&guards);
         self.suspected_since = impostor.as_ref().map(|_| self.suspected_since.unwrap_or_else(Instant::now));
+        let is_unguarded = impostor.is_some() && (has_served || is_overdue);
+        self.unguarded_looks = if is_unguarded { self.unguarded_looks.saturating_add(1) } else { 0 };
+        if self.unguarded_looks == LOOKS_BEFORE_SWEEP {
+            tracing::warn!("a cache runs without the gate, so every copy here will be fetched again");
+        }
         self.save_sources();
         let writer = self.gate.writer.lock();
         // Readers hang at a socket that is frozen or idle, whatever another cache does.
@@ -135,7 +157,7 @@ impl CacheWatch {
             writer.is_cache_frozen() || guards.contains(&SocketGuard::Frozen) || !self.probes.is_empty();
         Ok(match (writer.attendance(), impostor) {
             (Attendance::Unguarded(reason), _) => CacheState::Unguarded(reason),
-            (_, Some(_)) if !has_served && !is_overdue => CacheState::Suspect,
+            (_, Some(_)) if !is_unguarded => CacheState::Suspect,
             (_, Some(place)) => CacheState::Unguarded(format!(
                 "something listens at {place}, where a cache did, and does not consult the gate \
                  (if that is no cache, delete its line from {} and restart the agent)",

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use larkspur_clock::boot_time;
+use larkspur_types::Time;
 
 use crate::note::ShortText;
 
@@ -51,7 +52,12 @@ impl Fault {
     }
 
     pub fn is_current(&self) -> bool {
-        boot_time().as_nanos() < self.until.load(Acquire)
+        boot_time() < self.until()
+    }
+
+    /// It stays in the gate, so an agent learns of a fault that came and went while none ran.
+    pub fn until(&self) -> Time {
+        Time::from_nanos(self.until.load(Acquire))
     }
 
     /// `gate` is the agent's own handle on the file.

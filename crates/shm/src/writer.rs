@@ -286,17 +286,20 @@ impl GateWriter {
             .then(|| hosts.hosts().map(|host| self.region.ownership_key(&host).to_bits()).collect())
     }
 
-    /// A cache that has never enforced may run without its module, and a 304 may then bring a tag that the stamp lacks.
-    /// So this kills its stamps from before the present stretch of attendance. It takes a system call or two.
+    /// Without its module, a cache keeps a stamp through a 304 that may bring another tag. So this kills the stamps from
+    /// before the end of any fault that a cache has reported. One that has never enforced may leave unseen, and so also
+    /// loses those from before the present stretch of attendance. It takes a system call or two.
     pub fn sweep_unattended(&mut self) {
+        let header = self.region.header();
+        let mut until = header.fault.until().min(boot_time());
         if self.region.spells().has_never_enforced_any() {
-            let until = match self.attendance() {
-                Attendance::Guarded => Time::from_nanos(self.region.header().attended_since.load(SeqCst)),
+            until = until.max(match self.attendance() {
+                Attendance::Guarded => Time::from_nanos(header.attended_since.load(SeqCst)),
                 _ => boot_time(),
-            };
-            if self.region.tables.swept_before() < self.region.epochs().time(until) {
-                self.apply([Purge::SWEEP], until);
-            }
+            });
+        }
+        if until > Time::ZERO && self.region.tables.swept_before() < self.region.epochs().time(until) {
+            self.apply([Purge::SWEEP], until);
         }
     }
 

@@ -1,0 +1,20 @@
+# Stamps outlived a time without the module
+
+**Found by** a model tester of observing.
+
+**Seen.** A cache ran without its module, a 304 gave a page a new tag, and the module was put back. A purge of that tag was `done` and missed. A pilot did the same if a second cache shared its agent.
+
+**Cause.** [The earlier fix](a-pilot-that-returned-missed-tags.md) covered only a lone cache that had never enforced.
+
+**Fix.** In every mode, the agent sweeps on either of two signs, at each look and once more before receipts resume.
+
+- A module has reported a fault. Its time stays in the gate, so the next agent acts on it too. nginx reports one after each reload that brings the module back.
+- Ten looks in a row have found a socket unguarded.
+
+One answered probe was meant to be enough. But Traffic Server and Varnish may accept a connection before they attend, so a restart on a busy machine would then have emptied a sound cache.
+
+**Cost.** All of that agent's caches give no guarded hits while one is unguarded, and then fetch their copies again. So does a sound cache that serves for over a second without being able to open a new gate.
+
+**Left.** Nothing shows a cache that is restarted without its module and again with it, if that takes about a second or no agent runs meanwhile.
+
+**Tests.** `tests/caches/test_mended.py`, and the rule `AbsenceEndsStamps` in `lab/model/src/observing.rs`.
