@@ -1,4 +1,5 @@
 #include "bare_url.h"
+#include "foreign.h"
 #include "replay.h"
 
 extern ngx_module_t ngx_http_proxy_module __attribute__((weak));
@@ -76,6 +77,7 @@ ngx_int_t ngx_larkspur_try_bare_url(ngx_http_request_t *r, larkspur_request *req
     /* The scripts have given their warnings once already. */
     ngx_uint_t log_level = r->connection->log->log_level;
     r->connection->log->log_level = ngx_min(log_level, NGX_LOG_ERR);
+    ngx_larkspur_bar_foreign_code(r);
     bool is_shared = try_key(r, WITHOUT_READERS_QUERY, copy) != OTHER_KEY;
     bool gains_query = copy->args.len;
     /* Another key shows nothing unless a replay with the query comes to the real one. */
@@ -84,7 +86,8 @@ ngx_int_t ngx_larkspur_try_bare_url(ngx_http_request_t *r, larkspur_request *req
         request->needless_query = text(ngx_larkspur_first_query(r));
     if (gains_query || !is_same_text(r->args, ngx_larkspur_first_query(r)))
         is_shared = try_key(r, WITHOUT_ANY_QUERY, copy) == SAME_KEY;
-    request->ignores_query = is_shared;
+    /* Only another module could have said what the key would be. */
+    request->ignores_query = ngx_larkspur_admit_foreign_code(r) || is_shared;
     r->connection->log->log_level = log_level;
     return NGX_OK;
 }

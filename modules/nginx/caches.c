@@ -49,13 +49,6 @@ char *ngx_larkspur_guard_location(ngx_conf_t *cf) {
     return NGX_CONF_OK;
 }
 
-static bool has_module(const ngx_cycle_t *cycle) {
-    for (ngx_uint_t index = 0; index < cycle->modules_n; index++)
-        if (!ngx_strcmp(cycle->modules[index]->name, ngx_http_larkspur_module.name))
-            return true;
-    return false;
-}
-
 static void forget_errors_in(ngx_http_file_cache_t *cache) {
     ngx_shmtx_lock(&cache->shpool->mutex);
     ngx_queue_t *nodes = &cache->sh->queue;
@@ -67,13 +60,10 @@ static void forget_errors_in(ngx_http_file_cache_t *cache) {
 }
 
 /* nginx answers from an error in shared memory without calling the module, which therefore lets it keep none. */
-ngx_int_t ngx_larkspur_forget_errors(ngx_cycle_t *cycle) {
-    if (has_module(cycle->old_cycle))
-        return NGX_OK;
+void ngx_larkspur_forget_errors(ngx_cycle_t *cycle) {
     for (ngx_list_part_t *part = &cycle->shared_memory.part; part; part = part->next)
         for (ngx_shm_zone_t *zone = part->elts, *end = zone + part->nelts; zone < end; zone++)
             for (size_t index = 0; index < CACHING_MODULES; index++)
                 if (caching_modules[index] && zone->tag == caching_modules[index])
                     forget_errors_in(zone->data);
-    return NGX_OK;
 }

@@ -44,6 +44,12 @@ static bool will_be_assembled(ngx_http_request_t *r) {
            (addition && (addition->before_body.len || addition->after_body.len) && ngx_http_test_content_type(r, &addition->types));
 }
 
+/* A script may send its page's head before it asks for the parts. Its body then has no length, and no upstream. */
+static bool may_be_assembled(ngx_http_request_t *r) {
+    ngx_uint_t status = r->headers_out.status;
+    return !r->upstream && r->headers_out.content_length_n < 0 && status != NGX_HTTP_NO_CONTENT && status != NGX_HTTP_NOT_MODIFIED;
+}
+
 /* nginx goes by this status until it has settled on a reply, so it cannot be changed sooner. */
 static void show_shared_as_hit(ngx_http_request_t *r) {
     const reader_t *reader = reader_of(r);
@@ -55,14 +61,15 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
     show_shared_as_hit(r);
     if (r != r->main)
         return next_header_filter(r);
+    bool is_assembled = will_be_assembled(r);
+    if ((is_assembled || may_be_assembled(r)) && main_conf_of(r)->has_cache && ngx_larkspur_note_lookup(r) != NGX_OK)
+        return NGX_ERROR;
     /* A page's validators say nothing of its fragments, and those may come from a cache. */
-    if (will_be_assembled(r)) {
+    if (is_assembled) {
         if (!is_stock(r)) {
             ngx_http_clear_etag(r);
             ngx_http_clear_last_modified(r);
         }
-        if (main_conf_of(r)->has_cache && ngx_larkspur_note_lookup(r) != NGX_OK)
-            return NGX_ERROR;
     } else if (is_date_misleading(r)) {
         r->disable_not_modified = 1;
     }

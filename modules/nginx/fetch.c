@@ -17,8 +17,7 @@ static void log_trouble(ngx_http_request_t *r) {
     }
 }
 
-/* Makes the request with only the validators that the gate allows. */
-static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
+static ngx_int_t plan_for_copy(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_t *u = r->upstream;
     ngx_http_cache_t *c = r->cache;
     if (copy_settings(r) != NGX_OK)
@@ -26,10 +25,10 @@ static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
     ngx_http_upstream_conf_t *conf = u->conf;
     if (!reader->is_refused)
         ngx_larkspur_judge(r, reader);
-    larkspur_usable usable = larkspur_refill_replaces(reader->fetch->refill, gate_of(r), &reader->request, reader->note.stamp, head_of(c));
+    reader->fetch->usable = larkspur_refill_replaces(reader->fetch->refill, gate_of(r), &reader->request, reader->note.stamp, head_of(c));
     /* To any other method, a validator that matches brings a 412. */
     if (!(r->method & (NGX_HTTP_GET | NGX_HTTP_HEAD)))
-        usable = LARKSPUR_USABLE_NONE;
+        reader->fetch->usable = LARKSPUR_USABLE_NONE;
     if (reader->copy != LARKSPUR_COPY_ALLOWED) {
         conf->cache_use_stale = 0;
         conf->cache_revalidate = 1;
@@ -40,6 +39,12 @@ static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
         /* After a miss nginx sends no validator. */
         u->cache_status = reader->copy == LARKSPUR_COPY_DEAD ? NGX_HTTP_CACHE_MISS : NGX_HTTP_CACHE_EXPIRED;
     }
+    return NGX_OK;
+}
+
+/* Makes the request with only the validators that the gate allows. */
+static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
+    larkspur_usable usable = reader->fetch->usable;
     /* nginx sends validators through these variables. A variable that is already "not found" is not worked out. */
     ngx_http_variable_value_t *etag = &r->variables[main_conf_of(r)->etag_index];
     ngx_http_variable_value_t *date = &r->variables[main_conf_of(r)->last_modified_index];
@@ -48,7 +53,7 @@ static ngx_int_t ask_about_copy(ngx_http_request_t *r, reader_t *reader) {
     ngx_int_t outcome = reader->create_request(r);
     reader->fetch->sent = etag->valid ? LARKSPUR_SENT_ETAG : date->valid ? LARKSPUR_SENT_DATE : LARKSPUR_SENT_NOTHING;
     /* A config can send the reader's validators in their place. A 304 to those says nothing of the copy. */
-    conf->cache_revalidate = etag->valid || date->valid;
+    r->upstream->conf->cache_revalidate = etag->valid || date->valid;
     *etag = *date = (ngx_http_variable_value_t){0};
     return outcome;
 }
@@ -68,10 +73,7 @@ static void end_fetch(void *untyped) {
     larkspur_refill_free(reader->fetch->refill);
 }
 
-ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
-    reader_t *reader = reader_of(r);
-    if (!reader)
-        return NGX_ERROR;
+static ngx_int_t begin_fetch(ngx_http_request_t *r, reader_t *reader) {
     ngx_larkspur_unmute(r, reader);
     log_trouble(r);
     fetch_t *fetch = ngx_pcalloc(r->pool, sizeof *fetch);
@@ -81,8 +83,16 @@ ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
     fetch->refill = larkspur_refill_begin(gate_of(r), &reader->request);
     larkspur_name_page(fetch->refill, text((ngx_str_t){sizeof r->cache->main, r->cache->main}));
     fetch->is_for_cache = r->upstream->cacheable;
-    bool has_copy = reader->is_refused || r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED;
-    return has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
+    fetch->has_copy = reader->is_refused || r->upstream->cache_status == NGX_HTTP_CACHE_EXPIRED;
+    return fetch->has_copy ? plan_for_copy(r, reader) : NGX_OK;
+}
+
+/* A balancer may have the request made again for each server. That is still one fetch, with its first date. */
+ngx_int_t ngx_larkspur_create_request(ngx_http_request_t *r) {
+    reader_t *reader = reader_of(r);
+    if (!reader || (!reader->fetch && begin_fetch(r, reader) != NGX_OK))
+        return NGX_ERROR;
+    return reader->fetch->has_copy ? ask_about_copy(r, reader) : reader->create_request(r);
 }
 
 /* The reply's headers ----------------------------------------------------- */

@@ -6,8 +6,8 @@
 
 /* caches.c: guards each of a location's caches, or refuses the config. */
 char *ngx_larkspur_guard_location(ngx_conf_t *cf);
-/* caches.c: for a reload that brings the module into a running nginx. */
-ngx_int_t ngx_larkspur_forget_errors(ngx_cycle_t *cycle);
+/* caches.c: those that workers without the module have stored. */
+void ngx_larkspur_forget_errors(ngx_cycle_t *cycle);
 
 /* variables.c */
 ngx_int_t ngx_larkspur_add_variables(ngx_conf_t *cf);
@@ -15,7 +15,7 @@ ngx_int_t ngx_larkspur_add_variables(ngx_conf_t *cf);
 /* reply_filter.c */
 void ngx_larkspur_add_reply_filter(void);
 
-/* answer.c and purges.c: each returns whether it has taken the request. */
+/* answer.c and purges.c: each returns whether it has taken the request, whose arrival must have been noted. */
 bool ngx_larkspur_answer(ngx_http_request_t *r);
 bool ngx_larkspur_divert_purge(ngx_http_request_t *r);
 
@@ -35,6 +35,8 @@ void ngx_larkspur_follow_rewrites(ngx_conf_t *cf);
 /* slices.c: after a redirect. */
 void ngx_larkspur_restore_slice(ngx_http_request_t *r);
 
+/* attendance.c: in the master, at each start and reload. */
+void ngx_larkspur_note_former_config(ngx_cycle_t *cycle);
 /* attendance.c: for each process that nginx starts. */
 ngx_int_t ngx_larkspur_attend(ngx_cycle_t *cycle);
 

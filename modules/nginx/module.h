@@ -19,6 +19,8 @@ typedef struct {
     bool keeps_odd_headers;
     /* In some location. */
     bool has_cache;
+    /* Those whose values other modules work out. */
+    ngx_array_t foreign_variables;
 } main_conf_t;
 
 typedef struct {
@@ -35,21 +37,32 @@ typedef struct {
 
 /* What must outlast an internal redirect, which clears a module's context. Subrequests share it. */
 typedef struct {
+    /* Host and X-Forwarded-Host, before a script could change them. A request that nginx cannot parse has neither. */
+    bool has_arrived;
+    ngx_str_t sent_host, sent_front_host;
     struct trail *trails;
     struct block *blocks, *last_block;
     struct escape *escapes;
     /* The subrequest for a download's latest slice, and the slice module's context for it. */
     const ngx_http_request_t *slice;
     void *slice_context;
+    /* It is a purge for an intake. An error page changes its method, and the connection's handlers. */
+    bool is_purge;
     /* A cache has been consulted for it, or will be for a fragment. */
     bool has_looked_up;
 } visit_t;
 
-/* NULL until it has been begun, which a request that uses no cache seldom needs. */
+/* NULL until it has been begun. */
 visit_t *ngx_larkspur_visit(ngx_http_request_t *r);
 /* The same, but NULL only for want of memory. */
 visit_t *ngx_larkspur_begin_visit(ngx_http_request_t *r);
+ngx_int_t ngx_larkspur_note_arrival(ngx_http_request_t *r);
 ngx_int_t ngx_larkspur_note_lookup(ngx_http_request_t *r);
+
+static inline ngx_str_t sent_host_of(ngx_http_request_t *r) {
+    const visit_t *visit = ngx_larkspur_visit(r);
+    return visit && visit->has_arrived ? visit->sent_host : r->headers_in.server;
+}
 
 static inline const main_conf_t *main_conf_of(ngx_http_request_t *r) {
     return ngx_http_get_module_main_conf(r, ngx_http_larkspur_module);

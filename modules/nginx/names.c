@@ -6,7 +6,7 @@
 
 /* Where one request or subrequest has been. */
 typedef struct trail {
-    const ngx_http_request_t *request;
+    ngx_http_request_t *request;
     struct trail *next;
     /* Of larkspur_url and larkspur_header. */
     ngx_array_t urls, headers;
@@ -95,7 +95,7 @@ static ngx_int_t note_reply(trail_t *trail, const ngx_http_upstream_t *u) {
     /* nginx decodes it, and a publisher may purge it as the origin wrote it. */
     larkspur_text target = value_of(u->headers_in.x_accel_redirect);
     if (begins(string(target), "/") && memchr(target.data, '%', target.length) &&
-        add_url(&trail->urls, trail->request->headers_in.server, target) != NGX_OK)
+        add_url(&trail->urls, sent_host_of(trail->request), target) != NGX_OK)
         return NGX_ERROR;
     larkspur_lines lines = lines_of(trail->headers.pool, &u->headers_in.headers);
     return lines.first ? append(&trail->headers, &(ngx_array_t){(void *)lines.first, lines.count, .size = sizeof *lines.first}) : NGX_ERROR;
@@ -108,7 +108,7 @@ ngx_int_t ngx_larkspur_note_step(ngx_http_request_t *r) {
     if (!trail || (r->upstream && r->upstream != trail->upstream && note_reply(trail, r->upstream) != NGX_OK))
         return NGX_HTTP_INTERNAL_SERVER_ERROR;
     if (r->uri.data != trail->uri && !is_as_sent(r) &&
-        add_url(&trail->urls, r->headers_in.server, current_target(r)) != NGX_OK)
+        add_url(&trail->urls, sent_host_of(r), current_target(r)) != NGX_OK)
         return NGX_HTTP_INTERNAL_SERVER_ERROR;
     trail->uri = r->uri.data;
     bool is_new_fragment = original_of(r) != r->main && !trail->part.data;
@@ -138,7 +138,31 @@ static ngx_int_t add_later_urls(ngx_http_request_t *r, ngx_array_t *urls) {
     const trail_t *trail = own_or_inherited_trail(r);
     if (trail && append(urls, &trail->urls) != NGX_OK)
         return NGX_ERROR;
-    return is_as_sent(r) ? NGX_OK : add_url(urls, r->headers_in.server, current_target(r));
+    return is_as_sent(r) ? NGX_OK : add_url(urls, sent_host_of(r), current_target(r));
+}
+
+/* A script may have changed Host. Each URL so far then counts under both hosts. */
+static ngx_int_t add_present_host(ngx_http_request_t *r, ngx_array_t *urls) {
+    if (is_same_text(sent_host_of(r), r->headers_in.server))
+        return NGX_OK;
+    for (ngx_uint_t place = 0, count = urls->nelts; place < count; place++)
+        if (add_url(urls, r->headers_in.server, ((larkspur_url *)urls->elts)[place].path_and_query) != NGX_OK)
+            return NGX_ERROR;
+    return NGX_OK;
+}
+
+/* The same for X-Forwarded-Host, which is a list. */
+static ngx_int_t name_front_hosts(ngx_http_request_t *r, larkspur_request *request) {
+    const visit_t *visit = ngx_larkspur_visit(r);
+    ngx_str_t present = string(value_of(first_line(&r->headers_in.headers, "X-Forwarded-Host")));
+    request->front_host = text(present);
+    if (!visit || !visit->sent_front_host.len || is_same_text(visit->sent_front_host, present))
+        return NGX_OK;
+    u_char *both = ngx_pnalloc(r->pool, present.len + 1 + visit->sent_front_host.len);
+    if (!both)
+        return NGX_ERROR;
+    request->front_host = text((ngx_str_t){ngx_sprintf(both, "%V,%V", &present, &visit->sent_front_host) - both, both});
+    return NGX_OK;
 }
 
 ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *request) {
@@ -147,17 +171,16 @@ ngx_int_t ngx_larkspur_name_request(ngx_http_request_t *r, larkspur_request *req
     ngx_array_t urls;
     /* A subrequest answers to its page's URL too, since a config can make the whole page of it by $request_uri. */
     if (ngx_array_init(&urls, r->pool, USUAL_URLS, sizeof(larkspur_url)) != NGX_OK ||
-        add_url(&urls, r->headers_in.server, text(r->unparsed_uri)) != NGX_OK ||
+        add_url(&urls, sent_host_of(r), text(r->unparsed_uri)) != NGX_OK ||
         (original_of(r) != r->main && add_later_urls(r->main, &urls) != NGX_OK) || add_later_urls(r, &urls) != NGX_OK ||
-        (location->url && add_operators_url(r, &urls, location->url) != NGX_OK))
+        add_present_host(r, &urls) != NGX_OK || (location->url && add_operators_url(r, &urls, location->url) != NGX_OK))
         return NGX_ERROR;
     request->urls = urls.elts;
     request->url_count = urls.nelts;
     request->is_last_url_canonical = location->url;
-    request->front_host = value_of(first_line(&r->headers_in.headers, "X-Forwarded-Host"));
     if (trail)
         request->headers = (larkspur_lines){trail->headers.elts, trail->headers.nelts};
-    return NGX_OK;
+    return name_front_hosts(r, request);
 }
 
 /* The path and query that the upstream's reply stands for. */
@@ -173,20 +196,17 @@ ngx_int_t ngx_larkspur_name_reader(ngx_http_request_t *r, larkspur_request *requ
     const location_conf_t *location = ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module);
     larkspur_text target = wanted_target(r);
     ngx_array_t urls;
-    if (ngx_array_init(&urls, r->pool, 2, sizeof(larkspur_url)) != NGX_OK || add_url(&urls, r->headers_in.server, target) != NGX_OK)
+    if (ngx_array_init(&urls, r->pool, 2, sizeof(larkspur_url)) != NGX_OK || add_url(&urls, sent_host_of(r), target) != NGX_OK ||
+        add_present_host(r, &urls) != NGX_OK)
         return NGX_ERROR;
     if (location->url) {
         if (add_operators_url(r, &urls, location->url) != NGX_OK)
             return NGX_ERROR;
         /* Whether a query shares its path's copy is for the cache that has the copy to say. The host must still be obeyed. */
-        larkspur_text *named = &((larkspur_url *)urls.elts)[1].path_and_query;
+        larkspur_text *named = &((larkspur_url *)urls.elts)[urls.nelts - 1].path_and_query;
         if (is_same_text(string(*named), r->uri) || is_same_text(string(*named), (ngx_str_t){path_length(target), (u_char *)target.data}))
             *named = target;
     }
-    *request = (larkspur_request){
-        .urls = urls.elts,
-        .url_count = urls.nelts,
-        .front_host = value_of(first_line(&r->headers_in.headers, "X-Forwarded-Host")),
-    };
-    return NGX_OK;
+    *request = (larkspur_request){.urls = urls.elts, .url_count = urls.nelts};
+    return name_front_hosts(r, request);
 }

@@ -6,6 +6,7 @@
  * or makes its own in fetch.c. After a 304, renewal.c brings the copy up to date. shield.c sends a fetch to a shield first.
  */
 
+#include "foreign.h"
 #include "hooks.h"
 #include "names.h"
 #include "replay.h"
@@ -16,6 +17,8 @@
 
 static ngx_int_t arrive(ngx_http_request_t *r) {
     ngx_larkspur_drop_odd_headers(r);
+    if (ngx_larkspur_note_arrival(r) != NGX_OK)
+        return NGX_HTTP_INTERNAL_SERVER_ERROR;
     return ngx_larkspur_answer(r) || ngx_larkspur_divert_purge(r) ? NGX_DONE : NGX_DECLINED;
 }
 
@@ -103,6 +106,11 @@ static char *merge_location_conf(ngx_conf_t *cf, void *parent, void *child) {
     return ngx_larkspur_guard_location(cf);
 }
 
+static ngx_int_t init_module(ngx_cycle_t *cycle) {
+    ngx_larkspur_note_former_config(cycle);
+    return ngx_larkspur_find_foreign_variables(cycle);
+}
+
 static ngx_command_t commands[] = {
     {ngx_string("larkspur_gate"), NGX_HTTP_MAIN_CONF | NGX_CONF_TAKE1, ngx_conf_set_str_slot,
      NGX_HTTP_MAIN_CONF_OFFSET, offsetof(main_conf_t, path), NULL},
@@ -130,6 +138,6 @@ ngx_module_t ngx_http_larkspur_module = {
     .ctx = &context,
     .commands = commands,
     .type = NGX_HTTP_MODULE,
-    .init_module = ngx_larkspur_forget_errors,
+    .init_module = init_module,
     .init_process = ngx_larkspur_attend,
 };

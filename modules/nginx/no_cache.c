@@ -1,4 +1,5 @@
 #include "no_cache.h"
+#include "foreign.h"
 #include "headers.h"
 #include "trial.h"
 
@@ -35,7 +36,11 @@ static verdict_t try(ngx_http_request_t *r, ngx_array_t *conditions) {
         if (awaits_reply(r, index))
             values[index] = (ngx_http_variable_value_t){0};
     real_values_t real = ngx_larkspur_begin_trial(r, values);
+    ngx_larkspur_bar_foreign_code(r);
     verdict_t verdict = {.holds = ngx_http_test_predicates(r, conditions) != NGX_OK};
+    /* Another module's variable may have any value, and may go by the reply. */
+    if (ngx_larkspur_admit_foreign_code(r))
+        verdict = (verdict_t){.holds = true, .has_read_reply = true};
     ngx_larkspur_end_trial(r, real);
     for (ngx_uint_t index = 0; index < variables_of(r)->nelts; index++)
         verdict.has_read_reply |= awaits_reply(r, index) && is_known(&values[index]);

@@ -15,6 +15,10 @@ static bool is_diverted(ngx_http_request_t *r) {
     return r->method == NGX_HTTP_UNKNOWN && server->purge_location.len && larkspur_is_purge(text(r->method_name));
 }
 
+static bool is_purge(ngx_http_request_t *r) {
+    return ngx_larkspur_visit(r) && ngx_larkspur_visit(r)->is_purge;
+}
+
 static ngx_event_handler_pt handle_request_event;
 
 /*
@@ -45,7 +49,7 @@ static ngx_chain_t *send_or_discard(ngx_connection_t *c, ngx_chain_t *chain, off
 #endif
     /* Another try would make TLS refuse reads too. */
     ngx_chain_t *rest = c->write->error ? NGX_CHAIN_ERROR : send(c, chain, limit);
-    if (rest != NGX_CHAIN_ERROR || c->read->handler != ignore_hang_up)
+    if (rest != NGX_CHAIN_ERROR || !is_purge(c->data))
         return rest;
     c->write->error = 1;
     c->buffered = 0;
@@ -53,13 +57,14 @@ static ngx_chain_t *send_or_discard(ngx_connection_t *c, ngx_chain_t *chain, off
 }
 
 void ngx_larkspur_recall_hang_up(ngx_http_request_t *r) {
-    if (r->connection->read->handler == ignore_hang_up)
+    if (is_purge(r))
         r->connection->error |= r->connection->read->error;
 }
 
 bool ngx_larkspur_divert_purge(ngx_http_request_t *r) {
     if (!is_diverted(r))
         return false;
+    ngx_larkspur_visit(r)->is_purge = true;
     handle_request_event = r->connection->read->handler;
     r->connection->read->handler = ignore_hang_up;
     if (r->http_version < NGX_HTTP_VERSION_20)

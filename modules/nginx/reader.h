@@ -38,6 +38,9 @@ typedef struct {
 
 typedef struct fetch {
     larkspur_refill *refill;
+    /* Whether there is a copy to renew or replace, and which of its validators may be sent. */
+    bool has_copy;
+    larkspur_usable usable;
     larkspur_sent sent;
     /* Of the reply. The stamp is empty until it is needed. */
     larkspur_fate fate;
@@ -71,7 +74,7 @@ static inline bool is_stock(ngx_http_request_t *r) {
     if (reader)
         return larkspur_is_stock(&reader->visit);
     larkspur_visit visit = larkspur_arrive();
-    larkspur_url url = {text(r->headers_in.server), text(r->unparsed_uri)};
+    larkspur_url url = {text(sent_host_of(r)), text(r->unparsed_uri)};
     larkspur_name_host(&visit, gate_of(r), &(larkspur_request){.urls = &url, .url_count = 1});
     return larkspur_is_stock(&visit);
 }

@@ -1,5 +1,6 @@
 /* Reads the scripts that nginx makes of each block's `rewrite`, `set` and `if`. */
 
+#include "foreign.h"
 #include "hooks.h"
 #include "names.h"
 #include "replay.h"
@@ -92,7 +93,10 @@ ngx_int_t ngx_larkspur_try_script(ngx_http_request_t *copy, bool drops_queries, 
 #if (NGX_PCRE)
         if (step == end_rewrite)
             step = ngx_http_script_regex_end_code;
+        else
 #endif
+        if (ngx_larkspur_bars_step(e.ip))
+            return NGX_HTTP_INTERNAL_SERVER_ERROR;
         (step == ngx_http_script_if_code ? try_if : step)(&e);
         if (drops_queries)
             copy->args.len = 0;

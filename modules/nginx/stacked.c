@@ -35,8 +35,9 @@ static ngx_int_t judge_line(ngx_http_request_t *r, ngx_table_elt_t *line, ngx_ui
     ngx_str_t cause = string(larkspur_escapes_purges(gate_of(r), text((ngx_str_t){sent->last - sent->start, sent->start}), &request));
     if (!cause.len)
         return NGX_OK;
+    bool has_operators_url = ((location_conf_t *)ngx_http_get_module_loc_conf(r, ngx_http_larkspur_module))->url;
     ngx_log_error(NGX_LOG_ERR, r->connection->log, 0, "larkspur: %V, as by \"proxy_set_header Host $host\" and no rewrite%s", &cause,
-                  request.url_count > 1 ? ", and larkspur_url may name no other host or path" : "");
+                  has_operators_url ? ", and larkspur_url may name no other host or path" : "");
     visit_t *visit = ngx_larkspur_begin_visit(r);
     escape_t *escape = ngx_palloc(r->pool, sizeof *escape);
     if (!visit || !escape)

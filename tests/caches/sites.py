@@ -14,6 +14,8 @@ from pathlib import Path
 from rig import LARKSPUR, MODULES, Cluster, Reply, eventually, free_port, is_listening, running, send
 
 NGINX_MODULE = LARKSPUR.with_name("ngx_http_larkspur_module.so")
+DEBIANS_MODULES = Path("/usr/lib/nginx/modules")
+LUA = DEBIANS_MODULES / "ndk_http_module.so", DEBIANS_MODULES / "ngx_http_lua_module.so"
 NGINX_FRAME = """
 {others}load_module {module};
 daemon off;

@@ -207,6 +207,22 @@ class HangUps(Case):
             doors = self.nginx(self.cluster.intake_port, setting=f"proxy_request_buffering {buffering};")
             self.assert_none_is_lost(*(replace(door, body=b"{}") for door in doors))
 
+    def test_nginx_frees_the_connection_of_a_purge_that_fails_after_its_sender_has_gone(self) -> None:
+        intake = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        intake.settimeout(PATIENCE_S)
+        plain, door = self.nginx(intake.getsockname()[1], setting="location = /count { stub_status; }")
+
+        def connections() -> bytes:
+            return send(plain.port, "GET", "/count", {"Host": "p0.example"}).body.split()[2]
+
+        for ending in door.endings():
+            sender = door.send("/abandoned", self.cluster.tokens["p0"])
+            with intake.accept()[0]:
+                hang_up(sender, ending)
+                # nginx has had its turn to notice by the time it answers another request.
+                connections()
+        eventually("only the one that asks is open", lambda: connections() == b"1")
+
     def test_pipelined_at_nginx(self) -> None:
         folder, port = sites.beside(self.cluster).new_site().folder, free_port()
         folder.mkdir(exist_ok=True)

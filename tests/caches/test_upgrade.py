@@ -132,7 +132,9 @@ class BuiltInEdge(Upgrade):
 
     def test_it_keeps_only_sound_copies_on_its_disk(self) -> None:
         self.publisher("set", "p0", "--origin", f"http://127.0.0.1:{self.origin_port}")
-        eventually("it asks the origin", lambda: send(self.port, "GET", "/", {"Host": HOSTS[0]}).status == 200)
+        eventually(
+            "it asks the origin", lambda: send(self.port, "GET", "/", {"Host": HOSTS[0]}).status == 200
+        )
         # The very first checkpoint has no bookmark.
         self.restart_nodes()
         pages = self.store_misread_pages(INVALID)

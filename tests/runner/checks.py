@@ -101,18 +101,21 @@ def jobs_of(checks: list[str], folder: Path, wants: Callable[[str], bool]) -> li
         Kind.LIVE,
         (build,),
     )
-    plugins = step("caches/plugins", "need_packages trafficserver-experimental-plugins", needs=(modules,))
+    others = "trafficserver-experimental-plugins libnginx-mod-http-lua libnginx-mod-http-perl"
+    plugins = step("caches/plugins", f"need_packages {others}", needs=(modules,))
     browser = step(
         "status-page/tools",
         "command -v chromium >/dev/null || need_packages chromium; need_packages prometheus",
         needs=(PYTHON_TOOLS,),
     )
-    former = step("upgrade/build-former", 'tests/caches/build-former 23fc18e8 "$TARGET/former"', needs=(modules,))
+    former = step(
+        "upgrade/build-former", 'tests/caches/build-former 23fc18e8 "$TARGET/former"', needs=(modules,)
+    )
     sdks = step("clients/install", "tests/clients/install")
     unittests = functools.partial(python_tests.listing, folder=folder, wants=wants)
     usual_modules = [name for name in python_tests.modules_in("caches") if name not in OWN_CHECKS]
     jobs = {
-        "caches": [unittests("caches", needs=(plugins,), modules=usual_modules), *caches(modules)],
+        "caches": [unittests("caches", needs=(plugins,), modules=usual_modules), *caches(plugins)],
         "clients": [unittests("clients", needs=(build, sdks), python="../../target/clients/bin/python")],
         "http-cache": [Job("http-cache/suite", 'tests/http-cache/run "$LARKSPUR"', Kind.TIMED, (build,))],
         "ignored": [build],

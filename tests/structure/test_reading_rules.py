@@ -45,7 +45,9 @@ class ReadingRules(unittest.TestCase):
         version = found("Cargo.toml", r'(?m)^version = "(.*)"')
         number = int(found("crates/tier/src/reading.rs", r"READING_RULES: u8 = (\d+)"))
         now = digest([(ROOT / source).read_text() for source in SOURCES])
-        self.assertEqual(RELEASED[0], version, f"a release records its rules: RELEASED = {version, number, now}")
+        self.assertEqual(
+            RELEASED[0], version, f"a release records its rules: RELEASED = {version, number, now}"
+        )
         self.assertGreaterEqual(number, RELEASED[1] + (now != RELEASED[2]), "raise READING_RULES")
 
     def test_only_a_change_of_code_counts(self) -> None:

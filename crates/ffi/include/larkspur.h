@@ -86,6 +86,9 @@ typedef enum {
   LARKSPUR_SERVED_RENEWED_AND_STORED,
 } larkspur_served;
 
+// What one worker knows of the masters before and after its own.
+typedef struct larkspur_other_masters larkspur_other_masters;
+
 // One fetch for the cache. The reader who began it may always have its reply. A retry belongs to the same refill, and
 // so keeps the first date.
 typedef struct larkspur_refill larkspur_refill;
@@ -198,6 +201,10 @@ larkspur_text larkspur_trouble(const larkspur_gate *gate, larkspur_pool pool);
 // counts in no receipt. Call it only after any fork, and again after as many milliseconds as it returns.
 uint32_t larkspur_attend(const larkspur_gate *gate);
 
+// Call it in place of larkspur_attend while some of this cache's readers skip the gate. Receipts wait, and the server
+// fetches all its copies again.
+uint32_t larkspur_report_fault(const larkspur_gate *gate, larkspur_text reason);
+
 // This process takes no new readers. Its end says so too.
 void larkspur_leave(const larkspur_gate *gate);
 
@@ -282,6 +289,12 @@ bool larkspur_rewrite_note(larkspur_file file, uint64_t inode, larkspur_note not
 
 // Leaves the note its room but no stamp, so that the copy reads as purged. False if that cannot be written.
 bool larkspur_condemn(larkspur_file file);
+
+// For a worker of nginx. `gate` is the path that was given to larkspur_open. The result lasts as long as the process.
+larkspur_other_masters *larkspur_watch_other_masters(larkspur_text gate, uint32_t master);
+
+// The process id of another master's worker that does not consult the gate, or 0.
+uint32_t larkspur_find_unguarded_worker(larkspur_other_masters *masters);
 
 // Call it before the origin request is sent. One thread at a time may use the result.
 larkspur_refill *larkspur_refill_begin(const larkspur_gate *gate, const larkspur_request *request);

@@ -4,6 +4,7 @@
 mod files;
 mod handles;
 mod notes;
+mod other_masters;
 mod refill;
 mod stacked;
 mod visit;
@@ -38,6 +39,15 @@ pub extern "C" fn larkspur_trouble(gate: &SharedGate, pool: Pool) -> Text {
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_attend(gate: &SharedGate) -> u32 {
     gate.attend(None);
+    policy::ATTEND_INTERVAL.subsec_millis()
+}
+
+/// Call it in place of larkspur_attend while some of this cache's readers skip the gate. Receipts wait, and the server
+/// fetches all its copies again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_report_fault(gate: &SharedGate, reason: Text) -> u32 {
+    // SAFETY: C keeps `reason` valid until this call returns.
+    gate.attend(Some(unsafe { reason.bytes() }));
     policy::ATTEND_INTERVAL.subsec_millis()
 }
 

@@ -29,8 +29,9 @@ impl SharedGate {
         let unconfirmed = if is_shut_out { Readiness::ShutOut } else { Readiness::Unconfirmed };
         let region = self.region(now);
         let Some(region) = region.as_deref() else { return Some(unconfirmed) };
-        let readiness = if region.header().fault.is_current() || region.header().unguarded.load(Relaxed) != 0
-        {
+        // A cache that has never enforced hides no copies, so skipping the gate changes nothing for its readers.
+        let has_fault = region.header().fault.is_current() && !region.spells().has_never_enforced_any();
+        let readiness = if has_fault || region.header().unguarded.load(Relaxed) != 0 {
             Readiness::Unguarded
         } else if region.confirmed_for(now).is_zero() && !region.spells().has_all() {
             unconfirmed
