@@ -86,41 +86,31 @@ pub fn explains_start(segments: &VecDeque<Segment>, uptime: Duration, options: &
 
 /// Raises `discarded` over the expiring segments, and returns the frames that must be written again.
 ///
-/// Those are frames above a gap, such as a dead intake leaves. Discarding them would claim the gap as held, and send
-/// every server after frames that never existed. So they are discarded only if there are too many to copy. A quiet
+/// It never passes a gap, such as a dead intake leaves. That would claim the gap as held, and send every server after
+/// frames that never existed. The frames above one are written again, or join `dropped` if they are too many. A quiet
 /// stream's last frame is written again too, since its link tells a new server where to start. So are [early frames](early_frames).
 pub fn discard(
     shared: &LogShared,
     expiry: &Expiry,
     held: &[SpanSet],
-    discarded: &mut Positions,
+    (discarded, dropped): (&mut Positions, &mut [SpanSet]),
     options: &LogOptions,
 ) -> Vec<Frame> {
-    let mut carried = Vec::new();
+    let (mut carried, budget_bytes) = (Vec::new(), options.segment_bytes() / CARRIED_SHARE);
     for (stream, (held, discarded)) in held.iter().zip(discarded.iter_mut()).enumerate() {
-        let segments = shared.segments.read();
-        let expiring = || segments.range(..expiry.segments);
-        let highest = expiring().map(|segment| segment.index.highest(stream)).max().unwrap_or_default();
-        let read =
-            Read { stream: stream as u8, span: Span { after: held.prefix().previous(), through: highest } };
-        let places: Vec<_> = expiring().map(|segment| (segment.name, segment.index.find(read))).collect();
-        drop(segments);
-
-        let mut stranded = Vec::new();
-        let budget_bytes = options.segment_bytes() / CARRIED_SHARE;
-        let is_above_gap = |frame: &&Frame| frame.position > held.prefix();
-        let fits = places.iter().filter(|(_, extents)| !extents.is_empty()).all(|(name, extents)| {
-            shared.read_extents(*name, extents, read, &mut stranded);
-            stranded.iter().filter(is_above_gap).map(bytes_at_most).sum::<u64>() <= budget_bytes
-        });
-        if fits {
-            carried.append(&mut stranded);
+        let highest = |segment: &Segment| segment.index.highest(stream);
+        let highest = shared.segments.read().range(..expiry.segments).map(highest).max().unwrap_or_default();
+        let (read, mut through) = (|span| Read { stream: stream as u8, span }, highest.min(held.prefix()));
+        let last = Span { after: held.prefix().previous(), through };
+        carried.extend(read_expiring(shared, expiry, read(last), u64::MAX).unwrap_or_default());
+        let above_gap = Span { after: held.prefix(), through: highest };
+        match read_expiring(shared, expiry, read(above_gap), budget_bytes) {
+            Some(frames) => carried.extend(frames),
+            None => held.within(above_gap).for_each(|span| dropped[stream].insert(span)),
         }
-        let mut through = if fits { highest.min(held.prefix()) } else { highest };
-        let going = Read { span: Span { after: *discarded, through }, ..read };
-        if fits
-            && !expiry.is_for_room
-            && let Some((rest_through, frames)) = early_frames(shared, expiry, going, budget_bytes)
+        if !expiry.is_for_room
+            && let Some((rest_through, frames)) =
+                early_frames(shared, expiry, read(Span { after: *discarded, through }), budget_bytes)
         {
             through = rest_through;
             carried.extend(frames.into_iter().filter(|frame| frame.position < held.prefix()));
@@ -128,6 +118,32 @@ pub fn discard(
         *discarded = (*discarded).max(through);
     }
     carried
+}
+
+/// Raises `discarded` over the `dropped` frames whose gap has been filled, since the intake's votes now count them.
+pub fn discard_reached(held: &[SpanSet], discarded: &mut Positions, dropped: &mut [SpanSet]) {
+    for ((held, discarded), dropped) in held.iter().zip(discarded.iter_mut()).zip(dropped) {
+        let reached = Span { after: Position(0), through: held.prefix() };
+        let Some(last) = dropped.within(reached).next_back() else { continue };
+        *discarded = (*discarded).max(last.through);
+        dropped.remove(reached);
+    }
+}
+
+/// `None` if those frames take more than the budget.
+fn read_expiring(shared: &LogShared, expiry: &Expiry, read: Read, budget_bytes: u64) -> Option<Vec<Frame>> {
+    let mut frames = Vec::new();
+    if read.span.is_empty() {
+        return Some(frames);
+    }
+    let segments = shared.segments.read();
+    let places = Vec::from_iter(segments.range(..expiry.segments).map(|it| (it.name, it.index.find(read))));
+    drop(segments);
+    let fits = places.iter().filter(|(_, extents)| !extents.is_empty()).all(|(name, extents)| {
+        shared.read_extents(*name, extents, read, &mut frames);
+        frames.iter().map(bytes_at_most).sum::<u64>() <= budget_bytes
+    });
+    fits.then_some(frames)
 }
 
 /// The expiring frames that were written long before lower ones, and where the other expiring frames end.
@@ -157,16 +173,12 @@ fn early_frames(
     let lowest = (0..runs.len()).find(|&index| saves_frames(index))?;
     let (mut frames, mut cut) = (Vec::new(), None);
     for index in (lowest..runs.len()).rev() {
-        let (read, before) = (Read { span: runs[index], ..going }, frames.len());
-        let segments = shared.segments.read();
-        let places =
-            Vec::from_iter(segments.range(..expiry.segments).map(|it| (it.name, it.index.find(read))));
-        drop(segments);
-        places.iter().for_each(|(name, extents)| shared.read_extents(*name, extents, read, &mut frames));
-        let Some(left) = budget_bytes.checked_sub(frames[before..].iter().map(bytes_at_most).sum()) else {
+        let Some(run) = read_expiring(shared, expiry, Read { span: runs[index], ..going }, budget_bytes)
+        else {
             break;
         };
-        budget_bytes = left;
+        budget_bytes -= run.iter().map(bytes_at_most).sum::<u64>();
+        frames.extend(run);
         if saves_frames(index) {
             cut = Some((gap_below(index).after, frames.len()));
         }

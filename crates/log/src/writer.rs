@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use larkspur_protocol::{
-    Batch, Frame, MAX_STORED_FRAME_PURGES, Position, Positions, Read, Span, SpanSet, Stored,
+    Batch, Frame, MAX_INTAKES, MAX_STORED_FRAME_PURGES, Position, Positions, Read, Span, SpanSet, Stored,
 };
 use larkspur_types::Time;
 
@@ -48,6 +48,8 @@ pub struct Log {
     checkpoint_file: CheckpointFile,
     state: LogState,
     held: Vec<SpanSet>,
+    /// The part of `held` that has expired above a gap. It was never a vote, so the next start simply lacks it.
+    dropped: [SpanSet; MAX_INTAKES],
     once_held: Positions,
     /// When the clocks in the marks were read, by the wall clock.
     marks_written_ms: Option<u64>,
@@ -129,6 +131,7 @@ impl Log {
             checkpoint_file,
             state: LogState { index: options.index, marks, uptime, segment_began, previous_segment_end },
             held: stored.held.clone(),
+            dropped: Default::default(),
             once_held: stored.once_held.clone(),
             marks_written_ms,
             opened: (now, uptime),
@@ -225,11 +228,12 @@ impl Log {
             let discarded = std::mem::replace(&mut self.state.marks, marks.clone()).discarded;
             self.state.marks.discarded.raise_to(&discarded);
             self.held.resize_with(marks.fences.len(), SpanSet::default);
-            self.count_discarded_as_held();
         }
         for frame in &batch.frames {
             self.held[usize::from(frame.stream)].insert(frame.span());
+            self.dropped[usize::from(frame.stream)].remove(frame.span());
         }
+        self.settle_discarded();
         let mut frames = batch.frames.clone();
         let droppable = self.state.marks.droppable();
         let may_go = |segment: &Segment| self.is_within(segment, droppable.as_ref());
@@ -354,9 +358,9 @@ impl Log {
 
     /// Returns the frames that must be written again.
     fn discard(&mut self, expiry: &Expiry) -> Vec<Frame> {
-        let discarded = &mut self.state.marks.discarded;
-        let carried = retention::discard(&self.shared, expiry, &self.held, discarded, &self.options);
-        self.count_discarded_as_held();
+        let gone = (&mut self.state.marks.discarded, &mut self.dropped[..]);
+        let carried = retention::discard(&self.shared, expiry, &self.held, gone, &self.options);
+        self.settle_discarded();
         carried
     }
 
@@ -381,11 +385,13 @@ impl Log {
         Err(Error::BadBatch(problem))
     }
 
-    fn count_discarded_as_held(&mut self) {
-        self.shared.discarded.write().clone_from(&self.state.marks.discarded);
+    /// Counts what is discarded as held, and discards what is held without a gap but was dropped.
+    fn settle_discarded(&mut self) {
         for (held, &through) in self.held.iter_mut().zip(self.state.marks.discarded.iter()) {
             held.insert(Span { after: Position(0), through });
         }
+        retention::discard_reached(&self.held, &mut self.state.marks.discarded, &mut self.dropped);
+        self.shared.discarded.write().clone_from(&self.state.marks.discarded);
     }
 
     fn with_newest<T>(&self, use_it: impl FnOnce(&mut Segment) -> T) -> T {

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use common::*;
 use larkspur_log::{Error, Log, MemoryDisk};
@@ -11,7 +11,8 @@ use proptest::prelude::*;
 
 /// What the log has promised, by a commit or by returning it from `open`.
 struct Promised {
-    frames: BTreeSet<(u8, u64)>,
+    /// Each with the segment that it was first written to, or one before that.
+    frames: BTreeMap<(u8, u64), String>,
     epoch: u32,
     discarded: Positions,
     written: [u64; INTAKES],
@@ -21,10 +22,10 @@ struct Promised {
 impl Promised {
     fn new(seed: u64) -> Self {
         let (discarded, random) = (Positions::zero(INTAKES), fastrand::Rng::with_seed(seed));
-        Self { frames: BTreeSet::new(), epoch: 0, discarded, written: [0; INTAKES], random }
+        Self { frames: BTreeMap::new(), epoch: 0, discarded, written: [0; INTAKES], random }
     }
 
-    /// New frames, with some skipped for now and some old ones.
+    /// New frames, with some skipped for now and some old ones. Now and then a stream's gaps are filled.
     fn next_batch(&mut self) -> Batch {
         let mut frames = Vec::new();
         for _ in 0..self.random.usize(..40) {
@@ -34,37 +35,51 @@ impl Promised {
                 if self.random.u8(..8) == 0 { self.random.u64(..self.written[stream].min(30)) } else { 0 };
             frames.push(frame(stream as u8, self.written[stream] - back));
         }
+        if self.random.u8(..8) == 0 {
+            let stream = self.random.usize(..INTAKES);
+            let kept = self.discarded[stream].0 + 1..=self.written[stream];
+            let gaps = kept.filter(|&position| !self.frames.contains_key(&(stream as u8, position)));
+            frames.extend(gaps.map(|position| frame(stream as u8, position)));
+        }
         Batch { frames, marks: self.random.bool().then(|| marks(self.epoch + 1)) }
     }
 
     /// One life of a process, until its commits are done or its disk fails.
     fn run(&mut self, disk: &MemoryDisk, commits: u64) -> Result<(), Error> {
         let (mut log, stored) = Log::open(disk.clone(), small(), at(0))?;
-        self.check(&log, &stored);
+        self.check(disk, &log, &stored);
         for step in 0..commits {
             let batch = self.next_batch();
             self.discarded = log.commit(at(step * 3), &batch)?;
-            self.frames.extend(batch.frames.iter().map(|frame| (frame.stream, frame.position.0)));
+            self.promise(
+                &segment_names(disk).pop().unwrap(),
+                batch.frames.iter().map(|frame| (frame.stream, frame.position.0)),
+            );
             self.epoch += u32::from(batch.marks.is_some());
         }
         Ok(())
     }
 
-    /// Frames above a gap are no vote. A full disk may have no room to move them out of a segment that it deletes.
-    fn forget_frames_above_gaps(&mut self) {
-        let mut prefixes = self.discarded.clone();
-        self.frames.retain(|&(stream, position)| {
+    fn promise(&mut self, segment: &str, frames: impl Iterator<Item = (u8, u64)>) {
+        frames.for_each(|frame| _ = self.frames.entry(frame).or_insert_with(|| segment.into()));
+    }
+
+    /// Frames above a gap are no vote, and may go with their segment.
+    fn forget_expired_frames_above_gaps(&mut self, disk: &MemoryDisk) {
+        let (mut prefixes, segments) = (self.discarded.clone(), segment_names(disk));
+        self.frames.retain(|&(stream, position), segment| {
             let prefix = &mut prefixes[usize::from(stream)].0;
             *prefix += u64::from(position == *prefix + 1);
-            position <= *prefix
+            position <= *prefix || segments.contains(segment)
         });
     }
 
-    fn check(&mut self, log: &Log, stored: &Stored) {
+    fn check(&mut self, disk: &MemoryDisk, log: &Log, stored: &Stored) {
         assert!(!log.damage().is_corruption(), "a crash was taken for corruption: {}", log.damage());
         assert!(stored.marks.fences[0].epoch >= self.epoch);
         assert!(stored.marks.discarded.covers(&self.discarded));
-        for &(stream, position) in &self.frames {
+        self.forget_expired_frames_above_gaps(disk);
+        for &(stream, position) in self.frames.keys() {
             assert!(stored.held[usize::from(stream)].contains(span(position - 1, position)));
         }
         (self.epoch, self.discarded) = (stored.marks.fences[0].epoch, stored.marks.discarded.clone());
@@ -73,7 +88,10 @@ impl Promised {
             let claimed = (kept.after.0 + 1..=kept.through.0).filter(|&at| held.contains(span(at - 1, at)));
             let readable = read(log, stream as u8, kept);
             assert_eq!(readable, claimed.collect::<Vec<_>>());
-            self.frames.extend(readable.into_iter().map(|position| (stream as u8, position)));
+            self.promise(
+                &segment_names(disk)[0],
+                readable.into_iter().map(|position| (stream as u8, position)),
+            );
         }
     }
 }
@@ -138,9 +156,6 @@ proptest! {
             }
             let outcome = promised.run(&disk, commits);
             prop_assert!(matches!(outcome, Ok(()) | Err(Error::Disk(_) | Error::Full)));
-            if let Err(Error::Full) = outcome {
-                promised.forget_frames_above_gaps();
-            }
             if let Fault::LastSyncFails = fault {
                 let (mut log, _) = open(&disk, small());
                 disk.set_syncs_fail(true);

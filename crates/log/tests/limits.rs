@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use common::*;
 use larkspur_log::{Error, Folder, Log, LogOptions, MemoryDisk, Storage, StorageFile, TableStore};
-use larkspur_protocol::{Batch, Fence, Frame, MAX_INTAKES, MAX_STORED_FRAME_PURGES, Marks, Position};
+use larkspur_protocol::{Batch, Fence, Frame, MAX_INTAKES, MAX_STORED_FRAME_PURGES, Marks, Position, Read};
 
 fn small_frames(positions: impl IntoIterator<Item = u64>) -> Batch {
     let small = |position| Frame { payload: [7; 8].into(), ..frame(0, position) };
@@ -106,11 +106,12 @@ fn a_read_touches_no_other_chunk() {
 
 #[test]
 fn frames_above_a_gap_are_kept_up_to_a_sixteenth_of_a_segment() {
-    for (last, discarded) in [(11, 1), (12, 12)] {
+    for (last, kept) in [(11, 9), (12, 0)] {
         let (mut log, _) = open(&MemoryDisk::default(), small());
         log.commit(at(0), &small_frames([1].into_iter().chain(3..=last))).unwrap();
         log.commit(at(10), &batch(0, [])).unwrap();
-        assert_eq!(log.commit(at(90), &batch(0, [])).unwrap()[0].0, discarded);
+        assert_eq!(log.commit(at(90), &batch(0, [])).unwrap()[0].0, 1);
+        assert_eq!(log.reader().read(Read { stream: 0, span: span(1, 256) }).len(), kept);
     }
 }
 

@@ -101,7 +101,36 @@ fn a_gap_cannot_hold_the_log_over_its_cap() {
         log.commit(at(0), &batch(0, [position])).unwrap();
         assert!(disk.used_bytes() <= small().max_disk_bytes + 2000);
     }
-    assert_eq!(open(&disk, small()).1.held[0].prefix().0, 2999);
+    // The intake's votes then pass over the frames that have gone.
+    let discarded = log.commit(at(0), &batch(0, [1])).unwrap()[0].0;
+    assert_eq!(read(&log, 0, span(discarded, 2999)), Vec::from_iter(discarded + 1..=2999));
+    let (log, stored) = open(&disk, small());
+    assert!(stored.held[0].prefix().0 == 2999 && !log.damage().is_corruption());
+}
+
+/// A log in which more frames have expired above a gap than it can write again.
+fn with_a_burst_above_a_gap(disk: &MemoryDisk) -> Log {
+    let (mut log, _) = open(disk, small());
+    log.commit(at(0), &batch(0, (1..=2).chain(4..=100))).unwrap();
+    (1..400).for_each(|second| _ = log.commit(at(second), &only_marks(1)).unwrap());
+    log
+}
+
+#[test]
+fn nor_is_a_gap_claimed_below_a_dead_intakes_last_burst() {
+    let disk = MemoryDisk::default();
+    assert_eq!(read(&with_a_burst_above_a_gap(&disk), 0, span(0, 256)), [2]);
+    let (log, stored) = open(&disk, small());
+    assert_eq!((stored.marks.discarded[0].0, stored.held[0].highest().0), (2, 2));
+    assert!(!log.damage().is_corruption() && stored.ends.iter().any(|end| end.position == Position(2)));
+}
+
+#[test]
+fn the_opening_that_covers_such_a_burst_discards_nothing() {
+    let mut log = with_a_burst_above_a_gap(&MemoryDisk::default());
+    let mut opening = batch(0, [1000]);
+    opening.frames[0].skipped = 997;
+    assert_eq!(log.commit(at(400), &opening).unwrap()[0], Position(2));
 }
 
 #[test]
