@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_protocol::{
-    Fence, Frame, FrameRef, Marks, NetworkMarks, Position, Positions, Roster, Span, WriteCounts,
+    Fence, Frame, FrameRef, Marks, NetworkMarks, Position, Positions, Roster, Span, StreamEndings,
+    WriteCounts,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -61,6 +62,8 @@ pub enum LogRecord<'a> {
         owes_sweep: bool,
         has_successor: bool,
     },
+    /// Follows each state, for each stream in [`Marks::endings`]. Releases up to 0.6.0 wrote none.
+    Endings(u8, Box<StreamEndings>),
 }
 
 /// Everything but the frames. Each segment begins with one, so that it needs no older segment.

@@ -268,6 +268,7 @@ impl Recovered {
                     (self.stored.marks.owes_sweep, self.stored.marks.has_successor) =
                         (owes_sweep, has_successor)
                 }
+                LogRecord::Endings(stream, endings) => self.stored.marks.set_endings(stream, *endings),
                 LogRecord::Network(network) => self.stored.marks.network = network,
             }
         }
@@ -300,6 +301,7 @@ impl Recovered {
         let earlier = std::mem::replace(&mut self.stored.marks, marks);
         (self.stored.marks.owes_sweep, self.stored.marks.repeated) = (earlier.owes_sweep, earlier.repeated);
         (self.stored.marks.unread, self.stored.marks.left_branches) = (earlier.unread, earlier.left_branches);
+        self.stored.marks.endings = earlier.endings;
         self.stored.marks.has_lost_log = earlier.has_lost_log;
         self.stored.marks.has_successor = earlier.has_successor;
         for (fence, earlier) in self.stored.marks.fences.iter_mut().zip(&earlier.fences) {

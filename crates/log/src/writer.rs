@@ -457,6 +457,9 @@ impl Log {
             if !unread.is_empty() || !left_branches.is_empty() {
                 encoder.push(&LogRecord::Coverage(unread.clone(), left_branches.clone()));
             }
+            for (stream, endings) in (0..).zip(&*self.state.marks.endings) {
+                encoder.push(&LogRecord::Endings(stream, Box::new(endings.clone())));
+            }
         }
         let place = |frame: Frame| {
             let extent = encoder.push(&LogRecord::Frame(frame.borrowed())).into();

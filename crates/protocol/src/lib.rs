@@ -95,7 +95,7 @@ pub use larkspur_types::position::{MAX_INTAKES, PerIntake, Position, Positions, 
 pub use larkspur_types::span::{Span, SpanSet};
 pub use larkspur_wire::{
     Branch, CHUNK_FRAMES, ClockReading, Fence, FormerTable, IDS_IN_A_MESSAGE, LastAddress, LastAddresses,
-    OperatorsWord, ReportSource, ServerName, Symptom, message_kind,
+    OperatorsWord, ReportSource, ServerName, StreamEndings, Symptom, message_kind,
 };
 
 pub use catch_up::{Brief, ChunkWorker, Note};

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use larkspur_types::position::{PerIntake, Position, Positions};
-use larkspur_types::span::Span;
+use larkspur_types::span::{Span, SpanSet};
 use larkspur_wire::{Branch, Fence};
 
 use crate::disk::Marks;
@@ -59,6 +59,19 @@ impl Coverage {
         !memo.is_among(&self.unread)
             && (self.fences.get(usize::from(memo.stream)).is_some_and(is_present)
                 || self.left_branches.iter().any(was_followed))
+    }
+
+    /// All that it [includes](Self::includes) of a stream up to `read`, beside the name of each branch.
+    pub fn spans(&self, stream: u8, read: Position) -> Vec<(u64, Span)> {
+        let mut spans = SpanSet::through(read);
+        self.unread.iter().filter(|it| it.0 == stream).for_each(|&(_, span)| spans.remove(span));
+        let present =
+            self.fences.get(usize::from(stream)).map(|it| (Branch::name_in_ids(it.branch.name), read));
+        let left =
+            self.left_branches.iter().filter(|it| it.0 == stream).map(|&(_, name, through)| (name, through));
+        let followed =
+            |(name, through)| spans.within(Span { after: Position(0), through }).map(move |it| (name, it));
+        left.chain(present).flat_map(followed).collect()
     }
 
     pub fn exclude(&mut self, stream: u8, span: Span) {

@@ -8,7 +8,7 @@ use larkspur_frame::Frame;
 use larkspur_streams::StoredStream;
 use larkspur_types::position::{PerIntake, Position, Positions, widen};
 use larkspur_types::span::{Span, SpanSet};
-use larkspur_wire::{ClockReading, Fence, LastAddresses};
+use larkspur_wire::{ClockReading, Fence, LastAddresses, StreamEndings};
 use serde::{Deserialize, Serialize};
 
 use crate::write_count::WriteCounts;
@@ -72,6 +72,9 @@ pub struct Marks {
     /// And but for those on other branches than the present ones, unless the log followed that branch so far.
     #[serde(skip)]
     pub left_branches: Vec<(u8, u64, Position)>,
+    /// For each stream, what other intakes have said to have ended there, and how far those that fell silent had come.
+    #[serde(skip)]
+    pub endings: Arc<Vec<StreamEndings>>,
     /// The log has been empty, old or damaged, and the intake has not heard from every voter since.
     #[serde(skip)]
     pub has_lost_log: bool,
@@ -101,6 +104,7 @@ impl Marks {
             repeated: Positions::default(),
             unread: Vec::new(),
             left_branches: Vec::new(),
+            endings: Arc::default(),
             has_lost_log: false,
             has_successor: false,
             unneeded: None,
@@ -111,6 +115,10 @@ impl Marks {
     /// How far the log may drop each stream, if there is a limit. Until an intake has said, the stored marks decide.
     pub fn droppable(&self) -> Option<Positions> {
         self.unneeded.clone().or_else(|| (!self.repeated.is_empty()).then(|| self.repeated.clone()))
+    }
+
+    pub fn set_endings(&mut self, stream: u8, endings: StreamEndings) {
+        set_endings(&mut self.endings, stream, endings);
     }
 
     pub(crate) fn before(spans: &[(u8, Span)], mut positions: Positions) -> Positions {
@@ -128,6 +136,12 @@ impl Marks {
         widen(&mut self.clocks, intakes, ClockReading::default);
         self.discarded = (0..intakes).map(|stream| self.discarded[stream]).collect();
     }
+}
+
+pub(super) fn set_endings(all: &mut Arc<Vec<StreamEndings>>, stream: u8, endings: StreamEndings) {
+    let (all, stream) = (Arc::make_mut(all), usize::from(stream));
+    all.resize_with(all.len().max(stream + 1), StreamEndings::default);
+    all[stream] = endings;
 }
 
 /// One group commit. An intake has at most one in progress.
@@ -168,9 +182,14 @@ impl Stored {
 
     pub fn streams(&self) -> Vec<StoredStream> {
         let ends = |stream| self.ends.iter().filter(move |end| usize::from(end.stream) == stream);
+        // A frame of the log's own comes later, and so takes its place.
+        let copied = |stream: usize| {
+            let last = self.marks.endings.get(stream)?.last?;
+            (last.position == self.held[stream].prefix()).then_some(last)
+        };
         let of_stream = |(stream, held): (usize, &SpanSet)| StoredStream {
             held: held.clone(),
-            ends: ends(stream).map(|end| end.borrowed().tip()).collect(),
+            ends: copied(stream).into_iter().chain(ends(stream).map(|end| end.borrowed().tip())).collect(),
             clock: self.marks.clocks[stream],
             clock_age: self.marks_age,
             fence: self.marks.fences[stream],

@@ -2,21 +2,23 @@
 //!
 //! Former voters that are out of touch can acknowledge purges among themselves, and no present intake counts their
 //! frames. So one that learns of its removal offers each stream's frames, newest first, until it comes to one that is
-//! known. The *heir* puts the others' purges and requests into its own stream.
+//! known. The *heir* puts the others' purges and requests into its own stream. Its log may have dropped the frames
+//! that both had, so the removed intake first copies the present ones' [endings](crate::endings), which name the last.
 //!
 //! Invariant: a frame is offered until an heir says that it is known or saved. The log is not changed, so the next
 //! process begins again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use larkspur_base::Network;
 use larkspur_base::timing::{INTAKE_UNHEARD_AFTER, SAVE_TIMEOUT};
+use larkspur_frame::trailer::Tip;
 use larkspur_frame::{Frame, is_payload_length};
 use larkspur_types::position::{MAX_INTAKES, Position, Positions};
 use larkspur_types::span::{Span, SpanSet};
 use larkspur_types::{Purge, Time};
-use larkspur_wire::{Body, ChunkName, Context, HandedOffFrame, HandoffMessage};
+use larkspur_wire::{Body, ChunkName, Context, HandedOffFrame, HandoffMessage, StreamEndings};
 
 use crate::disk::{Read, Stored};
 use crate::framer::Framer;
@@ -31,6 +33,8 @@ pub struct Handoffs {
     inherited: Positions,
     /// Present while the roster has no place for this intake.
     own: Option<Handoff>,
+    /// Frames that the present intakes have had, and so all before them too.
+    shared: BTreeSet<(u8, Tip)>,
     offered: Vec<OfferedFrame>,
 }
 
@@ -108,11 +112,16 @@ impl Handoff {
         }
         self.heir.1 = now + SAVE_TIMEOUT;
         if is_known {
-            self.known[usize::from(frame.stream)] = frame.position;
-            self.unread.retain(|&(stream, _)| stream != frame.stream);
-            self.unanswered
-                .retain(|other, _| other.stream != frame.stream || other.position >= frame.position);
+            self.end_at(frame.stream, frame.position);
         }
+    }
+
+    /// The present intakes have had that frame.
+    fn end_at(&mut self, stream: u8, position: Position) {
+        let known = &mut self.known[usize::from(stream)];
+        *known = position.max(*known);
+        self.unread.retain(|&(other, _)| other != stream);
+        self.unanswered.retain(|other, _| other.stream != stream || other.position >= position);
     }
 }
 
@@ -132,6 +141,11 @@ impl Handoffs {
         if let Some(own) = &mut self.own
             && own.reading.take_if(|reading| *reading == read).is_some()
         {
+            let tips =
+                frames.iter().filter(|it| it.position <= read.span.through).map(|it| it.borrowed().tip());
+            if let Some(shared) = tips.filter(|&tip| self.shared.contains(&(read.stream, tip))).max() {
+                own.end_at(read.stream, shared.position);
+            }
             let is_wanted =
                 |frame: &&Frame| own.known[stream] < frame.position && frame.position <= read.span.through;
             own.unanswered
@@ -148,6 +162,12 @@ impl Handoffs {
         let is_known = frame.position <= synced[stream] && frames.iter().any(is_same) || is_long_past;
         *stage = if is_known { OfferStage::Known } else { OfferStage::Unknown };
         true
+    }
+
+    /// Takes a present intake's.
+    pub(super) fn take_endings(&mut self, stream: u8, endings: &StreamEndings) {
+        let tips = endings.last_shared.iter().map(|&(_, tip)| tip).chain(endings.last);
+        self.shared.extend(tips.map(|tip| (stream, tip)));
     }
 
     /// Whether it has handed over all that it must.

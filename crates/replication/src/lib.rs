@@ -18,10 +18,12 @@
 mod backfill;
 mod bootstrap;
 mod claimer;
+mod copier;
 mod copies;
 mod countdown;
 mod coverage;
 mod disk;
+mod endings;
 mod framer;
 mod handoff;
 mod inquiry;
@@ -50,6 +52,7 @@ mod walk;
 mod write_count;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,6 +70,7 @@ use larkspur_wire::{ChunkName, Context};
 use backfill::Backfill;
 use bootstrap::Bootstrap;
 use claimer::Claimer;
+pub use copier::EndingsCopier;
 use copies::Copies;
 pub use disk::{Batch, Marks, NetworkMarks, Read, Stored};
 use framer::Framer;
@@ -126,6 +130,11 @@ pub struct Replication {
     chunks: [SpanSet; MAX_INTAKES],
     pub handoffs: Handoffs,
     pub repeats: Repeats,
+    pub copier: EndingsCopier,
+    /// For each peer, when the last report came whose silence has been noted.
+    noted_silences: [Time; MAX_INTAKES],
+    /// While it is removed: when each present intake has lately answered its gossip.
+    gossiped: BTreeMap<u8, Time>,
     backfill: Backfill,
     copies: Copies,
     /// How far its own stream is saved, and whether a majority is in touch. Each request needs both, so they are
@@ -192,6 +201,9 @@ impl Replication {
             chunks: std::array::from_fn(|stream| stored.chunks.get(stream).cloned().unwrap_or_default()),
             handoffs: Handoffs::new(&stored),
             repeats: Repeats::new(&stored),
+            copier: EndingsCopier::default(),
+            noted_silences: Default::default(),
+            gossiped: BTreeMap::new(),
             writer: GroupCommit::new(stored, now),
             reporter: Reporter::new(own.index, intakes),
             framer: None,
@@ -220,7 +232,10 @@ impl Replication {
     pub fn follow_roster(&mut self, config: &Config) {
         let (roster, intakes) = (&config.roster, config.roster.members.len());
         let has_served = self.had_served || self.has_ever_recovered();
-        self.listing = self.listing.under(config, self.index, self.roster.as_deref(), has_served);
+        let listing = self.listing.under(config, self.index, self.roster.as_deref(), has_served);
+        if std::mem::replace(&mut self.listing, listing).is_unlisted() != listing.is_unlisted() {
+            self.copier = EndingsCopier::default();
+        }
         // Even the first roster is kept once it has been used, since the config may be given an `index` in its place.
         let is_tried = self.has_ever_recovered() && !roster.is_unknown();
         if roster.version > 0 || is_tried || roster.voters() != self.quorum.voters() {
@@ -484,6 +499,9 @@ impl Replication {
         }
         self.repeats.follow_branches(&self.quorum);
         self.repeats.notice_given_up(self.quorum.synced(), given_up);
+        if !self.quorum.synced().covers(given_up) {
+            self.copier = EndingsCopier::default();
+        }
         if !self.writer.is_ready(now) {
             return None;
         }
@@ -504,6 +522,7 @@ impl Replication {
             repeated: self.repeats.finished().clone(),
             unread: self.repeats.coverage.unread.clone(),
             left_branches: self.repeats.coverage.left_branches.clone(),
+            endings: Arc::clone(&self.repeats.endings.0),
             has_lost_log: self.repeats.has_lost_log,
             has_successor: self.has_successor(),
             unneeded: Some(self.repeats.unneeded()),

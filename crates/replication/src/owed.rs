@@ -43,7 +43,7 @@ impl Replication {
         self.repeats.notice_expiring(self.writer.discarded());
         self.repeats.review(now, self.quorum.synced(), done);
         match self.check_open().and(self.framer.as_mut().ok_or(Refusal::Recovering)) {
-            Ok(framer) => self.repeats.tick(now, framer, &self.quorum, horizon),
+            Ok(framer) => self.repeats.tick(now, framer, &self.quorum, horizon, &self.copier),
             Err(refusal) => self.repeats.refuse(refusal, settle),
         }
     }
@@ -66,6 +66,7 @@ impl Replication {
         let framer = self.check_open().ok().and(self.framer.as_mut());
         let mut reads = self.handoffs.inherit(now, framer, cx, network);
         match self.listing.is_unlisted() {
+            true if self.copier.is_awaited() => {}
             true => {
                 reads.extend(self.handoffs.bequeath(now, &self.chunks, self.quorum.synced(), cx, network))
             }

@@ -3,8 +3,8 @@
 //! A request is a memo in a frame, so every intake has it, and it survives what a purge does. Each intake times every
 //! request. The one that took it sends the purges, and any other does if its turn comes and no memo says that they went.
 //!
-//! Invariant: a request stays in `waiting`, and in the log, until a memo says that a repeat of it is saved. The intake
-//! writes a copy if the log is soon to drop its frame, a later frame covers it, or a stream forks.
+//! Invariant: a request stays in `waiting`, and in the log, until a memo or a peer says that a repeat of it is saved.
+//! The intake writes a copy if the log is soon to drop its frame, a later frame covers it, or a stream forks.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -16,10 +16,13 @@ use larkspur_frame::Frame;
 use larkspur_types::position::{MAX_INTAKES, Position, Positions};
 use larkspur_types::span::{Span, SpanSet};
 use larkspur_types::{Purge, Time};
+use larkspur_wire::StreamEndings;
 
+use crate::copier::EndingsCopier;
 use crate::countdown::{Countdown, Horizon};
 use crate::coverage::{Coverage, Witnessed};
 use crate::disk::{Marks, Read, Stored};
+use crate::endings::KnownEndings;
 use crate::framer::Framer;
 use crate::memo::{MAX_MEMO_PURGES, Memo, MemoId, Memos, RequestId};
 use crate::quorum::Quorum;
@@ -64,7 +67,8 @@ pub struct Repeats {
     /// A request outside it may be known only to intakes that are away.
     pub(super) coverage: Coverage,
     witnessed: Witnessed,
-    /// The IDs outside both whose receipts have just been wanted.
+    pub(super) endings: KnownEndings,
+    /// The IDs outside all three whose receipts have just been wanted.
     pub(super) doubts: RefCell<BTreeSet<PurgeId>>,
     /// See [`crate::Marks::has_lost_log`].
     pub(super) has_lost_log: bool,
@@ -105,6 +109,7 @@ impl Repeats {
             recall: LogRecall::new(stored, finished),
             finished: finished.clone(),
             coverage: Coverage::new(&stored.marks),
+            endings: KnownEndings(stored.marks.endings.clone()),
             has_lost_log: stored.marks.has_lost_log || !held.covers(&stored.once_held),
             expiring: stored.marks.discarded.clone(),
             forgotten,
@@ -164,6 +169,7 @@ impl Repeats {
     pub(super) fn follow_branches(&mut self, quorum: &Quorum) {
         if self.coverage.follow(quorum.fences(), quorum.synced()) {
             self.waiting.notice_fork();
+            self.endings.notice_fork();
             self.is_all_copied = false;
         }
     }
@@ -214,7 +220,7 @@ impl Repeats {
     fn add(&mut self, id: RequestId, request: RepeatRequest) {
         let after_s = request.after_s;
         let is_finished =
-            id.memo.is_within(&self.finished) && self.coverage.includes(id) || self.witnessed.contains(id);
+            id.memo.is_within(&self.finished) && self.coverage.includes(id) || self.has_word(id);
         if let Some((_, is_read)) = self.repeated.get_mut(&id) {
             *is_read = true;
         } else if !is_finished && self.waiting.add(id, request) {
@@ -222,6 +228,11 @@ impl Repeats {
             let place = self.waiting.get(id).map(|request| request.place);
             self.is_all_copied &= !place.is_some_and(at_risk(&self.expiring, &self.coverage));
         }
+    }
+
+    /// Whether it knows that the repeat is saved, though it may not have read the request.
+    fn has_word(&self, request: RequestId) -> bool {
+        self.witnessed.contains(request) || self.endings.is_repeated(request)
     }
 
     pub fn submit(&mut self, (number, account): (u64, u64), branch: u64, purges: &[Purge], after_s: u16) {
@@ -249,9 +260,16 @@ impl Repeats {
         }
     }
 
-    pub(super) fn tick(&mut self, now: Time, framer: &mut Framer, quorum: &Quorum, horizon: Horizon) {
+    pub(super) fn tick(
+        &mut self,
+        now: Time,
+        framer: &mut Framer,
+        quorum: &Quorum,
+        horizon: Horizon,
+        copier: &EndingsCopier,
+    ) {
         let is_confirmed = quorum.confirmed_as_of(now).is_some_and(|at| now - at < INTAKE_UNHEARD_AFTER);
-        if is_confirmed && self.recall.walk.is_over() {
+        if is_confirmed && self.recall.walk.is_over() && !copier.is_awaited() {
             let abreast_since = self.abreast.get_or_insert_with(|| (now, quorum.synced().clone())).0;
             self.copy_at_risk();
             self.answer_sweeps(now, framer, quorum);
@@ -397,10 +415,7 @@ impl Repeats {
                 return true;
             }
             if !repeat.is_within(&self.forgotten) {
-                if self.past.back().is_none_or(|&(at, ..)| now - at >= REPEAT_STEP) {
-                    self.past.push_back((now, self.finished.clone(), self.forgotten.clone()));
-                    self.past.drain(..self.past.len().saturating_sub(MAX_PAST));
-                }
+                note_past(&mut self.past, now, [&self.finished, &self.forgotten]);
                 self.forgotten[usize::from(repeat.stream)] = repeat.position;
             }
             false
@@ -428,6 +443,33 @@ impl Repeats {
         self.forgotten.raise_to(bound);
     }
 
+    /// The spans of a stream in which it has read every request and none is open, and a bound for their repeats.
+    pub(super) fn repeated_spans(&self, stream: u8, synced: &Positions) -> (Vec<(u64, Span)>, &Positions) {
+        let read = if self.abreast.is_some() { synced } else { &self.finished };
+        let open = self.waiting.ends().chain(ends(&self.repeated)).map(|[first, _]| first.memo);
+        let limits = open.filter(|memo| memo.stream == stream).map(|memo| memo.position.previous());
+        (self.coverage.spans(stream, limits.fold(read[usize::from(stream)], Position::min)), &self.forgotten)
+    }
+
+    /// Takes another intake's, and drops the requests that they show to be finished. Those repeats lie within `bound`.
+    pub(super) fn take_endings(
+        &mut self,
+        now: Time,
+        stream: u8,
+        endings: StreamEndings,
+        bound: Option<&Positions>,
+    ) {
+        self.endings.add(stream, endings);
+        if let Some(bound) = bound.filter(|bound| !self.forgotten.covers(bound)) {
+            note_past(&mut self.past, now, [&self.finished, &self.forgotten]);
+            self.forgotten.raise_to(bound);
+        }
+        for request in Vec::from_iter(self.waiting.ids().filter(|&it| self.endings.is_repeated(it))) {
+            self.waiting.remove(request);
+            self.countdown.forget(request);
+        }
+    }
+
     /// Once the repeat that this ID asked for is saved, positions within which it lies. If only other intakes can know,
     /// they are asked at the next tick.
     pub fn bound(&self, id: PurgeId, synced: &Positions) -> Option<&Positions> {
@@ -451,11 +493,23 @@ impl Repeats {
         let read = if self.abreast.is_some() { synced } else { &self.finished };
         let has_read = |it: RequestId| self.coverage.includes(it) && it.memo.is_within(read);
         if !RequestId::all_of(id).all(has_read) {
-            let is_over = |it| has_read(it) || self.witnessed.contains(it);
+            let is_over = |it| has_read(it) || self.has_word(it);
             return RequestId::all_of(id).all(is_over).then_some(&self.forgotten);
         }
         let first = self.past.partition_point(|(_, finished, _)| !id.is_within(finished));
         Some(self.past.get(first).map_or(&self.forgotten, |(.., forgotten)| forgotten))
+    }
+}
+
+/// Call it before `forgotten` rises.
+fn note_past(
+    past: &mut VecDeque<(Time, Positions, Positions)>,
+    now: Time,
+    [finished, forgotten]: [&Positions; 2],
+) {
+    if past.back().is_none_or(|&(at, ..)| now - at >= REPEAT_STEP) {
+        past.push_back((now, finished.clone(), forgotten.clone()));
+        past.drain(..past.len().saturating_sub(MAX_PAST));
     }
 }
 

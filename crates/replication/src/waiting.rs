@@ -42,6 +42,10 @@ impl WaitingRepeats {
         self.requests.get(&id).map(|(request, _)| request)
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = RequestId> {
+        self.requests.keys().copied()
+    }
+
     /// Takes a request or a copy. Returns whether the request is new.
     pub fn add(&mut self, id: RequestId, request: RepeatRequest) -> bool {
         let place = request.place;

@@ -89,7 +89,7 @@ impl GroupCommit {
         self.writing.is_none() && self.next_commit <= now
     }
 
-    /// The marks go with it if they `are_urgent`, hold a new vote, fence, roster or debt, or have not been written lately.
+    /// The marks go with it if they `are_urgent`, hold a new vote, fence, roster, ending or debt, or are due.
     pub fn next_batch(&mut self, now: Time, mut marks: Marks, are_urgent: bool) -> Option<Batch> {
         if !self.is_ready(now) {
             return None;
@@ -102,6 +102,7 @@ impl GroupCommit {
         let changed = (&marks.fences, marks.network, &marks.roster)
             != (&self.marks.fences, self.marks.network, &self.marks.roster)
             || !self.marks.discarded.covers(&marks.discarded)
+            || marks.endings != self.marks.endings
             || owes_more;
         let marks = (are_urgent || changed || now - self.marks_written >= MARKS_INTERVAL).then(|| {
             marks.discarded.raise_to(&self.marks.discarded);

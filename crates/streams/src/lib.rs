@@ -211,6 +211,11 @@ impl Streams {
         }
     }
 
+    /// For an intake that has skipped a stream's last frame, and has its link from another.
+    pub fn name_last(&mut self, stream: u8, last: Tip) {
+        self.streams[usize::from(stream)].proof.name_end(last);
+    }
+
     /// Skips to where a peer said that the streams stood. If that proves false, the frames are read after all.
     pub fn presume(&mut self, now: Time, tips: &[Option<Tip>]) {
         for (stream, tip) in self.streams.iter_mut().zip(tips) {

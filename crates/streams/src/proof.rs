@@ -11,7 +11,9 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_base::timing::{FRAMES_KEPT_LONG, UNVOUCHED_PASSED_ON_FOR, WARY_FOR, WORD_TRUSTED_FOR};
+use larkspur_base::timing::{
+    FRAMES_KEPT_LONG, UNNAMED_AWAITED_FOR, UNVOUCHED_PASSED_ON_FOR, WARY_FOR, WORD_TRUSTED_FOR,
+};
 use larkspur_frame::FrameRef;
 use larkspur_frame::trailer::{Link, Tip};
 use larkspur_types::Time;
@@ -48,6 +50,8 @@ pub struct Proof {
     vouched: Position,
     /// The frame after this one is proven and does not name it.
     unlinked: Position,
+    /// A position for which vouches have named no frame, and when the first and the last of them came.
+    unnamed: Option<(Position, Time, Time)>,
     /// The positions that were last emptied for a true frame.
     cleared: Option<Span>,
     /// Frames that have been taken out of doubt without being proven.
@@ -206,10 +210,26 @@ impl Proof {
         2 * (self.doubted.len() * size_of::<Doubted>() + self.wanted.len() * size_of::<Tip>())
     }
 
-    /// A position that is not proven and never will be, because no later frame names the frame there.
+    /// A position that is not proven and never will be, because neither a later frame nor a vouch names the frame there.
     pub fn unprovable(&self) -> Option<Position> {
         let may_come = self.wanted.contains_key(&self.unlinked);
-        Some(self.unlinked).filter(|&unlinked| !may_come && !self.proven.contains(Span::at(unlinked)))
+        let unnamed = self.unnamed.filter(|&(_, first, last)| last - first > UNNAMED_AWAITED_FOR);
+        let ends = (!may_come).then_some(self.unlinked).into_iter().chain(unnamed.map(|it| it.0));
+        ends.filter(|&end| !self.proven.contains(Span::at(end))).max()
+    }
+
+    /// Takes each vouch. One has no link if its intake has given up the stream's last frame, and no peer has named that.
+    pub(super) fn notice_naming(&mut self, now: Time, position: Position, has_link: bool) {
+        let series = self.unnamed.filter(|&(at, _, last)| at == position && now - last < WORD_TRUSTED_FOR);
+        let is_in_doubt = !has_link && self.doubted.at(position).next().is_some();
+        self.unnamed = is_in_doubt.then_some((position, series.map_or(now, |(_, first, _)| first), now));
+    }
+
+    /// Takes another intake's word for the frame that ends the proven prefix, if this one has skipped that.
+    pub(super) fn name_end(&mut self, tip: Tip) {
+        if tip.position == self.proven.prefix() {
+            self.ends.entry(tip.position).or_insert(tip.link);
+        }
     }
 
     /// All that is proven or in doubt.

@@ -286,10 +286,15 @@ impl Stream {
         self.buffer.raise_floor(tip.position);
     }
 
+    /// Names an intake's frame at this position, if that is in memory or the stream's last.
+    pub fn tip_at(&self, position: Position) -> Option<Tip> {
+        let kept = self.buffer.link(position).map(|link| Tip { position, link });
+        kept.or(self.proof.end().filter(|end| end.position == position))
+    }
+
     /// An intake's word on the frame at `position`. If it no longer has that frame in memory, it names a later one.
     pub(super) fn vouch(&self, now: Time, position: Position, saved: Position) -> StreamVouch {
-        let kept = self.buffer.link(position).map(|link| Tip { position, link });
-        let tip = kept.or(self.proof.end().filter(|end| end.position >= position));
+        let tip = self.tip_at(position).or(self.proof.end().filter(|end| end.position > position));
         let (position, time) = (tip.map_or(position, |tip| tip.position), self.clock.time(now));
         StreamVouch {
             position,
@@ -314,6 +319,7 @@ impl Stream {
             self.proof.hear_vouch(now, tip);
             self.follow_proof();
         }
+        self.proof.notice_naming(now, vouch.position, vouch.link.is_some());
         self.weigh_doubt(now, vouch.position);
         self.mentions.forget_through(self.proof.proven().prefix());
     }

@@ -379,6 +379,52 @@ fn departure_messages() -> [(&'static str, Body); 8] {
     ]
 }
 
+/// With so many entries in each list, all of them this one.
+fn endings_messages(entries: usize, (number, span): (u64, Span)) -> [(&'static str, Body); 4] {
+    use crate::{Endings, EndingsAnswer, EndingsMessage, EndingsPart, MAX_STREAM_ENDINGS, StreamEndings};
+    let (tip, from) = (larkspur_frame::trailer::Tip { position: span.through, link: LINK }, ServerId(number));
+    let of = |part, endings: Option<Endings>| {
+        let answer = endings.map(|endings| EndingsAnswer {
+            voters: Voters::new(3, 4, 0..2),
+            endings,
+            rest: Some(part),
+        });
+        Body::Endings(Box::new(EndingsMessage { index: 1, asked: NONCE, part, answer }))
+    };
+    let few = entries.min(MAX_STREAM_ENDINGS);
+    let (last_shared, repeated) = (vec![(number as u32, tip); few], vec![(number, span); few]);
+    let endings = StreamEndings { last: Some(tip), last_shared, repeated };
+    let bound =
+        std::iter::repeat_n(span.through, entries.min(larkspur_types::position::MAX_INTAKES)).collect();
+    let word = Nonce { incarnation: number, sent: Time::from_nanos(number) };
+    let retirements = Endings::Retirements(vec![(from, Duration::from_nanos(number)); entries]);
+    [
+        ("endings_ask", of(EndingsPart::Stream(1), None)),
+        (
+            "endings_of_stream",
+            of(EndingsPart::Stream(1), Some(Endings::Stream { endings, branches: 6, bound })),
+        ),
+        (
+            "endings_of_holds",
+            of(EndingsPart::Holds { from }, Some(Endings::Holds(vec![(from, word); entries]))),
+        ),
+        ("endings_of_servers", of(EndingsPart::Retirements { from }, Some(retirements))),
+    ]
+}
+
+#[test]
+fn the_longest_endings_fit_a_datagram() {
+    let span = Span { after: Position(u64::MAX - 1), through: Position(u64::MAX) };
+    let from = (std::net::Ipv6Addr::LOCALHOST, u16::MAX).into();
+    let mut outbox = Outbox::new(from).proving_with(Some(IntakeKeys::new(&[7; 32])));
+    for (name, body) in endings_messages(crate::ENDINGS_IN_A_MESSAGE, (u64::MAX, span)) {
+        // A detour wraps it in another message.
+        let tail = outbox.encode(&body, &[]).to_vec();
+        let bytes = outbox.encode(&Body::Forward { intake: 1, hops_left: 0 }, &tail).len();
+        assert!(bytes <= larkspur_base::MAX_WHOLE_BYTES, "{name} has {bytes} bytes");
+    }
+}
+
 /// Every kind with its tail, and every variant of the types inside them.
 fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
     let mut batches = Batches::new(usize::MAX);
@@ -501,6 +547,7 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         .chain(bundles)
         .chain(debt_messages().map(|(name, body)| (name, body, Vec::new())))
         .chain(departure_messages().map(|(name, body)| (name, body, Vec::new())))
+        .chain(endings_messages(1, (5, SPAN)).map(|(name, body)| (name, body, Vec::new())))
         .collect()
 }
 

@@ -21,6 +21,7 @@ mod compatibility;
 mod context;
 mod departures;
 mod digest;
+mod endings;
 mod envelope;
 mod exchange;
 mod fence;
@@ -50,6 +51,10 @@ pub use departures::{
     Departure, DepartureMessage, DepartureTopic, Goodbye, IDS_IN_A_MESSAGE, OperatorsWord, ServerName,
 };
 pub use digest::{Digest, StreamDigest};
+pub use endings::{
+    ENDINGS_IN_A_MESSAGE, Endings, EndingsAnswer, EndingsMessage, EndingsPart, MAX_STREAM_ENDINGS,
+    StreamEndings,
+};
 pub use envelope::{Undecodable, append};
 pub use exchange::{GossipAnswer, GossipAsk, Nonce, Pulse};
 pub use fence::{Branch, Fence};

@@ -14,6 +14,7 @@ use crate::addresses::AddressProof;
 use crate::ask_batch::AskBatch;
 use crate::city::Join;
 use crate::departures::{DepartureMessage, Goodbye};
+use crate::endings::{EndingsMessage, EndingsPart};
 use crate::envelope::{Envelope, Undecodable};
 use crate::exchange::{GossipAnswer, GossipAsk};
 use crate::handoff::HandoffMessage;
@@ -87,6 +88,7 @@ pub enum Body {
     Departures(Box<DepartureMessage>),
     /// A piece of a batch of the history's records follows, encrypted, or the answer to such a batch.
     Witness,
+    Endings(Box<EndingsMessage>),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,
@@ -155,7 +157,7 @@ impl Body {
         match self {
             Self::Report(_) | Self::Heartbeats(_) | Self::TableOffer | Self::IntakeLeave { .. } => true,
             Self::Blank(_) | Self::Origins(_) | Self::Handoff(_) | Self::RepeatInquiry(_) => true,
-            Self::Departures(_) | Self::Witness => true,
+            Self::Departures(_) | Self::Witness | Self::Endings(_) => true,
             Self::TableRequest(request) => request.wants_secrets,
             Self::TableParcel(announced) => announced.parcel.has_secrets,
             Self::TableFetch(fetch) => fetch.name.has_secrets,
@@ -199,6 +201,9 @@ impl Body {
                     && progress.positions.len().max(settled.positions.len()) <= intakes
             }
             Self::Departures(message) => exists(message.index),
+            Self::Endings(message) => {
+                exists(message.index) && !matches!(message.part, EndingsPart::Stream(it) if !exists(it))
+            }
             Self::Forward { intake: stream, .. } | Self::GoodbyeHeard { intake: stream, .. } => {
                 exists(*stream)
             }

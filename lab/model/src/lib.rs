@@ -5,6 +5,7 @@ mod bounds;
 pub mod departures;
 pub mod disks;
 pub mod graces;
+pub mod handoffs;
 mod invariants;
 pub mod leases;
 mod lockstep;

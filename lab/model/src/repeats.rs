@@ -3,6 +3,7 @@
 //! The other models show that every recovered intake has a saved frame, that a saved frame is never covered, and what
 //! `done` means. Time counts in whole steps, each of which stands for one that peers' clocks can witness.
 
+pub mod endings;
 pub mod logs;
 pub mod sweeps;
 

@@ -1,5 +1,8 @@
 //! Repeats: searches, and each rule removed in turn.
 
+use larkspur_model::repeats::endings::{
+    EndingRule, Endings, IS_NOT_DROPPED, IS_NOT_REVIVED, WAITS_FOR_NO_DEAD,
+};
 use larkspur_model::repeats::logs::{COVERS_ONLY_WHAT_CAME, IS_KNOWN, LogRule, Logs};
 use larkspur_model::repeats::sweeps::{SECOND_IS_OWED, SweepRule, Sweeps};
 use larkspur_model::repeats::{Bounds, NEVER_EARLY, NEVER_LOST, RECEIPT_IS_TRUE, Rule};
@@ -87,6 +90,28 @@ fn each_rule_for_sweeps_is_needed() {
         [(SweepRule::EveryVotersWord, SECOND_IS_OWED), (SweepRule::LossIsStored, SECOND_IS_OWED)]
     {
         let checker = Sweeps { without: Some(rule) }.checker().spawn_bfs().join();
+        println!("without {rule:?}: {:?}", checker.assert_any_discovery(broken).into_actions());
+    }
+}
+
+#[test]
+fn new_disks_and_absences_beside_logs_that_expire() {
+    let checker = Endings { without: None }.checker().spawn_dfs().join();
+    checker.assert_properties();
+    println!("{} states", checker.unique_state_count());
+}
+
+#[test]
+fn each_rule_for_endings_is_needed() {
+    for (rule, broken) in [
+        (EndingRule::OnlyWhatItHasRead, IS_NOT_DROPPED),
+        (EndingRule::OnlyWhatDoesNotWait, IS_NOT_DROPPED),
+        (EndingRule::CopiedBeforeActing, IS_NOT_REVIVED),
+        (EndingRule::Stored, IS_NOT_REVIVED),
+        (EndingRule::PassedOn, IS_NOT_REVIVED),
+        (EndingRule::OnlyPeersInTouch, WAITS_FOR_NO_DEAD),
+    ] {
+        let checker = Endings { without: Some(rule) }.checker().spawn_bfs().join();
         println!("without {rule:?}: {:?}", checker.assert_any_discovery(broken).into_actions());
     }
 }

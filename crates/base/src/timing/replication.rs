@@ -49,6 +49,9 @@ pub const SLOW_INTAKES_WAIT: Duration = secs(10);
 pub const LOSS_AGREED_AFTER: Duration = ms(500);
 /// A full disk keeps frames for a peer that lacks them, until that has copied nothing for this long.
 pub const COPIES_AWAITED_FOR: Duration = secs(120);
+/// Repeats and a handoff wait this long at most for a peer that is in touch to say what has ended.
+pub const ENDINGS_AWAITED_FOR: Duration = secs(3);
+pub const ENDINGS_RETRY: Duration = ms(200);
 
 // After a power cut, service returns within 7 s. The rest of that is for the start and about eight round trips.
 fits!(MISSING_INTAKES_WAIT, secs(3) => secs(7));

@@ -27,3 +27,6 @@ pub const UNVOUCHED_PASSED_ON_FOR: Duration = secs(10);
 fits!(UNVOUCHED_PASSED_ON_FOR.saturating_mul(5) => FRAMES_KEPT_LONG);
 // What a clock that is a tenth fast gains meanwhile is within the margin.
 fits!(CLOCK_TRUSTED_FOR => DATING_MARGIN.saturating_mul(10));
+
+/// A server gives up proving a frame for which vouches have had no link this long. An intake copies one much sooner.
+pub const UNNAMED_AWAITED_FOR: Duration = secs(3);

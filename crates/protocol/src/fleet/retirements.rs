@@ -1,12 +1,12 @@
 //! Servers that are gone for good. An intake that missed that still lists them, so the others remember it until all
 //! have had time to ask. This keeps them off lists, and ends no wait.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_base::timing::RETIREMENT_KEPT_FOR;
 use larkspur_credentials::ServerId;
 use larkspur_types::Time;
-use rustc_hash::FxHashMap;
 
 /// While an intake stays away. Past that, the oldest are dropped.
 const MOST_KEPT: usize = 20_000;
@@ -17,7 +17,7 @@ pub type KeptRetirements = Vec<(ServerId, Duration)>;
 #[derive(Default)]
 pub(crate) struct Retirements {
     /// When this process learned of each, and how old it was then.
-    servers: FxHashMap<ServerId, (Time, Duration)>,
+    servers: BTreeMap<ServerId, (Time, Duration)>,
     /// When an intake was last out of touch.
     incomplete_at: Time,
 }
@@ -42,7 +42,12 @@ impl Retirements {
     }
 
     pub fn kept(&self, now: Time) -> KeptRetirements {
-        self.servers.keys().filter_map(|&server| Some((server, self.age(now, server)?))).collect()
+        self.since(now, ServerId(0)).collect()
+    }
+
+    /// Those from this ID on, in order.
+    pub fn since(&self, now: Time, from: ServerId) -> impl Iterator<Item = (ServerId, Duration)> {
+        self.servers.range(from..).filter_map(move |(&server, _)| Some((server, self.age(now, server)?)))
     }
 
     pub fn review(&mut self, now: Time, hears_every_intake: bool) {

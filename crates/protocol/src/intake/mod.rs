@@ -11,6 +11,7 @@
 
 mod departures;
 mod detours;
+mod endings;
 mod holds;
 mod lease_queue;
 mod leases;
@@ -191,6 +192,7 @@ impl Intake {
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
             Body::Answer(answer) if answer.nonce.incarnation == node.cx.incarnation() => {
                 overlay.hear_answer(now, from, &answer);
+                self.replication.hear_gossip(now, from, node.cx.config());
                 node.read_digest(now, &answer.digest, overlay.source(now, from));
             }
             Body::Join(join) => {
@@ -228,6 +230,7 @@ impl Intake {
             }
             Body::Handoff(message) => self.replication.handoffs.hear(now, from, message, tail),
             Body::RepeatInquiry(inquiry) => self.replication.hear_inquiry(from, *inquiry, &mut node.cx, host),
+            Body::Endings(message) => self.hear_of_endings(now, from, *message, host),
             Body::Blank(blank) => self.replication.hear_blank(now, from, blank),
             Body::FormerTable(former) => self.table.hear_claim(now, former, &node.table),
             Body::Witness => host.hear_witness(now, tail),
@@ -508,6 +511,7 @@ impl Intake {
             self.overlay.own_stream.and_then(|it| self.overlay.childrens_spacing(now, it)),
             &self.node.cx,
         );
+        self.tick_endings(now, host);
         self.replication
             .tick_handoffs(now, &mut self.node.cx, host)
             .into_iter()

@@ -29,6 +29,7 @@ pub mod kind {
     pub const HEARTBEATS: u8 = 25;
     pub const BLANK: u8 = 28;
     pub const ORIGINS: u8 = 30;
+    pub const ENDINGS: u8 = 37;
     /// Catch-up has kinds of its own, which are counted from here.
     pub const CHUNK_ASK: u8 = 200;
     pub const CHUNK_PIECE: u8 = CHUNK_ASK + 4;

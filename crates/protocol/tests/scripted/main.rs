@@ -3,6 +3,7 @@
 #[path = "../network/mod.rs"]
 mod network;
 
+mod aged;
 mod bare_majorities;
 mod catch_up;
 mod catch_up_sources;

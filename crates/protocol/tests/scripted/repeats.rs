@@ -1,5 +1,6 @@
 //! A purge that is to be sent again: never early, never lost, and with a true receipt.
 
+mod aged;
 mod owed;
 
 use std::ops::Range;

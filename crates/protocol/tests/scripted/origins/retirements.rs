@@ -172,6 +172,24 @@ fn a_retirement_ends_the_hold_of_an_unguarded_cache_until_it_is_heard_again() {
 }
 
 #[test]
+fn an_intake_that_returns_among_new_disks_brings_back_neither_a_retired_server_nor_its_hold() {
+    let (mut net, [server, _]) = network(5);
+    let id = rename(&mut net, server, "bare");
+    net[server].server_mut().unwrap().set_symptoms([Symptom::CacheUnguarded]);
+    net.run(secs(1));
+    net.crash(server);
+    net.run(secs(10));
+    net.isolate(&[4]);
+    retire(&mut net, id);
+    (0..4).for_each(|intake| crate::aged::replace_disk(&mut net, intake));
+    net.run(secs(10));
+    net.heal();
+    net.run(secs(10));
+    assert!(is_purge_done_within(&mut net, secs(2)));
+    assert_eq!([0, 1, 2, 3, 4].map(|intake| shown(&net, intake)), [1; 5]);
+}
+
+#[test]
 fn a_server_stays_retired_after_an_intake_was_cut_off_for_longer_than_its_lease() {
     let (mut net, [server, _]) = network(3);
     net.step = ms(50);

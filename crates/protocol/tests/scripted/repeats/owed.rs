@@ -4,21 +4,16 @@ use larkspur_protocol::{Frame, Position};
 use larkspur_types::Purge;
 
 use super::{Repeat, network};
+use crate::aged::expire;
 use crate::bare_majorities::{all_accept, await_service};
 use crate::network::{Disk, Net, NodeId, Told, ms, secs};
-
-/// Has the log drop all that it holds, as soon as it may.
-fn expire(net: &mut Net, intake: NodeId) {
-    let disk = &mut net[intake].host.disk;
-    disk.expiring = disk.once_held.clone();
-}
 
 fn has_dropped(net: &Net, intake: NodeId, repeat: &Repeat) -> bool {
     repeat.id.is_within(&net[intake].host.disk.marks.discarded)
 }
 
 /// When the server was told to drop every copy, other than by the opening of an epoch.
-fn second_sweeps(net: &Net, server: NodeId) -> Vec<std::time::Duration> {
+pub fn second_sweeps(net: &Net, server: NodeId) -> Vec<std::time::Duration> {
     let is_one = |told: &Told| matches!(told, Told::Apply { frame, .. } if !frame.is_sweep() && frame.purges().any(|it| it == Purge::SWEEP));
     net[server].host.told.iter().filter(|(_, told)| is_one(told)).map(|(at, _)| *at).collect()
 }

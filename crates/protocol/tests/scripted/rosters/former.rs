@@ -4,7 +4,8 @@ use larkspur_protocol::{IntakeState, Roster, RosterChange, Standing};
 use larkspur_types::reports_loss;
 
 use super::{add, change, network, removal, remove, revive_former_voters, roster, standing};
-use crate::network::{Disk, Machine, address, secs};
+use crate::aged::{outlive_logs, replace_disk};
+use crate::network::{Disk, Machine, Net, NodeId, address, kind, ms, secs};
 
 #[test]
 fn a_removed_intake_does_not_take_the_place_of_one_that_is_added_in_its_city() {
@@ -114,4 +115,60 @@ fn snapshots_that_were_told_to_give_up_the_rest_yield_to_the_present_intakes() {
         net.run_until(secs(1), |net| [north, server].iter().all(|&it| net.has_applied(it, purge)));
         assert!([north, server].iter().all(|&it| net.is_serving(it) && net.table(it).public == b"a"));
     }
+}
+
+/// Intake 3 is cut off and removed, and runs on. Returns a server, and the purges that all had saved by then.
+fn remove_in_a_split() -> (Net, NodeId, Vec<u64>) {
+    let mut net = network(4);
+    let [server] = net.add_city("north");
+    let shared = Vec::from_iter((0..4).flat_map(|intake| net.run_with_purges(secs(1), intake, ms(10))));
+    net.run(ms(500));
+    net.isolate(&[3]);
+    change(&mut net, 0, removal("intake-3"), "intake-3", Standing::Removed);
+    (net, server, shared)
+}
+
+/// Returns how many of these purges the server is given again.
+fn heal_and_hand_off(net: &mut Net, server: NodeId, purges: &[u64], is_answered: bool) -> usize {
+    let before = net[server].host.applied().count();
+    net.heal();
+    net.drop_if(move |packet| packet.kind() == kind::ENDINGS && !is_answered);
+    net.run_until(secs(15), |net| {
+        net.state(3) == IntakeState::Unlisted && !net[3].intake().unwrap().owes_handoff()
+    });
+    net.run(secs(1));
+    let applied = net[server].host.applied().skip(before).flat_map(|frame| frame.purges());
+    applied.filter(|purge| purges.contains(&u64::from_le_bytes(purge.to_bytes()))).count()
+}
+
+#[test]
+fn a_removed_intake_that_returns_after_the_logs_have_passed_makes_no_old_purge_again() {
+    let (mut net, server, shared) = remove_in_a_split();
+    outlive_logs(&mut net, &[0, 1]);
+    (0..3).for_each(|intake| replace_disk(&mut net, intake));
+    (0..3).for_each(|intake| net.restart_process(intake));
+    assert_eq!(heal_and_hand_off(&mut net, server, &shared, true), 0);
+}
+
+/// An earlier release gives no answer.
+#[test]
+fn one_that_is_not_told_what_the_present_intakes_have_had_hands_over_all_that_is_in_doubt() {
+    let (mut net, server, shared) = remove_in_a_split();
+    outlive_logs(&mut net, &[0, 1]);
+    assert!(heal_and_hand_off(&mut net, server, &shared, false) >= shared.len());
+}
+
+#[test]
+fn what_former_voters_have_acknowledged_is_handed_over_long_after_and_nothing_else_is() {
+    let mut net = network(3);
+    let [north] = net.add_city("north");
+    let shared = net.acknowledged_purge(0);
+    revive_former_voters(&mut net);
+    let theirs = net.run_with_purges(secs(1), 1, ms(10));
+    outlive_logs(&mut net, &[0]);
+    net.heal();
+    net.run_until(secs(10), |net| theirs.iter().all(|&purge| net.has_applied(north, purge)));
+    net.run(secs(5));
+    let applied = net[north].host.applied().flat_map(|frame| frame.purges());
+    assert_eq!(applied.filter(|purge| purge.to_bytes() == shared.to_le_bytes()).count(), 1);
 }
