@@ -113,15 +113,17 @@ static bool is_renewal(const ngx_http_upstream_t *u) {
     return u->headers_in.status_n == NGX_HTTP_NOT_MODIFIED && u->cache_status == NGX_HTTP_CACHE_EXPIRED && u->conf->cache_revalidate;
 }
 
+static bool has_lifetime(const ngx_http_request_t *r) {
+    ngx_uint_t status = r->upstream->headers_in.status_n;
+    return r->cache->valid_sec || status == NGX_HTTP_NOT_MODIFIED || ngx_http_file_cache_valid(r->upstream->conf->cache_valid, status);
+}
+
 bool ngx_larkspur_would_store(ngx_http_request_t *r) {
     const ngx_http_upstream_t *u = r->upstream;
-    ngx_uint_t status = u->headers_in.status_n;
-    bool has_lifetime = r->cache->valid_sec || status == NGX_HTTP_NOT_MODIFIED ||
-                        ngx_http_file_cache_valid(u->conf->cache_valid, status);
     if (reader_of(r)->fetch->fate == LARKSPUR_FATE_SPARED)
         return false;
     /* A 304 lacks the page's status and type, so renewal.c tries the conditions. */
-    return has_lifetime && !forbids_storing(u) && (is_renewal(u) || !ngx_larkspur_is_exempt(r));
+    return has_lifetime(r) && !forbids_storing(u) && (is_renewal(u) || !ngx_larkspur_is_exempt(r));
 }
 
 static larkspur_text stamp_reply(ngx_http_request_t *r, fetch_t *fetch) {
@@ -164,9 +166,25 @@ static void replace_copy(ngx_http_cache_t *c, const reader_t *reader) {
         larkspur_be_variant(fetch->refill);
     else if (reader->is_judged)
         larkspur_uncover_variants(fetch->refill, text((ngx_str_t){header_of(c)->vary_len, header_of(c)->vary}), text(c->vary));
-    /* If this reply is not stored, the old copy would have the page's readers wait their turn for ever. */
-    if (reader->is_refused)
+    /* If this reply is not stored, the old copy would have the page's readers wait their turn for ever, or stand in for it. */
+    if (reader->is_refused || reader->copy != LARKSPUR_COPY_ALLOWED)
         ngx_larkspur_delete_copy(c);
+}
+
+/* Whether the config has the old copy sent in place of a reply that is no failure. */
+static bool prefers_copy(const ngx_http_upstream_t *u) {
+    ngx_uint_t status = u->headers_in.status_n;
+    return u->conf->cache_use_stale & (status == NGX_HTTP_FORBIDDEN ? NGX_HTTP_UPSTREAM_FT_HTTP_403 : status == NGX_HTTP_NOT_FOUND ? NGX_HTTP_UPSTREAM_FT_HTTP_404 : 0);
+}
+
+/*
+ * For a reply that nginx alone would have kept. The page's readers have no fetch to share. And the old copy must go, or
+ * `proxy_cache_use_stale updating` would serve it for ever.
+ */
+static void keep_out(const reader_t *reader) {
+    larkspur_note_keeping(page_hash(reader->cache), false);
+    if (reader->is_judged && reader->fetch->fate == LARKSPUR_FATE_REPLACED && !prefers_copy(reader->upstream))
+        ngx_larkspur_delete_copy(reader->cache);
 }
 
 /* Has nginx send the copy, once it has no other server to try. */
@@ -193,14 +211,17 @@ ngx_int_t ngx_larkspur_take_reply(ngx_http_request_t *r, reader_t *reader) {
         fall_back(u);
     else if (reader->copy == LARKSPUR_COPY_IN_DOUBT)
         u->conf->cache_use_stale = 0;
+    bool is_kept_by_config = ngx_larkspur_is_intercepted(r) ? has_lifetime(r) && !forbids_storing(u) : ngx_larkspur_would_store(r);
     /* nginx would keep an intercepted status in shared memory, and send an HTTP/0.9 copy unparsed. Neither is judged. */
     if (fetch->fate == LARKSPUR_FATE_UNASKED || ngx_larkspur_is_intercepted(r) || r->http_version == NGX_HTTP_VERSION_9)
         u->cacheable = 0;
     /* A download's later slices are judged by the stamp of its first, stored or not. */
-    if (ngx_larkspur_would_store(r) || ngx_larkspur_slice_range(r).length)
+    if ((is_kept_by_config && u->cacheable) || ngx_larkspur_slice_range(r).length)
         stamp_reply(r, fetch);
     u->cacheable &= fetch->may_store;
-    if (fetch->fate == LARKSPUR_FATE_REPLACED && fetch->is_for_cache)
+    if (is_kept_by_config && !u->cacheable && fetch->fate != LARKSPUR_FATE_UNASKED)
+        keep_out(reader);
+    else if (fetch->fate == LARKSPUR_FATE_REPLACED && fetch->is_for_cache)
         larkspur_note_keeping(page_hash(r->cache), fetch->may_store);
     return NGX_OK;
 }
@@ -236,9 +257,12 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
     /* So that nginx deletes a file that is not put in place, even after a bypass. */
     c->temp_file = 1;
     if (!head) {
-        if (is_wanted)
+        if (is_wanted) {
             ngx_log_error(NGX_LOG_WARN, r->connection->log, 0, "larkspur: too many tags to cache this reply");
-        u->cacheable = 0;
+            keep_out(reader);
+        }
+        /* It is written all the same. nginx reads on for a background update, and ends the connection if that stores nothing. */
+        c->updated = reader->fetch->is_storing = true;
         return reader->input_filter_init(r);
     }
     c->body_start = head->last - head->pos;
@@ -247,7 +271,7 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
     header->date = c->date -= reader->fetch->held_s;
     u->pipe->buf_to_file = head;
     /* nginx would put the file in place over any newer copy. It does nothing while this is set. */
-    c->updated = reader->fetch->is_storing = true;
+    c->updated = reader->fetch->is_storing = reader->fetch->has_note = true;
     ngx_int_t outcome = reader->input_filter_init(r);
     if (u->headers_in.chunked && u->pipe->input_ctx == r) {
         reader->fetch->filter_chunks = u->pipe->input_filter;
@@ -271,21 +295,23 @@ static bool trailers_allow_storing(const reader_t *reader) {
     ngx_list_part_t rest = reader->upstream->headers_in.trailers.part;
     for (const ngx_table_elt_t *line; (line = next_line(&rest, NULL));)
         larkspur_hear_trailer(reader->fetch->refill, text(line->key));
-    bool may_store = larkspur_refill_may_store(reader->fetch->refill);
-    if (!may_store)
-        larkspur_note_keeping(page_hash(reader->cache), false);
-    return may_store;
+    return larkspur_refill_may_store(reader->fetch->refill);
 }
 
 static void finish_fetch(ngx_http_request_t *r, reader_t *reader, ngx_int_t outcome) {
     ngx_http_upstream_t *u = reader->upstream;
-    bool has_file = reader->fetch->is_storing && outcome == NGX_OK && is_whole(u, reader->cache) && trailers_allow_storing(reader);
+    bool has_file = reader->fetch->is_storing && reader->fetch->has_note && outcome == NGX_OK && is_whole(u, reader->cache);
     stop_storing(reader);
-    if (has_file && !ngx_larkspur_is_superseded(r, reader))
+    if (has_file && !trailers_allow_storing(reader))
+        keep_out(reader);
+    else if (has_file && !ngx_larkspur_is_superseded(r, reader))
         ngx_http_file_cache_update(r, u->pipe->temp_file);
     /* nginx would keep its own error in shared memory, where no purge finds it. */
-    if (outcome == NGX_HTTP_BAD_GATEWAY || outcome == NGX_HTTP_GATEWAY_TIME_OUT)
+    if (outcome == NGX_HTTP_BAD_GATEWAY || outcome == NGX_HTTP_GATEWAY_TIME_OUT) {
+        if (u->cacheable && ngx_http_file_cache_valid(u->conf->cache_valid, outcome))
+            larkspur_note_keeping(page_hash(reader->cache), false);
         u->cacheable = 0;
+    }
 }
 
 void ngx_larkspur_finalize_request(ngx_http_request_t *r, ngx_int_t outcome) {

@@ -53,8 +53,8 @@ typedef struct fetch {
     time_t held_s;
     /* Whether nginx meant to store the reply, before it had seen it. */
     bool is_for_cache;
-    /* The reply is being written to a file. */
-    bool is_storing;
+    /* The reply is being written to a file, and whether that has a note. Only then may it be put in place. */
+    bool is_storing, has_note;
     /* The upstream module's own parser of a chunked body. */
     ngx_event_pipe_input_filter_pt filter_chunks;
     /* The headers of a 304 that renews the copy. */
