@@ -32,8 +32,8 @@ meets a rival tells both sides' intakes.
 remembers a rival is enough, since its intakes may be alive. In the scripted test the servers of both sides emptied their caches.
 An ask carries two more bytes once the roster has changed.
 
-**Limits.** Voters that are 16 generations behind count as ancestors, so that a server can return from any absence. Snapshots therefore
-still win if they change their voters 16 times more than the real intakes. Rosters that earlier releases chose have no names, and keep their former order.
+**Limits.** To a server, voters that are 16 generations behind count as ancestors, so that it can return from any absence. Intakes
+[contest such a roster](bugs/snapshots-outran-the-present-intakes.md) instead. Rosters that earlier releases chose have no names, and keep their former order.
 
 ## What went wrong on the way
 

@@ -20,6 +20,8 @@ pub struct Steward {
     wish: Option<(RosterChange, Time)>,
     /// A rival roster that the next is to supersede.
     pub defeated: Option<Roster>,
+    /// A roster that has outrun the present one, and that the next is to contest.
+    pub doubted: Option<Roster>,
     /// The `since` of the present voters, and when a majority of them was first seen to have caught up. No
     /// confirmation by earlier voters began after that.
     caught_up: Option<(u64, Time)>,
@@ -90,9 +92,12 @@ impl Steward {
             Some(roster.with(index, chore(now, index, member, config, quorum, &address_of)?))
         });
         self.defeated.take_if(|rival| !rival.is_rival_of(roster));
-        // The same intakes vote after that, so it need not wait.
+        self.doubted.take_if(|other| !roster.is_outrun_by(other));
+        // The same intakes vote after either, so they need not wait.
         let superseding = self.defeated.as_ref().map(|rival| roster.superseding(rival));
-        self.wanted = superseding.or_else(|| wished.into_iter().chain(chores).find(is_allowed));
+        let contesting = self.doubted.as_ref().map(|other| roster.contesting(other));
+        self.wanted =
+            superseding.or(contesting).or_else(|| wished.into_iter().chain(chores).find(is_allowed));
         self.wish.take_if(|_| is_over);
     }
 }

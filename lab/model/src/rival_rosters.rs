@@ -12,6 +12,7 @@ pub const YIELDS_ONLY_TO_DESCENDANTS: &str =
     "voters yield only to those that they, or an operator, have chosen";
 pub const SOME_NODE_CAN_ACT: &str = "of two unlike rosters, just one yields, or both see a rival";
 pub const ONE_WORD_SETTLES_IT: &str = "every roster of a rival yields to the one that supersedes it";
+pub const A_CONTEST_STOPS_BOTH: &str = "once outrun voters have contested, neither side precedes the other";
 /// This guards against bounds under which the sides never differ.
 pub const SIDES_CONTEST: &str = "neither side's voters precede the other's";
 
@@ -20,6 +21,10 @@ pub struct Bounds {
     pub steps: usize,
     /// Removes the rule: rosters are ordered by the version that chose their voters.
     pub goes_by_version: bool,
+    /// Adds [`Step::Churn`] and [`Step::Contest`].
+    pub churns: bool,
+    /// Removes the rule: an intake takes a roster that has outrun its own, as a server does.
+    pub presumes_descent: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -30,7 +35,12 @@ pub enum Step {
     /// The next version jumps.
     GiveUp,
     Supersede,
+    /// The voters change more often than a roster can name.
+    Churn,
+    Contest,
 }
+
+const CHANGES_IN_A_CHURN: u64 = 20;
 
 /// The steps so far, each with the side that took it.
 pub type History = Vec<(usize, Step)>;
@@ -68,7 +78,26 @@ fn replay(history: &History) -> Option<[Vec<Chosen>; 2]> {
                 continue;
             }
             Step::Supersede if own.roster.is_rival_of(&other.roster) => own.roster.superseding(&other.roster),
-            Step::Supersede => return None,
+            Step::Contest if own.roster.is_outrun_by(&other.roster) => own.roster.contesting(&other.roster),
+            Step::Supersede | Step::Contest => return None,
+            Step::Churn => {
+                let toggled = |roster: &Roster| {
+                    let member = roster.members[2].clone();
+                    let is_voter = member.standing == Standing::Voting;
+                    let standing = if is_voter { Standing::Leaving } else { Standing::Voting };
+                    roster.with(2, Member { standing, ..member })
+                };
+                // Each side has versions of its own, or both would choose the very same voters.
+                versions[side] += place as u64 * CHANGES_IN_A_CHURN;
+                for _ in 0..CHANGES_IN_A_CHURN {
+                    versions[side] += 1;
+                    next.roster = toggled(&next.roster).numbered(&next.roster, versions[side]);
+                }
+                next.voters = place;
+                next.ancestors.insert(own.voters);
+                sides[side].push(next);
+                continue;
+            }
         };
         if next.roster == own.roster {
             return None;
@@ -94,9 +123,11 @@ fn holds_for_all(history: &History, holds: impl Fn(&Chosen, &Chosen) -> bool) ->
 }
 
 impl Bounds {
+    /// As an intake does.
     fn yields(&self, own: &Roster, other: &Roster) -> bool {
         let age = |roster: &Roster| (roster.voters().since, roster.version);
-        if self.goes_by_version { age(own) < age(other) } else { own.yields_to(other) }
+        let is_sure = self.presumes_descent || !own.is_outrun_by(other);
+        if self.goes_by_version { age(own) < age(other) } else { own.yields_to(other) && is_sure }
     }
 }
 
@@ -111,7 +142,9 @@ impl Model for Bounds {
     fn actions(&self, history: &History, actions: &mut Vec<Self::Action>) {
         let steps = [Step::Add, Step::Promote, Step::Demote, Step::GiveUp, Step::Supersede];
         if history.len() < self.steps {
-            actions.extend((0..2).flat_map(|side| steps.map(|step| (side, step))));
+            let steps =
+                steps.into_iter().chain([Step::Churn, Step::Contest].into_iter().filter(|_| self.churns));
+            actions.extend(steps.flat_map(|step| [(0, step), (1, step)]));
         }
     }
 
@@ -141,6 +174,13 @@ impl Model for Bounds {
                 };
                 let chosen = &sides[side][sides[side].len() - 1].roster;
                 sides[1 - side].iter().all(|rival| rival.roster.yields_to(chosen))
+            }),
+            Property::<Self>::always(A_CONTEST_STOPS_BOTH, |_, history| {
+                let (Some((_, Step::Contest)), Some(sides)) = (history.last(), replay(history)) else {
+                    return true;
+                };
+                let [one, other] = sides.map(|side| side[side.len() - 1].roster.clone());
+                one.is_rival_of(&other) && !one.precedes(&other) && !other.precedes(&one)
             }),
             Property::<Self>::sometimes(SIDES_CONTEST, |_, history| {
                 !holds_for_all(history, |Chosen { roster: own, .. }, Chosen { roster: other, .. }| {

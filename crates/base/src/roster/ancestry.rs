@@ -38,7 +38,7 @@ impl Generation<'_> {
         (self.since, self.name()) == (other.since, other.name())
     }
 
-    /// Voters that are too many generations back to be named count as ancestors, so that a node can return from any
+    /// Voters that are too many generations back to be named count as ancestors, so that a server can return from any
     /// absence.
     pub fn descends_from(self, other: Self) -> bool {
         let Ancestry { unnamed_through, generation, names } = self.ancestry;
@@ -46,10 +46,15 @@ impl Generation<'_> {
             None if names.is_empty() => other.since < self.since,
             None => other.since <= *unnamed_through,
             Some(name) => {
-                let apart = generation.saturating_sub(other.ancestry.generation) as usize;
-                apart >= NAMED_GENERATIONS || apart > 0 && names.contains(&name)
+                *generation > other.ancestry.generation && names.contains(&name) || self.has_outrun(other)
             }
         }
+    }
+
+    /// Whether `other` is too many generations back to be named, and so may or may not be an ancestor.
+    pub fn has_outrun(self, other: Self) -> bool {
+        let apart = self.ancestry.generation.saturating_sub(other.ancestry.generation) as usize;
+        apart >= NAMED_GENERATIONS && other.name().is_some_and(|name| !self.ancestry.names.contains(&name))
     }
 }
 
@@ -66,6 +71,11 @@ impl Ancestry {
                 self.names.push(name);
             }
         }
+    }
+
+    /// Has the next voters be of the same generation as `other`, which must be a later one.
+    pub fn skip_to(&mut self, other: Generation) {
+        self.generation = other.ancestry.generation - 1;
     }
 
     pub fn begin_generation(&mut self, previous: Generation, name: VotersName) {

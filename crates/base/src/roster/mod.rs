@@ -6,7 +6,8 @@
 //! Invariants:
 //!
 //! 1. A roster differs from the one before by one voter at most, so that their majorities meet.
-//! 2. A node takes other voters only if they descend from its own.
+//! 2. A node takes other voters only if they descend from its own. A server presumes that of voters who have
+//!    [outrun](Roster::is_outrun_by) its own, and an intake does not.
 
 mod ancestry;
 mod encoding;
@@ -21,6 +22,9 @@ use serde::{Deserialize, Serialize};
 use ancestry::{Ancestry, Generation};
 pub use signed::{RosterProof, SignedRoster};
 pub use voters::Voters;
+
+/// As `voters_since`, it makes [`Roster::numbered`] begin a generation, though the voters stay.
+const NEW_GENERATION: u64 = u64::MAX;
 
 /// Where an intake is in its life as a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +160,19 @@ impl Roster {
         self.precedes(other) && self.members.len() <= other.members.len()
     }
 
+    /// Whether `other` is so many changes of voters ahead that it cannot show whether it descends from this roster.
+    pub fn is_outrun_by(&self, other: &Self) -> bool {
+        other.generation().has_outrun(self.generation())
+    }
+
+    /// This roster with the same intakes, as a rival of one that has [outrun](Self::is_outrun_by) it, once it is
+    /// [numbered](Self::numbered). Only a majority can choose it, so no node that was merely away starts a contest.
+    pub fn contesting(&self, other: &Self) -> Self {
+        let mut next = Self { voters_since: NEW_GENERATION, ..self.clone() };
+        next.ancestry.skip_to(other.generation());
+        next
+    }
+
     /// Whether they were chosen on two sides of a fork, so that neither side's nodes take the other's.
     pub fn is_rival_of(&self, other: &Self) -> bool {
         let is_alike = self.generation().is(other.generation())
@@ -170,8 +187,7 @@ impl Roster {
         next.members.extend(further.map(|member| Member { standing: Standing::Removed, ..member.clone() }));
         if !rival.precedes(self) {
             next.ancestry.include(rival.generation());
-            // This makes `numbered` begin a generation, though the voters stay.
-            next.voters_since = u64::MAX;
+            next.voters_since = NEW_GENERATION;
         }
         next
     }

@@ -50,10 +50,11 @@ impl Intake {
         larkspur_lease::Steward::check(now, change, self.node.cx.roster(), self.replication.quorum())
     }
 
-    /// Stops the intake while a rival roster contests its own. A rival that is only longer needs no operator.
+    /// Stops the intake while a rival roster contests its own, or may do. A rival that is only longer needs no operator.
     pub(super) fn review_rival(&mut self) {
         let is_contested = self.node.is_contested();
-        self.replication.set_contested(is_contested);
+        self.table.steward.doubted = self.node.doubted_roster().cloned();
+        self.replication.set_contested(is_contested || self.table.steward.doubted.is_some());
         if !is_contested && self.table.steward.defeated.is_none() {
             self.table.steward.defeated = self.node.rival_roster().cloned();
         }

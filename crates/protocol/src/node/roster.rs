@@ -1,6 +1,7 @@
 //! Brings nodes to the newest roster. One that is taken is passed down the push, and every ask says which its sender has.
 //!
-//! A node that meets a *rival* roster, which was chosen on another side of a fork, tells both sides' intakes.
+//! A node that meets a *rival* roster, which was chosen on another side of a fork, tells both sides' intakes. So does an
+//! intake that meets one which is too far ahead to name its own.
 
 use std::net::SocketAddr;
 
@@ -38,8 +39,25 @@ impl Node {
 
     /// The roster of another side of a fork, until one of the two has superseded the other.
     pub fn rival_roster(&self) -> Option<&Roster> {
-        let rival = self.rival.as_ref().filter(|rival| rival.network == self.network())?;
-        rival.proof.roster().filter(|roster| self.is_rival(roster))
+        self.met_roster().filter(|roster| self.is_rival(roster))
+    }
+
+    /// One that has outrun this intake's, until its own voters have contested it.
+    pub fn doubted_roster(&self) -> Option<&Roster> {
+        self.met_roster().filter(|roster| self.doubts(roster))
+    }
+
+    fn met_roster(&self) -> Option<&Roster> {
+        self.rival.as_ref().filter(|rival| rival.network == self.network())?.proof.roster()
+    }
+
+    fn doubts(&self, roster: &Roster) -> bool {
+        self.cx.intake_keys().is_some()
+            && self.roster_proof.roster().is_some_and(|own| own.is_outrun_by(roster))
+    }
+
+    fn would_take(&self, roster: &Roster) -> bool {
+        self.roster_proof.precedes(roster) && !self.doubts(roster)
     }
 
     /// Whether only an operator can say if these intakes or their rivals are the network's.
@@ -52,7 +70,7 @@ impl Node {
     }
 
     fn meet_rival(&mut self, now: Time, shown: &RosterProof, network: &mut impl Network) {
-        let Some(roster) = shown.roster().filter(|roster| self.is_rival(roster)) else { return };
+        let Some(roster) = shown.roster().filter(|it| self.is_rival(it) || self.doubts(it)) else { return };
         let is_due = self.rival.as_ref().is_none_or(|rival| rival.next_told <= now);
         // An earlier roster of a rival must not hide the one that contests.
         let would_hide = self.is_contested() && roster.precedes(self.cx.roster());
@@ -64,18 +82,19 @@ impl Node {
             network: self.network(),
             next_told: now + HOUSEKEEPING_INTERVAL,
         });
-        let own_address = self.cx.address();
-        let intakes_of = |roster: &Roster| {
-            let present = roster.with_indexes().filter(|&(index, _)| roster.has(index));
-            Vec::from_iter(present.map(|(_, member)| member.address).filter(|&it| it != own_address))
-        };
-        self.show_roster(&intakes_of(roster), network);
-        network.send(&intakes_of(self.cx.roster()), self.cx.outbox.encode(&Body::Roster(shown.clone()), &[]));
+        self.show_roster(&self.other_intakes_of(roster), network);
+        let own_intakes = self.other_intakes_of(self.cx.roster());
+        network.send(&own_intakes, self.cx.outbox.encode(&Body::Roster(shown.clone()), &[]));
+    }
+
+    fn other_intakes_of(&self, roster: &Roster) -> Vec<SocketAddr> {
+        let present = roster.with_indexes().filter(|&(index, _)| roster.has(index));
+        present.map(|(_, member)| member.address).filter(|&it| it != self.cx.address()).collect()
     }
 
     /// An intake whose config lists the voters takes no other's config for its own, and no node can forget a stream.
     pub fn learn_roster(&mut self, shown: &RosterProof) {
-        let Some(signed) = shown.0.as_ref().filter(|it| self.roster_proof.precedes(&it.roster)) else {
+        let Some(signed) = shown.0.as_ref().filter(|it| self.would_take(&it.roster)) else {
             return;
         };
         let is_founder = self.cx.intake_keys().is_some() && !self.cx.roster().is_unknown();
@@ -93,7 +112,7 @@ impl Node {
 
     /// For an intake, with a roster that was chosen, or with its first once it has recovered under that.
     pub fn vouch_for_roster(&mut self, roster: &Roster) {
-        if self.roster_proof.precedes(roster) && roster.members.len() >= self.cx.roster().members.len() {
+        if self.would_take(roster) && roster.members.len() >= self.cx.roster().members.len() {
             self.take_roster(roster, RosterProof::of(roster, self.network(), &self.cx.config().credentials));
         }
     }
@@ -120,10 +139,11 @@ impl Node {
         Some(moved)
     }
 
-    /// Tells its subscribers of a change, and the `intakes`.
+    /// Tells its subscribers of a change, and the `intakes`, and any rivals.
     pub fn spread_roster(&mut self, intakes: impl Iterator<Item = SocketAddr>, network: &mut impl Network) {
         if self.cx.roster().version > 0 {
-            let to = Vec::from_iter(intakes.chain(self.multicast.subscriber_addresses()));
+            let rivals = self.rival_roster().into_iter().flat_map(|rival| self.other_intakes_of(rival));
+            let to = Vec::from_iter(intakes.chain(rivals).chain(self.multicast.subscriber_addresses()));
             self.show_roster(&to, network);
         }
     }

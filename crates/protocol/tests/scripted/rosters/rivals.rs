@@ -3,8 +3,8 @@
 use larkspur_protocol::{IntakeState, RosterChange, Standing};
 use larkspur_types::reports_loss;
 
-use super::{add, change, network, revive_former_voters, roster};
-use crate::network::{Net, NodeId, address, secs};
+use super::{add, change, network, remove, revive_former_voters, roster};
+use crate::network::{Disk, Net, NodeId, address, secs};
 
 const PRESENT: [NodeId; 3] = [0, 4, 5];
 
@@ -108,4 +108,54 @@ fn snapshots_whose_list_has_grown_longer_yield_with_no_operator() {
     });
     assert_one_network(&mut net, 0, servers);
     assert_eq!(roster(&net, 0).voters(), voters);
+}
+
+/// Adds an intake and removes it, so many times. Each is cut off from the nodes that are `apart`.
+fn churn(net: &mut Net, at: NodeId, times: usize, apart: &[NodeId]) {
+    for _ in 0..times {
+        let lima = net.ids().end;
+        apart.iter().for_each(|&node| net.cut(node, lima));
+        add(net, at, "lima");
+        remove(net, at, lima);
+    }
+}
+
+#[test]
+fn snapshots_that_change_their_voters_too_often_to_name_them_displace_no_intake() {
+    for chosen in [0, 1] {
+        let (mut net, servers) = fork();
+        let apart = Vec::from_iter(net.ids().filter(|node| ![1, 2, servers[1]].contains(node)));
+        churn(&mut net, 1, 10, &apart);
+        let before = roster(&net, 0);
+        assert!(before.is_outrun_by(&roster(&net, 1)));
+        net.heal();
+        net.run_until(secs(5), |net| {
+            assert!(PRESENT.iter().all(|&it| roster(net, it).members == before.members), "it is displaced");
+            are_all(net, &[&PRESENT[..], &[1, 2]].concat(), IntakeState::Contested)
+        });
+        net.run(secs(12));
+        assert!(!servers.iter().any(|&server| net.is_serving(server)));
+        net.with_intake(chosen, |intake, _, _| intake.trust_disks());
+        assert_one_network(&mut net, chosen, servers);
+    }
+}
+
+#[test]
+fn neither_a_server_nor_an_intake_that_was_away_for_as_many_changes_stops_the_rest() {
+    let mut net = network(4);
+    let servers = [net.add_city::<1>("north")[0], net.add_city::<1>("south")[0]];
+    churn(&mut net, 0, 1, &[]);
+    let (before, away) = (roster(&net, 3), [3, servers[1]]);
+    net.ids().for_each(|node| away.iter().filter(|&&it| it != node).for_each(|&it| net.cut(node, it)));
+    churn(&mut net, 0, 8, &away);
+    assert!(before.is_outrun_by(&roster(&net, 0)));
+    net.heal();
+    net.run_while(secs(15), |net| are_all(net, &[0, 1, 2], IntakeState::Accepting));
+    assert_one_network(&mut net, 0, servers);
+    assert_eq!(net.state(3), IntakeState::Contested);
+
+    net.crash(3);
+    net[3].host.disk = Disk::empty(4);
+    net.restart(3);
+    assert_one_network(&mut net, 3, servers);
 }
