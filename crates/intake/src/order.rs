@@ -77,6 +77,8 @@ struct Interpretation<'a> {
     is_guess: bool,
     /// It reaches pages that the key does not match.
     is_widened: bool,
+    /// It is skipped outside a token's scope. A token for `/blog` may purge `/blog#top`, and cannot mean a file of that name.
+    is_optional: bool,
 }
 
 /// How many purges Larkspur's own API will make of one key, and the most bytes that they will take in the request's
@@ -154,7 +156,19 @@ impl<'a> PurgeOrder<'a> {
             self.text_bytes += text.len();
             let is_widened = kind == LiteralKind::Stem
                 || is_narrow && matches!(kind, LiteralKind::Prefix | LiteralKind::Queries);
-            self.readings.push(Interpretation { kind, text, is_guess: index > 0, is_widened });
+            let respellings = meaning::respellings(kind, &text);
+            let is_optional = kind == LiteralKind::File;
+            self.readings.push(Interpretation { kind, text, is_guess: index > 0, is_widened, is_optional });
+            for text in respellings.into_iter().map(Cow::from) {
+                self.text_bytes += text.len();
+                self.readings.push(Interpretation {
+                    kind,
+                    text,
+                    is_guess: true,
+                    is_widened: false,
+                    is_optional: true,
+                });
+            }
         }
         self.written += 1;
     }
@@ -224,7 +238,7 @@ impl<'a> PurgeOrder<'a> {
         // The last host found to be the publisher's. A batch nearly always has only one.
         let mut owned = None;
         let (scope, mut widened_to) = (publisher.scope(), WidenedTo::default());
-        for (index, Interpretation { kind, text: key, is_guess, is_widened }) in
+        for (index, Interpretation { kind, text: key, is_guess, is_widened, is_optional }) in
             self.readings.iter().enumerate()
         {
             if index % KEYS_PER_TURN == KEYS_PER_TURN - 1 {
@@ -235,8 +249,7 @@ impl<'a> PurgeOrder<'a> {
                 parsed => parsed?,
             };
             let outside = scope.as_ref().and_then(|scope| scope.first_outside(&parsed.alone()));
-            // A token for `/blog` may purge `/blog#top`, and cannot mean a file of that name.
-            if outside.is_some() && *kind == LiteralKind::File {
+            if outside.is_some() && *is_optional {
                 continue;
             }
             let (before, written) = (purges.len(), key);

@@ -6,6 +6,7 @@ use http::header::{CONTENT_TYPE, LOCATION};
 use http::{HeaderValue, Method, StatusCode};
 use jiff::Timestamp;
 use larkspur_history::{Api, wall_ms};
+use larkspur_keys::Tag;
 use larkspur_protocol::{MAX_REQUEST_PURGES, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -188,7 +189,7 @@ fn translate(caller: &Caller, batch: &InvalidationBatch) -> Result<PurgeOrder<'s
     let (tags, paths): (Vec<_>, Vec<_>) =
         items.iter().map(String::as_bytes).partition(|it| it.starts_with(b"#"));
     let mut order = PurgeOrder::in_manner(Manner { reason, as_sent, ..Manner::default() })
-        .with(LiteralKind::Tag, tags.iter().map(|tag| tag[1..].to_vec()));
+        .with(LiteralKind::Tag, tags.iter().map(|item| tags_in(item)));
     if !paths.is_empty() {
         order = match selection::needs_everything(&caller.hosts, &paths, paths.contains(&&b"/*"[..]))? {
             true => order.with_everything(true),
@@ -198,6 +199,12 @@ fn translate(caller: &Caller, batch: &InvalidationBatch) -> Result<PurgeOrder<'s
         };
     }
     Ok(order.within(MAX_REQUEST_PURGES))
+}
+
+/// A script that joins several items leaves a sign on each tag but the first. That may also be part of the tag.
+fn tags_in(item: &[u8]) -> Vec<u8> {
+    let bare = Tag::words(&item[1..]).skip(1).filter_map(|word| word.strip_prefix(b"#"));
+    Vec::from_iter([&item[1..]].into_iter().chain(bare)).join(&b' ')
 }
 
 /// The status rests on the receipt alone, so a waiter is answered even if the history has lost the rest.

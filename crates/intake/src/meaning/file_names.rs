@@ -32,8 +32,22 @@ fn may_end_a_name(rest: &[u8]) -> bool {
         || memchr(b' ', rest).is_some()
 }
 
+/// Whether what follows ` # ` may be the rest of a name: it is a number, or ends as a path or a pattern does.
+pub fn may_follow_number_sign(rest: &[u8]) -> bool {
+    rest.trim_ascii().first().is_some_and(u8::is_ascii_digit)
+        || matches!(rest, [.., b'/' | b'*'])
+        || ends_in_extension(rest)
+}
+
+/// Whether a wildcard follows a `#`. No fragment has one, so the sign is then in a name. A comment may have any text.
+pub fn has_wildcard_after_number_sign(url: &[u8]) -> bool {
+    let Some(rest) = memchr(b'#', url).map(|at| &url[at + 1..]) else { return false };
+    let is_comment = rest.starts_with(b" ");
+    memchr(b'*', rest).is_some_and(|star| !is_comment || rest.ends_with(b"*") || rest[..star].contains(&b'/'))
+}
+
 /// As `.pdf` and `.7z` are, and the `.2` of `v=1.2` is not.
-pub fn ends_in_extension(text: &[u8]) -> bool {
+fn ends_in_extension(text: &[u8]) -> bool {
     memrchr(b'.', text).map(|dot| &text[dot + 1..]).is_some_and(|end| {
         end.len() <= 8 && end.iter().all(u8::is_ascii_alphanumeric) && end.iter().any(u8::is_ascii_alphabetic)
     })

@@ -11,6 +11,7 @@ mod placeholders;
 mod query;
 mod scripts;
 mod several;
+mod slips;
 mod urls;
 mod wildcards;
 mod zope;
@@ -18,6 +19,7 @@ mod zope;
 use key::{Distinct, MAX_TAG_BYTES};
 pub use key::{LiteralKey, LiteralKind, MAX_READINGS, MAX_READINGS_BYTES, Unclear, without_comment};
 use larkspur_keys::{KeyError, Tag, refuse_controls};
+pub use slips::respellings;
 pub use urls::{before_escaping_again, from_target};
 pub use wildcards::{ends_in_wildcard, names_its_reach, sign_in_tag};
 
@@ -80,12 +82,11 @@ fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), Uncl
 }
 
 impl LiteralKind {
-    /// Whether what looks like a comment in this key may be the rest of a file's name, as in `/Track # 1.mp3`.
+    /// Whether what looks like a comment in this key may be the rest of a name, as in `/Track # 1.mp3` or `/Issue # 5/*`.
     pub fn reads_past_comment(self, text: &[u8]) -> bool {
-        let name = text.trim_ascii();
-        self == Self::Url
-            && without_comment(text) != text
-            && file_names::ends_in_extension(name.strip_suffix(b"*").unwrap_or(name))
+        let (name, address) = (text.trim_ascii_end(), without_comment(text));
+        let comment = name.get(address.len()..).and_then(|rest| rest.trim_ascii().strip_prefix(b"#"));
+        matches!(self, Self::Url | Self::Prefix) && comment.is_some_and(file_names::may_follow_number_sign)
     }
 
     /// Whether a key that is sent as this kind purges everything under a path.

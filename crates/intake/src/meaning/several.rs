@@ -6,6 +6,8 @@ use larkspur_keys::{Host, Url, is_blank};
 
 use super::wildcards;
 
+pub const QUOTES: &str = "\"'`<>‘’‚“”„«»‹›";
+
 pub struct ListedAddress {
     pub address: String,
     /// The sign at which it was cut off, if paths have that sign in such a place too, as `/full/198,/0` has.
@@ -14,13 +16,27 @@ pub struct ListedAddress {
 
 /// The addresses that the text may be a list of, or none. A path among them is on the host of the address before it.
 pub fn parts(text: &str, is_prefix: bool) -> Vec<ListedAddress> {
+    // A whole URL where an API takes a path leaves no doubt about where it begins.
+    if let Ok((.., [b'/', inner @ ..])) = Url::split(text.as_bytes())
+        && is_prefix
+        && (inner.starts_with(b"https://") || inner.starts_with(b"http://"))
+    {
+        return vec![ListedAddress { address: String::from_utf8_lossy(inner).into(), doubt: None }];
+    }
     let query = text.find('?').unwrap_or(text.len());
     let is_separator = |letter: char| is_blank(letter) || ",;|".contains(letter);
-    let separators = text.match_indices(is_separator).zip(text.split(is_separator).skip(1));
-    let after_separators = separators.filter_map(|((at, separator), next)| {
+    let is_quote = |letter: char| QUOTES.contains(letter);
+    let words = Vec::from_iter(text.match_indices(is_separator).zip(text.split(is_separator).skip(1)));
+    // A slash by itself is the home page only where the list ends or another address follows, unlike that of `AC / DC`.
+    let mut ends_part = true;
+    let after_separators = words.into_iter().rev().filter_map(|((at, separator), next)| {
+        let next = next.trim_matches(is_quote);
         // Queries often list paths, as `?files=/a.js,/b.js` does.
-        let is_path = next.len() > 1 && next.starts_with('/') && (at < query || separator != ",");
-        (is_path || starts_url(next.trim_start_matches(['"', '\'', '<']))).then_some(at + separator.len())
+        let is_path =
+            next.starts_with('/') && (next.len() > 1 || ends_part) && (at < query || separator != ",");
+        let is_start = is_path || starts_url(next);
+        ends_part = is_start || ends_part && next.is_empty();
+        is_start.then_some(at + separator.len())
     });
     // A needless URL costs one page, but the parts of the prefix `/img/https://a.example/` are whole folders.
     let schemes = inner_schemes(text.as_bytes()).filter(|&at| !is_prefix || !text[..at].ends_with('/'));
@@ -31,8 +47,10 @@ pub fn parts(text: &str, is_prefix: bool) -> Vec<ListedAddress> {
     starts.extend([0, text.len()]);
     starts.sort_unstable();
     let mut host = String::new();
-    let parts =
-        starts.windows(2).map(|part| (&text[..part[0]], text[part[0]..part[1]].trim_matches(is_separator)));
+    let parts = starts.windows(2).map(|part| {
+        let own = text[part[0]..part[1]].trim_matches(is_separator);
+        (&text[..part[0]], own.trim_start_matches(is_quote))
+    });
     let on_a_host = parts.filter(|(_, part)| !part.is_empty()).map(|(before, part)| {
         let address = match Url::split(part.as_bytes()) {
             Ok((own, ..)) => {

@@ -42,7 +42,7 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
             let (whole_name, address) = (trimmed(&address), without_fragment(kind, &address));
             let reach = add(kind, trimmed(address).as_bytes(), found)?;
             // The `#` of an escape such as `&#038;` is no part of a name.
-            if !whole_name.contains("&#") || Some(layer) == layers.last() {
+            if kind == LiteralKind::Url && (!whole_name.contains("&#") || Some(layer) == layers.last()) {
                 add_file_names(kind, whole_name.as_bytes(), found)?;
             }
             // A wrong guess may cost a page, but not a folder or a host.
@@ -65,14 +65,18 @@ pub fn read(kind: LiteralKind, text: &[u8], found: &mut Distinct) -> Result<(), 
 }
 
 fn add_file_names(kind: LiteralKind, address: &[u8], found: &mut Distinct) -> Result<(), Unclear> {
-    // No fragment ends in a wildcard, so the `#` of `/part#2*` is in a name. `/a#*` may be a page with any fragment.
-    let is_pattern =
-        memchr::memchr2(b'?', b'#', address).is_some_and(|at| matches!(address[at..], [b'#', _, .., b'*']));
-    for name in file_names::spellings(address).iter().filter(|_| kind == LiteralKind::Url) {
-        match wildcards::under(name) {
+    let is_pattern = file_names::has_wildcard_after_number_sign(address);
+    let begins_with_query = memchr::memchr2(b'?', b'#', address).is_some_and(|at| address[at] == b'?');
+    for name in file_names::spellings(address) {
+        match wildcards::under(&name) {
             Some(folder) => found.add(LiteralKind::Prefix, folder),
-            None if is_pattern => _ = add(kind, name, found)?,
-            None => found.add(LiteralKind::File, name),
+            // A file with `?` in its name answers to a purge of every query, so that sign never costs a folder.
+            None if kind == LiteralKind::Prefix
+                || is_pattern && (!begins_with_query || name.contains(&b'?')) =>
+            {
+                add(kind, &name, found)?;
+            }
+            None => found.add(LiteralKind::File, &name),
         }
     }
     Ok(())
@@ -131,7 +135,9 @@ fn without_fragment(kind: LiteralKind, address: &str) -> &str {
 
 /// Without the quotes, separators and invisible marks that a list or a document leaves around it.
 fn trimmed(address: &str) -> &str {
-    address.trim_matches(|letter| is_invisible(letter) || ",;|\"'`<>‘’‚“”„«»‹›".contains(letter))
+    address.trim_matches(|letter| {
+        is_invisible(letter) || ",;|".contains(letter) || several::QUOTES.contains(letter)
+    })
 }
 
 /// For a part of a key, whose last spaces belong to a name. Parsing would trim them off.

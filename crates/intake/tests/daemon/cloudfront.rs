@@ -131,3 +131,48 @@ fn a_scope_holds_for_what_is_purged_and_for_what_is_shown() {
     assert!(!get(&intake, &token, "").expect(200, &mixed).text.contains(&other));
     send(&token, "other", &["/blog/a*"]).expect(201, "/blog/a*");
 }
+
+#[test]
+fn no_item_that_a_script_has_mangled_is_completed_and_misses() {
+    let intake = Fixture::start();
+    let cases: &[(&str, &[&str])] = &[
+        ("/index.html /", &["/index.html", "/"]),
+        ("/index.html, /", &["/index.html", "/"]),
+        ("/index.html|/|", &["/index.html", "/"]),
+        ("/a / /b", &["/a", "/", "/b"]),
+        (r#"/a.html","/b.js"#, &["/a.html", "/b.js"]),
+        ("/a.html' '/b.js' '/'", &["/a.html", "/b.js", "/"]),
+        ("/https://p0.example/img/*", &["/img/a.png"]),
+        ("/Issue # 5/*", &["/Issue%20%23%205/cover.jpg"]),
+        ("/Issue # 5/*.jpg", &["/Issue%20%23%205/cover.jpg"]),
+        ("/Issue # 5", &["/Issue%20%23%205"]),
+        ("/Room # A/", &["/Room%20%23%20A/"]),
+        ("/music/Track # 1*", &["/music/Track%20%23%201.mp3"]),
+        ("/books/C#*", &["/books/C%23-in-depth.pdf"]),
+        ("/books/C#*.pdf", &["/books/C%23-in-depth.pdf"]),
+        ("/C#/*.pdf", &["/C%23/a.pdf"]),
+        ("/why?-*", &["/why%3F-1.html"]),
+        ("/why?*", &["/why%3F.html", "/why%3F"]),
+        ("/why? # 1*", &["/why%3F%20%23%201.html"]),
+        ("/what?a#b*", &["/what%3Fa%23b.html"]),
+        ("/img/red+hat.png", &["/img/red%20hat.png", "/img/red+hat.png"]),
+        ("/img//a.png", &["/img/a.png", "/img//a.png"]),
+        ("/my+img///red+hat.png?*", &["/my%20img/red%20hat.png?v=1"]),
+        ("/my+img/*", &["/my%20img/a.png"]),
+        ("/my+img/red*", &["/my%20img/red.png"]),
+    ];
+    for (number, (item, pages)) in cases.iter().enumerate() {
+        let before = intake.saved().len();
+        let reply =
+            intake.wire().send(create(&intake.tokens[0], &batch(&number.to_string(), &[item]))).reply();
+        assert_eq!(reply.status, 201, "{item}: {reply:?}");
+        let purged = Vec::from_iter(intake.saved()[before..].iter().map(|purge| purge.fingerprint()));
+        let reaches = |page: &str| {
+            let url = larkspur_keys::Url::parse(format!("p0.example{page}")).unwrap();
+            intake.keys(0).implicit(&url).any(|key| purged.contains(&key))
+        };
+        assert!(pages.iter().all(|page| reaches(page)) && !reaches("/other/page"), "{item}");
+    }
+    intake.wire().send(create(&intake.tokens[0], &batch("tags", &["#one #two"]))).reply().expect(201, "Id");
+    assert!(intake.saved().iter().any(|purge| purge.fingerprint() == intake.tag(0, "two")));
+}

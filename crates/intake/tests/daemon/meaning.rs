@@ -48,7 +48,11 @@ fn every_reading_of_a_key_is_purged() {
         ("urls", "p0.example/a\",", &["url:p0.example/a", "url:p0.example/a\","]),
         ("urls", "p0.example/a\u{200b}", &["url:p0.example/a", "url:p0.example/a\u{200b}"]),
         ("urls", "\u{feff}https://p0.example/a", &["url:p0.example/a"]),
-        ("urls", "https://p0.example///a//b", &["url:p0.example///a//b", "url:p0.example/a//b"]),
+        (
+            "urls",
+            "https://p0.example///a//b",
+            &["url:p0.example///a//b", "url:p0.example/a//b", "url:p0.example/a/b"],
+        ),
         ("urls", "p0.example/a;?b=1", &["url:p0.example/a;?b=1", "url:p0.example/a?b=1"]),
         ("urls", "p0.example/a;b;?c=1", &["url:p0.example/a;b;?c=1"]),
         ("tags", "big hat", &["tag:big", "tag:hat"]),
@@ -252,7 +256,8 @@ fn real_urls_with_odd_characters_are_taken_literally() {
         "/Yahoo!/Wham!/!ut/p",
     ] {
         let url = format!("https://p0.example{path}");
-        intake.assert_purges(&requests(&intake, "urls", &url)[0], &[&format!("url:{url}")]);
+        let wanted = [format!("url:{url}"), format!("url:{}", url.replace('+', "%20"))];
+        intake.assert_purges(&requests(&intake, "urls", &url)[0], &wanted.each_ref().map(String::as_str));
     }
 }
 
@@ -261,7 +266,6 @@ fn a_number_sign_or_a_question_mark_may_be_part_of_a_files_name() {
     let intake = Fixture::start();
     let cases: &[(&str, &[&str])] = &[
         ("/part#2.pdf", &["/part", "/part%232.pdf"]),
-        ("/a#*", &["/a", "/a%23*"]),
         ("/C#/F#/a", &["/C", "/C%23/F", "/C%23/F%23/a"]),
         ("/why?", &["/why", "/why%3F"]),
         ("/why?.png", &["/why?.png", "/why?.png=", "/why%3F.png"]),
@@ -284,6 +288,8 @@ fn a_number_sign_or_a_question_mark_may_be_part_of_a_files_name() {
     }
     let [folder, _] = requests(&intake, "urls", "p0.example/C#/*");
     intake.assert_purges(&folder, &["url:p0.example/C", "prefix:p0.example/C%23"]);
+    let [stem, _] = requests(&intake, "urls", "p0.example/books/C#*");
+    intake.assert_purges(&stem, &["url:p0.example/books/C", "prefix:p0.example/books"]);
 }
 
 #[test]
@@ -298,7 +304,7 @@ fn a_path_of_zopes_virtual_hosting_purges_the_readers_url() {
         ("/Plone/VirtualHostRoot/_vh_en".into(), "/en"),
         ("/++skin++a/site/++vh++https:p0.example:443/en/++/fair".into(), "/en/fair"),
     ] {
-        let wanted = [&inner, outer].map(|path| format!("url:p0.example{path}"));
+        let wanted = [&inner, &inner.replace('+', "%20"), outer].map(|path| format!("url:p0.example{path}"));
         let purge = request(format!("PURGE {inner}"), &[&key, "Host: p0.example"], "");
         for request in requests(&intake, "urls", &format!("p0.example{inner}")).into_iter().chain([purge]) {
             intake.assert_purges(&request, &wanted.each_ref().map(String::as_str));

@@ -32,7 +32,9 @@ fn a_fastly_url_is_taken_from_the_raw_target() {
         let reply = fastly(&intake, [b"POST /purge/", sent].concat(), &[], "");
         assert_eq!(reply.json(), json!({"status": "ok", "id": reply.headers["larkspur-purge-id"]}));
     }
-    assert_eq!(intake.saved(), hard(cases.map(|(_, url)| intake.url(0, url))));
+    let mut wanted = Vec::from(cases.map(|(_, url)| url));
+    wanted.insert(1, "p0.example/a%20b/c");
+    assert_eq!(intake.saved(), hard(wanted.into_iter().map(|url| intake.url(0, url))));
 }
 
 #[test]
