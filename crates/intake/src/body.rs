@@ -100,7 +100,8 @@ impl RequestBody {
 
     /// Discards a body that nobody read. Returns whether the connection can take another request, as after a small one.
     pub async fn skip(&mut self) -> bool {
-        self.timeout = SKIP_TIMEOUT;
+        // Nobody would be charged for inflating it.
+        (self.timeout, self.encoding) = (SKIP_TIMEOUT, None);
         if matches!(self.length(), Ok(Some(..=SMALL_BYTES))) {
             _ = self.read(|_| Ok(())).await;
         }
@@ -132,4 +133,37 @@ async fn gather(
         whole.extend_from_slice(&piece);
     }
     Ok(whole.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+    use std::io::Write;
+
+    use flate2::write::GzEncoder;
+    use hyper::service::service_fn;
+    use hyper_util::rt::TokioIo;
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_body_that_is_skipped_is_not_inflated() {
+        let mut bomb = GzEncoder::new(Vec::new(), Default::default());
+        bomb.write_all(&vec![b' '; MAX_BODY_BYTES]).unwrap();
+        let bomb = bomb.finish().unwrap();
+        let head = format!("POST / HTTP/1.1\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", bomb.len());
+        let (mut client, server) = tokio::io::duplex(2 * SMALL_BYTES);
+        client.write_all(&[head.as_bytes(), &bomb].concat()).await.unwrap();
+        let seen = std::cell::Cell::new(None);
+        let skip = async |request: http::Request<Incoming>| {
+            let mut body =
+                RequestBody::new(request.into_body(), Some(HeaderValue::from_static("gzip")), Duration::MAX);
+            seen.set(Some((body.skip().await, body.inflated_bytes)));
+            Ok::<_, Infallible>(http::Response::new(String::new()))
+        };
+        let serving = hyper::server::conn::http1::Builder::new();
+        serving.serve_connection(TokioIo::new(server), service_fn(|request| skip(request))).await.unwrap();
+        assert_eq!(seen.get(), Some((true, 0)));
+    }
 }
