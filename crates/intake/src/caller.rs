@@ -99,7 +99,7 @@ impl Caller {
             (Some(token), Authority::Operator { is_in_table }) => {
                 !is_in_table || table.operator(&token.hash).is_some()
             }
-            (Some(token), _) => now.tokens.contains(token),
+            (Some(token), _) => now.token(&token.hash).is_some_and(|it| now.limited(it) == *token),
             (None, _) => {
                 now.purge_from.iter().any(|network| network.contains(&self.address))
                     && (now.purge_at_edges || self.authority == Authority::Own)

@@ -151,8 +151,9 @@ impl Service {
                            another with `larkspur token add` or POST /v1/publishers/ID/tokens, and revoke this one";
             return Err(ApiError::Other(http::StatusCode::UNAUTHORIZED, "unauthorized", message.into()));
         }
-        require_unexpired(token)?;
-        Ok(Caller::new(&table, publisher, Some(token.clone()), head.peer))
+        let token = publisher.limited(token);
+        require_unexpired(&token)?;
+        Ok(Caller::new(&table, publisher, Some(token), head.peer))
     }
 
     /// Reads the body, has `translate` turn it into an order, and returns once a majority has saved the purges.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use url::Url;
 
 use crate::checksum::checksum_of;
-use crate::{Token, TokenHash};
+use crate::{Token, TokenHash, TokenTerms};
 
 const MAX_ID_BYTES: usize = 64;
 pub const MAX_SERVE_STALE_S: u32 = 86_400;
@@ -69,6 +69,29 @@ impl Publisher {
     /// It may have expired.
     pub fn token(&self, hash: &TokenHash) -> Option<&Token> {
         self.tokens.iter().find(|token| token.hash == *hash)
+    }
+
+    /// One of its tokens, within the limits of all that it was made from. A file may have narrowed those since.
+    pub fn limited(&self, token: &Token) -> Token {
+        let (mut limited, mut parent) =
+            (token.clone(), token.parent.as_deref().and_then(TokenHash::parse_id));
+        // A token comes after its maker.
+        for maker in self.tokens.iter().rev() {
+            let Some(id) = parent else { break };
+            if maker.hash.id_bytes() != id {
+                continue;
+            }
+            if !limited.is_within(maker) {
+                let terms = TokenTerms {
+                    scope: limited.scope.intersection(&maker.scope),
+                    expires_at_ms: limited.expires_at_ms.into_iter().chain(maker.expires_at_ms).min(),
+                    ..TokenTerms::clone(&limited)
+                };
+                limited = Token::new(token.hash, terms);
+            }
+            parent = maker.parent.as_deref().and_then(TokenHash::parse_id);
+        }
+        limited
     }
 
     /// Those that one of its tokens may list and revoke: itself and those that were made from it, or all if it is a main one.

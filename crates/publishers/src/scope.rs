@@ -47,6 +47,23 @@ impl Scope {
         self.effective_kinds().all(|kind| wider.has(kind) && (is_reached || !kind.has_place()))
     }
 
+    /// Allows the keys that both allow. That may be none, which no stored scope is.
+    pub(crate) fn intersection(&self, other: &Self) -> Self {
+        if self.is_within(other) {
+            return self.clone();
+        }
+        let within = |own: &Self, wider: &Self| {
+            Vec::from_iter(own.prefixes.iter().flatten().filter(|prefix| wider.reaches(&prefix.key)).cloned())
+        };
+        let mut prefixes = [within(self, other), within(other, self)].concat();
+        prefixes.sort_by(|one, other| one.key.cmp(&other.key));
+        prefixes.dedup_by(|one, other| one.key == other.key);
+        Self {
+            kinds: Some(self.effective_kinds().filter(|&kind| other.has(kind)).collect()),
+            prefixes: (self.prefixes.is_some() || other.prefixes.is_some()).then_some(prefixes),
+        }
+    }
+
     /// Whether a purge of this prefix or host can reach any of its pages.
     pub fn meets(&self, key: &[u8]) -> bool {
         let meets = |prefix: &ScopePrefix| parts(&prefix.key).zip(parts(key)).all(|(own, its)| own == its);

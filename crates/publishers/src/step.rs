@@ -37,7 +37,7 @@ enum Rights<'a> {
     All,
     Operator(&'a OperatorToken),
     /// A publisher's ID, and the token that it showed.
-    Own(&'a str, &'a Token),
+    Own(&'a str, Token),
 }
 
 struct Planner<'a> {
@@ -83,7 +83,8 @@ impl Draft<'_> {
         };
         let own = || {
             let owner = self.holder(hash)?;
-            Some(Rights::Own(&owner.id, owner.token(hash).filter(|it| !it.is_expired(*at_ms))?))
+            let token = owner.limited(owner.token(hash)?);
+            (!token.is_expired(*at_ms)).then_some(Rights::Own(&owner.id, token))
         };
         let works = |it: &OperatorToken| !self.is_revoked(&it.token.hash) && !it.token.is_expired(*at_ms);
         let operator = self.table.working_operator(hash);
@@ -206,7 +207,7 @@ impl Planner<'_> {
     }
 
     fn add_token(&mut self, id: &str, token: &Token) -> Result<()> {
-        let Rights::Own(_, maker) = self.rights else {
+        let Rights::Own(_, maker) = &self.rights else {
             self.existing(id)?.tokens.push(token.clone());
             return Ok(());
         };
@@ -236,8 +237,8 @@ impl Planner<'_> {
     /// Revoking a token again succeeds, so that the request can be repeated to wait for the first.
     fn revoke_token(&mut self, id: Option<&str>, token_id: &str) -> Result<()> {
         let (draft, wanted) = (self.draft, TokenHash::parse_id(token_id));
-        let (id, own) = match self.rights {
-            Rights::Own(id, token) => (Some(id), Some(token)),
+        let (id, own) = match &self.rights {
+            Rights::Own(id, token) => (Some(*id), Some(token.clone())),
             Rights::All | Rights::Operator(_) => (id, None),
         };
         let is_its = |owner: &str| id.is_none_or(|id| id == owner);
@@ -257,7 +258,7 @@ impl Planner<'_> {
             self.change.revoked.push(hash);
             let Some(owner) = draft.holder(&hash) else { continue };
             Forbidden.unless(
-                own.is_none_or(|own| owner.tokens_under(own).any(|it| it.hash == hash)),
+                own.as_ref().is_none_or(|own| owner.tokens_under(own).any(|it| it.hash == hash)),
                 || "this token can revoke only itself and those that were made from it",
             )?;
             if let Some(record) = self.record(&owner.id) {
@@ -419,7 +420,7 @@ impl Planner<'_> {
             .filter(|it| it.scope.prefixes.is_some() && self.draft.holder(&it.hash).is_none())
         {
             for prefix in token.scope.prefixes.iter().flatten() {
-                let is_inherited = matches!(self.rights, Rights::Own(_, maker) if maker.scope.prefixes == token.scope.prefixes);
+                let is_inherited = matches!(&self.rights, Rights::Own(_, maker) if maker.scope.prefixes == token.scope.prefixes);
                 let host = prefix.host()?;
                 ensure!(
                     is_inherited || owns(&host) || record.www_alias && owns(&host.www_twin()),

@@ -295,3 +295,46 @@ fn an_operator_purges_for_any_publisher_if_its_role_allows() {
     assert_eq!(intake.saved().last(), hard([intake.url(2, "p2.example/a")]).last());
     reader.call(&intake, &format!("GET /v1/purges/{id}?publisher=p2"), "").expect(200, "p2.example/a");
 }
+
+#[test]
+fn a_tokens_descendants_are_held_to_the_limits_that_a_file_gives_it_later() {
+    let mut intake = Fixture::start();
+    let id = |intake: &Fixture| intake.publishers[0].tokens.last().unwrap().hash.id();
+    let maker = intake.publishers[0].tokens.len();
+    Holder::new(&mut intake, json!({"label": "agency"}));
+    let terms = json!({"parent": id(&intake), "prefixes": ["p0.example/blog/a", "p0.example/shop"]});
+    let narrow = Holder::new(&mut intake, terms.clone());
+    let terms = json!({"parent": terms["parent"]});
+    let child = Holder::new(&mut intake, terms);
+    let terms = json!({"parent": id(&intake)});
+    let grandchild = Holder::new(&mut intake, terms);
+    let limit = |intake: &mut Fixture, mut terms: Value| {
+        terms["hash"] = json!(intake.publishers[0].tokens[maker].hash);
+        intake.publishers[0].tokens[maker] = serde_json::from_value(terms).unwrap();
+        intake.push_publishers();
+    };
+    let statuses = |intake: &Fixture, path: &str| {
+        [&narrow, &child, &grandchild]
+            .map(|it| it.purge(intake, json!({"urls": [format!("p0.example{path}")]})).status)
+    };
+    assert_eq!(statuses(&intake, "/shop/hat"), [200; 3]);
+    limit(&mut intake, json!({"prefixes": ["p0.example/blog"]}));
+    assert_eq!(statuses(&intake, "/shop/hat"), [403; 3]);
+    assert_eq!(statuses(&intake, "/blog/a/b"), [200; 3]);
+    assert_eq!(statuses(&intake, "/blog/b"), [403, 200, 200]);
+    child.purge(&intake, json!({"all": true})).expect(403, "scope");
+    child.call(&intake, "GET /v1/publishers/p0/tokens", "").expect(200, "p0.example/blog");
+    child
+        .call(&intake, "POST /v1/publishers/p0/tokens", r#"{"prefixes": ["p0.example/shop"]}"#)
+        .expect(403, "wider");
+    limit(&mut intake, json!({"expires_at_ms": 1}));
+    assert_eq!(statuses(&intake, "/blog/a/b"), [401; 3]);
+}
+
+#[test]
+fn a_guess_at_a_paths_spelling_gets_no_purge_within_the_scope_refused() {
+    let mut intake = Fixture::start();
+    let holder = Holder::new(&mut intake, json!({"prefixes": ["p0.example/c++"]}));
+    holder.purge(&intake, json!({"urls": ["p0.example/c++/a", "p0.example/c++/b/*"]})).expect(200, "id");
+    assert_eq!(intake.saved().len(), 2);
+}

@@ -17,7 +17,7 @@ pub async fn list(visit: &OperatorRequest<'_>, id: &str) -> Result<ApiReply, Api
     let publisher = table.require(id).map_err(|error| denied(&error))?;
     let own = if visit.publisher.is_some() { publisher.token(&visit.token) } else { Some(&whole) };
     let tokens = publisher.tokens_under(own.ok_or(ApiError::WrongToken)?);
-    Ok(listed(tokens.map(|token| ShownToken::new(token, Some(id), None))))
+    Ok(listed(tokens.map(|token| ShownToken::new(&publisher.limited(token), Some(id), None))))
 }
 
 pub async fn list_operators(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
