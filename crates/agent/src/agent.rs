@@ -157,12 +157,11 @@ impl Agent {
         match crate::process_lock::take(lock, gate, machine, incarnation) {
             Ok((held, ended)) => {
                 let path = self.lasting_file.as_deref().unwrap_or(lock).with_added_extension("lineage");
-                self.predecessors = Some(PredecessorsFile {
-                    path,
-                    witness: gate.unwrap_or(lock).into(),
-                    boot: machine,
-                    address,
-                });
+                self.predecessors = PredecessorsFile::open(path, gate.unwrap_or(lock), machine, address)
+                    .inspect_err(
+                        |error| tracing::warn!(%error, "after a crash, changes may wait for an origin lease"),
+                    )
+                    .ok();
                 // Only the end of the process may release it.
                 std::mem::forget(held);
                 ended
@@ -178,7 +177,9 @@ impl Agent {
     fn extend_predecessors(&self) -> Vec<u64> {
         let mut outlived = Vec::from_iter(self.ended);
         if let Some(predecessors) = &self.predecessors {
-            outlived.extend(predecessors.extend(self.node.protocol.incarnation));
+            let (ended, attempt) = predecessors.extend(self.node.protocol.incarnation);
+            outlived.extend(ended);
+            attempt.wait();
         }
         outlived.dedup();
         outlived

@@ -11,14 +11,14 @@ use std::fs::{self, File};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use larkspur_protocol::{LEASE_BORROWED_WITHIN, NetworkId};
 use larkspur_publishers::Publishers;
 use larkspur_runtime::Clock;
-use larkspur_service::{LivePublishers, files};
+use larkspur_service::{KeptFile, LivePublishers};
 use larkspur_types::Time;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
@@ -27,8 +27,7 @@ use crate::origin_lease::OriginLease;
 
 /// Within one page, so that a process which is killed has written all of it or none.
 const RECORD_BYTES: usize = 256;
-/// Writes of the table are paced by its size. A slow disk must not add to the time in which a crash loses the newest.
-const WRITTEN_BYTES_PER_S: f64 = 1e6;
+/// Between two writes of the table.
 const SHORTEST_REST: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -47,7 +46,7 @@ pub struct KeptLease {
     record: Record,
     file: (PathBuf, File),
     table_path: PathBuf,
-    tables: mpsc::Sender<(u64, Arc<Publishers>)>,
+    tables: KeptFile,
     /// The edge's network, and the network and version of the table in force.
     network: u64,
     table: Option<(u64, u64)>,
@@ -81,10 +80,12 @@ impl KeptLease {
         let lost_ns = wall_offset_ns.saturating_sub(last.wall_offset_ns).max(0) as u64;
         let off_for = clock.now() - Time::from_nanos(last.alive_ns.saturating_sub(lost_ns));
         let end_ns = if off_for < LEASE_BORROWED_WITHIN { last.end_ns.saturating_sub(lost_ns) } else { 0 };
-        let (table_path, (tables, queue)) = (lock.with_added_extension("table"), mpsc::channel());
-        let written = table_path.clone();
-        let write = move |bytes: &[u8]| files::replace(&written, bytes, files::PRIVATE);
-        std::thread::Builder::new().name("kept-table".into()).spawn(move || write_tables(&queue, write))?;
+        let table_path = lock.with_added_extension("table");
+        let tables = KeptFile::open(
+            table_path.clone(),
+            SHORTEST_REST,
+            "a crash in a split leaves this edge answering 503",
+        )?;
         let kept = Self {
             record: Record { incarnation, end_ns, wall_offset_ns, ..last },
             file: (path.into(), file),
@@ -132,8 +133,8 @@ impl KeptLease {
             self.write();
         }
         self.lend();
-        // The thread ends only with this sender.
-        _ = self.tables.send((self.network, table));
+        let network = self.network;
+        self.tables.save(move || table_bytes(network, &table));
     }
 
     /// Goes on with the last process's lease, and with its table if no other has come.
@@ -187,24 +188,10 @@ fn checksum(network: u64, version: u64, snapshot: &[u8]) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((network, version, snapshot))
 }
 
-fn write_tables(queue: &mpsc::Receiver<(u64, Arc<Publishers>)>, write: impl Fn(&[u8]) -> Result<()>) {
-    let mut rests_until = Instant::now();
-    while let Ok(mut newest) = queue.recv() {
-        while let Ok(newer) = queue.recv_timeout(rests_until.saturating_duration_since(Instant::now())) {
-            newest = newer;
-        }
-        let (network, table) = newest;
-        let (version, snapshot) = (table.version(), table.snapshot().public);
-        let head = [network, version, checksum(network, version, &snapshot)].map(u64::to_le_bytes);
-        if let Err(error) = write(&[head.as_flattened(), &snapshot].concat()) {
-            tracing::warn!(
-                error = format!("{error:#}"),
-                "after a crash in a split, this edge will answer 503"
-            );
-        }
-        let rest = Duration::from_secs_f64(snapshot.len() as f64 / WRITTEN_BYTES_PER_S);
-        rests_until = Instant::now() + rest.max(SHORTEST_REST);
-    }
+fn table_bytes(network: u64, table: &Publishers) -> Vec<u8> {
+    let (version, snapshot) = (table.version(), table.snapshot().public);
+    let head = [network, version, checksum(network, version, &snapshot)].map(u64::to_le_bytes);
+    [head.as_flattened(), &snapshot].concat()
 }
 
 fn read_table(path: &Path) -> Result<(u64, Publishers)> {
@@ -247,20 +234,6 @@ mod tests {
             next.borrow(&LivePublishers::default());
             next.discard();
             assert_eq!(next.lease.is_valid(clock.now()), is_valid, "{case:?}");
-        }
-    }
-
-    #[test]
-    fn a_slow_write_does_not_put_off_the_next_table() {
-        let ((tables, queue), (done, written)) = (mpsc::channel(), mpsc::channel());
-        let write_slowly = move |_: &[u8]| {
-            std::thread::sleep(Duration::from_millis(300));
-            Ok(done.send(())?)
-        };
-        std::thread::spawn(move || write_tables(&queue, write_slowly));
-        for version in 1..=2 {
-            tables.send((7, Publishers::from_snapshot(version, &[], &[]).unwrap().into())).unwrap();
-            written.recv_timeout(Duration::from_secs(30)).unwrap();
         }
     }
 

@@ -1,31 +1,23 @@
-//! A list that the next agent needs, one entry to a line. A thread of its own writes it, since the disk may hang.
+//! A list that the next agent needs, one entry to a line.
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Sender};
-use std::{fs, io, thread};
+use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result};
-use larkspur_service::files;
+use larkspur_service::{KeptFile, files};
 
 pub struct ListFile {
     path: PathBuf,
-    writer: Sender<String>,
+    writer: KeptFile,
 }
 
 impl ListFile {
-    /// `loss` says what the next agent will not know if a write fails.
+    /// `loss` says what the next agent will not know while a write fails.
     pub fn open(path: PathBuf, loss: &'static str) -> io::Result<Self> {
-        let ((writer, texts), file) = (mpsc::channel::<String>(), path.clone());
-        thread::Builder::new().name("list-file".into()).spawn(move || {
-            while let Ok(text) = texts.recv() {
-                let latest = texts.try_iter().last().unwrap_or(text);
-                if let Err(error) = files::replace(&file, latest.as_bytes(), files::PRIVATE) {
-                    tracing::warn!(error = format!("{error:#}"), "the next agent will not know {loss}");
-                }
-            }
-        })?;
-        Ok(Self { path, writer })
+        let harm = format!("the next agent will not know {loss}");
+        Ok(Self { writer: KeptFile::open(path.clone(), Duration::ZERO, harm)?, path })
     }
 
     pub fn read(&self) -> String {
@@ -33,7 +25,8 @@ impl ListFile {
     }
 
     pub fn save(&self, entries: impl IntoIterator<Item = impl Display>) {
-        _ = self.writer.send(entries.into_iter().map(|entry| format!("{entry}\n")).collect());
+        let text = String::from_iter(entries.into_iter().map(|entry| format!("{entry}\n")));
+        self.writer.save(|| text.into());
     }
 }
 
@@ -56,6 +49,20 @@ pub fn take_over(path: &Path, former: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_list_reaches_a_disk_that_took_no_write_at_first() {
+        let folder = tempfile::tempdir().unwrap();
+        let obstacle = folder.path().join("data");
+        fs::write(&obstacle, "").unwrap();
+        let list = ListFile::open(obstacle.join("list"), "").unwrap();
+        list.save(["a"]);
+        std::thread::sleep(Duration::from_millis(100));
+        fs::remove_file(&obstacle).unwrap();
+        fs::create_dir_all(&obstacle).unwrap();
+        let mut reads = (0..3000).map(|_| (std::thread::sleep(Duration::from_millis(10)), list.read()).1);
+        assert!(reads.any(|text| text == "a\n"));
+    }
 
     #[test]
     fn entries_move_once_and_never_out_of_their_own_file() {

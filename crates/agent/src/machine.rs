@@ -190,11 +190,7 @@ impl ServerHost for AgentIo<'_> {
             applied_set.hold_through(HeldStream::Table, table);
         });
         // The disk may hang, and a line that comes too late only costs time.
-        if let Some(predecessors) = self.0.predecessors.clone()
-            && let Err(error) = std::thread::Builder::new().spawn(move || predecessors.extend(incarnation))
-        {
-            tracing::warn!(%error, "after a crash, changes may wait for an origin lease");
-        }
+        self.0.predecessors.iter().for_each(|predecessors| _ = predecessors.extend(incarnation));
     }
 
     fn invalidate_all(&mut self, cause: Skip) {
