@@ -11,6 +11,10 @@ pub struct RowParcel {
 }
 
 impl RowParcel {
+    pub(crate) fn new(Rows { rows, gaps }: Rows, runs: RunLedger) -> Self {
+        Self { rows: Rows { rows, gaps: crate::gaps::for_answer(gaps) }, runs }
+    }
+
     pub fn encode(&self) -> postcard::Result<Vec<u8>> {
         postcard::to_stdvec(&(&self.rows, &self.runs))
     }

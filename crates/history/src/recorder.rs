@@ -135,6 +135,11 @@ impl Recorder {
         self.shared.is_failing.load(Relaxed)
     }
 
+    /// Whether the disk is so full that what is left must stay for the log.
+    pub fn awaits_room(&self) -> bool {
+        self.shared.awaits_room.load(Relaxed)
+    }
+
     /// For a request that was refused before it had a place in the stream. No purge has such an ID, since none has no frames.
     pub fn id_for_refusal(&self) -> PurgeId {
         // Each process counts on from a random one of 2^48 numbers, since its disk may not recall the last.
@@ -324,7 +329,7 @@ impl Recorder {
             let rows = self.read(move |store| store.rows_for(&asked, expired_ms)).await?;
             if !rows.is_empty() {
                 let runs = self.shared.ledger.lock().part_for(rows.rows.iter().map(|row| row.source));
-                return Ok(RowParcel { rows, runs });
+                return Ok(RowParcel::new(rows, runs));
             }
             if has_ended {
                 let lane = (wanted.stream, wanted.lane);

@@ -189,7 +189,7 @@ impl HistoryStore {
             found: found.collect::<Result<_>>()?,
             floor: page.floor,
             abridged_ms: page.abridged_ms,
-            gaps: self.gaps(query.publisher.as_deref())?,
+            gaps: crate::gaps::for_answer(self.gaps(query.publisher.as_deref())?),
             cursors: self.cursors()?,
             own_run,
             expired_ms,

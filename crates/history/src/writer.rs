@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rusqlite::ErrorCode;
 use tokio::sync::{oneshot, watch};
@@ -22,6 +22,7 @@ use crate::marks::Mark;
 use crate::packer::Packer;
 use crate::record::wall_ms;
 use crate::records::Records;
+use crate::room::Room;
 use crate::row::{CopyLane, Gap, Range, Row, RowSource, Rows, SourceCursor, owner};
 use crate::store::{FILE_NAME, HistoryStore, WrongChecksum};
 
@@ -32,18 +33,12 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
 const EVICTION_INTERVAL: Duration = Duration::from_millis(20);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// For records that wait for a slow disk.
+/// How often the disk is measured. The log waits this long for the reserve.
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// For records that wait for a slow or full disk.
 pub(crate) const MEMORY_BYTES: usize = 64 << 20;
 /// For those that wait to be filed. Less would write a row for each publisher more often.
 const UNFILED_BYTES: usize = 8 << 20;
-/// The history's part of the room that the disk would have without it. The log's is three quarters of its own. So if both
-/// want more, the log has half of the disk, the history a third, and a sixth stays free.
-const DISK_SHARE: f64 = 2.0 / 3.0;
-/// Set aside first, for what comes and goes within seconds: the spool, the write-ahead log and rows that await eviction.
-const RESERVE_BYTES: u64 = 512 << 20;
-/// A disk that is too small for that reserve gives the history one part in this many.
-const SMALL_DISK_SHARE: u64 = 8;
-const LEAST_CAP_BYTES: u64 = 1 << 20;
 
 pub struct HistoryOptions {
     pub folder: PathBuf,
@@ -82,6 +77,8 @@ pub(crate) struct WriterShared {
     /// How often records of its own have been dropped before they had a copy.
     pub losses: AtomicU64,
     pub is_failing: AtomicBool,
+    /// See [`Room::must_wait`].
+    pub awaits_room: AtomicBool,
 }
 
 impl WriterShared {
@@ -134,6 +131,8 @@ struct HistoryWriter {
     store: Option<HistoryStore>,
     saved_ledger: RunLedger,
     eviction: Eviction,
+    room: Room,
+    next_look: Instant,
     /// With the last time that it was advanced.
     expiry: (ExpiryClock, Instant),
     next_upkeep: Instant,
@@ -143,7 +142,7 @@ struct HistoryWriter {
 pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Thread)> {
     let packer = Packer::new(wall_ms(), options.random, options.stream);
     let (queue, done, readers, written, copied, expired_ms, disk_bytes, failures) = Default::default();
-    let (run, clock, ledger, claim, is_failing, losses, reach) = Default::default();
+    let (run, clock, ledger, claim, is_failing, awaits_room, losses, reach) = Default::default();
     let shared = Arc::new(WriterShared {
         cap: options.max_disk_bytes.into(),
         losses,
@@ -162,6 +161,7 @@ pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Threa
         disk_bytes,
         failures,
         is_failing,
+        awaits_room,
     });
     shared.begin(packer.run());
     let writer = HistoryWriter {
@@ -170,6 +170,8 @@ pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Threa
         store: None,
         saved_ledger: RunLedger::default(),
         eviction: Eviction::default(),
+        room: Room::new(shared.options.max_disk_bytes),
+        next_look: Instant::now(),
         expiry: (ExpiryClock::at(u64::MAX), Instant::now()),
         next_upkeep: Instant::now(),
         is_evicting: false,
@@ -227,18 +229,23 @@ impl HistoryWriter {
         }
     }
 
-    /// Returns whether it succeeded. If not, the loss is noted by the next commit that does.
+    /// Returns whether it succeeded. If not, its own rows wait for room, or else their loss is noted by the next commit that does.
     fn commit(&mut self, rows: Vec<Row>, lost_ms: Option<Range>, copied: Vec<Rows>) -> bool {
         let gaps = lost_ms.map(|times_ms| Gap { owner: owner::TAIL.into(), times_ms });
         let own = Rows { rows, gaps: gaps.into_iter().collect() };
         let outcome = self.write(&own, &copied);
         if let Err(error) = &outcome {
+            let bytes: usize = own.rows.iter().map(|row| row.data.len() + size_of::<Row>()).sum();
+            let may_wait = lacks_room(error) && bytes <= MEMORY_BYTES;
+            // Adopted records are still in the spool.
+            let waits =
+                |row: &Row| row.owner == owner::START || may_wait && row.stream == self.shared.options.stream;
             let mut queue = self.shared.queue.lock();
-            let lost = own.rows.iter().filter(|row| row.has_own_records());
+            let lost = own.rows.iter().filter(|row| row.has_own_records() && !waits(row));
             self.shared.losses.fetch_add(lost.clone().next().is_some().into(), Relaxed);
             lost.map(|row| row.times_ms).chain(lost_ms).for_each(|times_ms| queue.lose(times_ms));
             drop(queue);
-            self.packer.put_back(own.rows.into_iter().filter(|row| row.owner == owner::START));
+            self.packer.put_back(own.rows.into_iter().filter(waits));
             self.shared.failures.fetch_add(1, Relaxed);
             self.recover(error);
         }
@@ -247,12 +254,21 @@ impl HistoryWriter {
     }
 
     fn write(&mut self, own: &Rows, copied: &[Rows]) -> Result<()> {
-        let HistoryOptions { folder, stream, retention, max_disk_bytes, .. } = &self.shared.options;
+        let HistoryOptions { folder, stream, retention, .. } = &self.shared.options;
+        if self.store.is_none() {
+            // URLs can hold secrets.
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        }
+        if Instant::now() >= self.next_look {
+            self.next_look = Instant::now() + LOOK_INTERVAL;
+            self.room.look(folder)?;
+            self.shared.cap.store(self.room.cap(), Relaxed);
+            self.shared.awaits_room.store(self.room.must_wait(), Relaxed);
+        }
+        ensure!(!self.room.must_wait(), NoRoom);
         let store = match &mut self.store {
             Some(store) => store,
             none => {
-                // URLs can hold secrets.
-                fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
                 let store = HistoryStore::open(folder)?;
                 self.saved_ledger = store.ledger()?;
                 self.shared.ledger.lock().learn(&self.saved_ledger);
@@ -275,10 +291,7 @@ impl HistoryWriter {
         self.shared.expired_ms.store(expiry.passed_ms.saturating_sub(retention_ms), Relaxed);
         if is_upkeep_due {
             self.next_upkeep = Instant::now() + UPKEEP_INTERVAL;
-            let (disk, (_, file)) = (rustix::fs::statvfs(folder)?, store.size()?);
-            let share = share_of(disk.f_bavail * disk.f_frsize + file);
-            self.shared.cap.store(share.min(*max_disk_bytes).max(LEAST_CAP_BYTES), Relaxed);
-            self.shared.disk_bytes.store(file, Relaxed);
+            self.shared.disk_bytes.store(store.size()?.1, Relaxed);
             store.expire(self.shared.expired_ms.load(Relaxed))?;
             let reach = store.reach(self.shared.now_ms(), retention_ms, self.shared.cap.load(Relaxed))?;
             *self.shared.reach.lock() = reach;
@@ -310,11 +323,9 @@ impl HistoryWriter {
     fn recover(&mut self, error: &anyhow::Error) {
         if is_damage(error) {
             self.begin_again("is damaged");
-        } else if code(error) == Some(ErrorCode::DiskFull)
-            && self.shared.disk_bytes.load(Relaxed) > LEAST_CAP_BYTES
-        {
+        } else if code(error) == Some(ErrorCode::DiskFull) && self.room.has_stayed_full() {
             // Even deleting rows needs room, and the log comes first.
-            self.begin_again("is on a full disk");
+            self.begin_again("is on a disk that has stayed full");
         } else if !self.shared.is_failing.load(Relaxed) {
             let (folder, error) = (self.shared.options.folder.display(), format!("{error:#}"));
             tracing::error!(%folder, error, "cannot write the history of purges; purges go on");
@@ -325,6 +336,7 @@ impl HistoryWriter {
         let folder = &self.shared.options.folder;
         tracing::error!(folder = %folder.display(), "the history of purges {cause}, so it is deleted and copied afresh");
         self.store = None;
+        self.room = Room::new(self.shared.options.max_disk_bytes);
         self.shared.losses.fetch_add(1, Relaxed);
         self.shared.disk_bytes.store(0, Relaxed);
         self.shared.reach.lock().reach_s = 0;
@@ -341,9 +353,12 @@ impl HistoryWriter {
     }
 }
 
-/// The history's part of the room that the disk would have without it.
-fn share_of(room: u64) -> u64 {
-    ((room.saturating_sub(RESERVE_BYTES) as f64 * DISK_SHARE) as u64).max(room / SMALL_DISK_SHARE)
+#[derive(Debug, thiserror::Error)]
+#[error("the disk is all but full, and what is left is for the log")]
+struct NoRoom;
+
+fn lacks_room(error: &anyhow::Error) -> bool {
+    error.is::<NoRoom>() || code(error) == Some(ErrorCode::DiskFull)
 }
 
 fn code(error: &anyhow::Error) -> Option<ErrorCode> {
@@ -354,19 +369,4 @@ pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
     matches!(code(error), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
         || error.is::<WrongChecksum>()
         || error.is::<lz4_flex::block::DecompressError>()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A witness's spool may grow as large as the cap, up to 256 MiB, and the log needs room too.
-    #[test]
-    fn a_full_history_and_a_full_spool_leave_a_quarter_of_any_disk() {
-        for room in (8..4096).chain([50_000, 1_000_000]).map(|mib| mib << 20) {
-            let cap = share_of(room);
-            assert!(cap + cap.min(256 << 20) <= room / 4 * 3, "{cap} of {room} bytes");
-            assert!(cap >= room / if room < 2 << 30 { 8 } else { 2 }, "{cap} of {room} bytes");
-        }
-    }
 }

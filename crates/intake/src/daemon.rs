@@ -94,6 +94,7 @@ pub struct Daemon {
     delivering: Vec<JoinHandle<()>>,
     protocol: Protocol<IntakeMachine>,
     recorder: Recorder,
+    witnessing: Arc<Witnessing>,
     fleet_file: Arc<FleetFile>,
 }
 
@@ -170,7 +171,7 @@ impl Daemon {
         let spool = settings.data.join(HISTORY_FOLDER).join(SPOOL_FOLDER);
         let (witnessing, witness_queues) =
             Witnessing::start(spool, recorder.clone(), Arc::clone(&history.keeping), peers.clone())?;
-        answerer::start(&peers, recorder.clone(), witnessing, Arc::clone(&failure));
+        answerer::start(&peers, recorder.clone(), Arc::clone(&witnessing), Arc::clone(&failure));
         let (capacity, trouble, names) =
             (crate::http::capacity(&limits), Arc::default(), settings.parsed_names()?);
         let admission = Arc::new(Admission::new(&limits, node.clock.clone()));
@@ -321,7 +322,7 @@ impl Daemon {
                 )));
             }
         }
-        Ok(Self { address, shutdown, serving, delivering, protocol, recorder, fleet_file })
+        Ok(Self { address, shutdown, serving, delivering, protocol, recorder, witnessing, fleet_file })
     }
 
     /// Ends after a shutdown. The protocol runs on until the requests in progress have been answered, and the servers
@@ -332,7 +333,7 @@ impl Daemon {
             tokio::time::sleep(HAND_OVER_POLL).await;
         }
         let is_alone = self.protocol.call(|machine, now| machine.must_stop_alone(now)).await == Some(true);
-        roster::hand_over_history(&self.protocol, &self.recorder).await;
+        roster::hand_over_history(&self.protocol, &self.recorder, &self.witnessing).await;
         let shown_index = index::shown(&self.protocol).await;
         self.fleet_file.close().await;
         self.protocol.stop().await;

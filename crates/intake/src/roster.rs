@@ -1,6 +1,7 @@
 //! Lets an operator change who the intakes are, and stops one that has been removed or is left alone.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_history::Recorder;
@@ -11,6 +12,7 @@ use larkspur_types::Time;
 use tokio::time::{sleep, timeout};
 
 use crate::IntakeSettings;
+use crate::history::Witnessing;
 use crate::machine::IntakeMachine;
 
 /// How long a removed intake waits before it stops. The command that removed it gets its answer meanwhile, and an
@@ -160,15 +162,23 @@ pub async fn stop_when_removed(protocol: Protocol<IntakeMachine>, shutdown: Canc
 }
 
 /// Waits until others have its history, but only for a moment unless it is leaving. They copy from it for as long as it runs.
-pub async fn hand_over_history(protocol: &Protocol<IntakeMachine>, recorder: &Recorder) {
+pub async fn hand_over_history(
+    protocol: &Protocol<IntakeMachine>,
+    recorder: &Recorder,
+    witnessing: &Arc<Witnessing>,
+) {
     let streams_if_leaving = |machine: &mut IntakeMachine, _| {
         (machine.core().standing() == Standing::Leaving).then(|| machine.core().roster().members.len())
     };
+    let is_leaving = protocol.call(streams_if_leaving).await.flatten().is_some();
+    if is_leaving {
+        witnessing.adopt_for_leaving().await;
+    }
     // The recorder logs its own failures.
     if recorder.end().await.is_err() {
         return;
     }
-    if protocol.call(streams_if_leaving).await.flatten().is_none() {
+    if !is_leaving {
         return await_own_copy(protocol, recorder).await;
     }
     tracing::info!("waiting until the other intakes have copied the history of purges");

@@ -40,6 +40,8 @@ struct SpoolFile {
     orphans: Vec<PurgeRecord>,
     /// The series that they may be of, also while a caller has taken them.
     adopting: FxHashSet<Series>,
+    /// The last try failed. It is kept and tried again, but nothing waits for it, and it takes none of the spool's room.
+    is_unreadable: bool,
 }
 
 impl SpoolFile {
@@ -51,6 +53,7 @@ impl SpoolFile {
             unread,
             orphans: Vec::new(),
             adopting: FxHashSet::default(),
+            is_unreadable: false,
         }
     }
 }
@@ -72,14 +75,18 @@ impl RecordSpool {
         Self { folder, files: Vec::new(), open: None, has_listed: false, released: FxHashMap::default() }
     }
 
+    fn readable(&self) -> impl Iterator<Item = &SpoolFile> {
+        self.files.iter().filter(|file| !file.is_unreadable)
+    }
+
     pub fn bytes(&self) -> u64 {
-        self.files.iter().map(|file| file.bytes).sum()
+        self.readable().map(|file| file.bytes).sum()
     }
 
     /// Those with records that are neither released nor adopted. `None` until it has read an earlier process's files.
     pub fn series(&self) -> Option<Vec<Series>> {
         let mut all = FxHashSet::default();
-        for file in &self.files {
+        for file in self.readable() {
             all.extend(file.unread.as_ref()?.keys().map(|(series, _)| series).chain(&file.adopting).copied());
         }
         self.has_listed.then(|| all.into_iter().collect())
@@ -93,7 +100,7 @@ impl RecordSpool {
             self.folder.ancestors().skip(1).take(2).try_for_each(sync_folder)?;
             let found = fs::read_dir(&self.folder)?.map(|entry| {
                 let path = entry?.path();
-                let bytes = path.metadata()?.len();
+                let bytes = path.metadata().map_or(0, |it| it.len());
                 Ok(SpoolFile::new(path, bytes, None))
             });
             self.files = found.collect::<io::Result<_>>()?;
@@ -129,8 +136,8 @@ impl RecordSpool {
 
     fn create(&mut self) -> io::Result<File> {
         let mut paths = (0u64..).map(|number| self.folder.join(number.to_string()));
-        let path =
-            paths.find(|path| self.files.iter().all(|file| file.path != *path)).expect("numbers never end");
+        let is_free = |path: &PathBuf| self.files.iter().all(|file| file.path != *path) && !path.exists();
+        let path = paths.find(is_free).expect("numbers never end");
         let open = File::create_new(&path)?;
         self.files.push(SpoolFile::new(path, 0, Some(FxHashMap::default())));
         sync_folder(&self.folder)?;
@@ -170,6 +177,16 @@ impl RecordSpool {
                 self.open = None;
             }
             if must_read {
+                let bytes = fs::read(&file.path);
+                if !std::mem::replace(&mut file.is_unreadable, bytes.is_err())
+                    && let Err(error) = &bytes
+                {
+                    tracing::error!(file = %file.path.display(), %error, "cannot read other intakes' records of purges");
+                }
+                let Ok(bytes) = bytes else {
+                    place += 1;
+                    continue;
+                };
                 let is_wanted = |&BatchName { series, epoch, number }: &_| {
                     let is_unread =
                         |it: &FxHashMap<_, _>| it.contains_key(&(series, epoch)) && is_due(series, epoch);
@@ -178,7 +195,7 @@ impl RecordSpool {
                     file.adopting.extend(is_wanted.then_some(series));
                     is_wanted
                 };
-                let records = read(&fs::read(&file.path)?, is_wanted);
+                let records = read(&bytes, is_wanted);
                 file.orphans.extend(records);
                 file.unread.get_or_insert_default().retain(|&(series, epoch), _| !is_due(series, epoch));
             }
@@ -186,7 +203,8 @@ impl RecordSpool {
                 return Ok(Some((place, std::mem::take(&mut file.orphans))));
             }
             if file.unread.as_ref().is_some_and(FxHashMap::is_empty) && !(is_last && self.open.is_some()) {
-                fs::remove_file(self.files.remove(place).path)?;
+                // The next process adopts a file that stays, which only repeats its records.
+                _ = fs::remove_file(self.files.remove(place).path);
             } else {
                 place += 1;
             }

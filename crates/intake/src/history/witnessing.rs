@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -30,6 +31,8 @@ const MAX_QUEUED_PIECES: usize = 16 << 10;
 const SPOOL_BYTES: u64 = 256 << 20;
 /// The spool takes nothing more once it is this far over, since adoption then cannot keep up.
 const SPOOL_SLACK_BYTES: u64 = 64 << 20;
+/// How long a leaver waits to learn whether the purges of its last records were saved. A save takes 2 s at most.
+const LEAVERS_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Witnessing {
     recorder: Recorder,
@@ -37,6 +40,8 @@ pub struct Witnessing {
     peers: OtherIntakes,
     spool: Mutex<RecordSpool>,
     adopting: tokio::sync::Mutex<()>,
+    /// It takes no more records, and adopts all that it has.
+    is_leaving: AtomicBool,
     overheard: broadcast::Sender<Overheard>,
 }
 
@@ -47,9 +52,17 @@ impl Witnessing {
         keeping: Arc<HistoryKeeper>,
         peers: OtherIntakes,
     ) -> Result<(Arc<Self>, WitnessQueues)> {
-        let (spool, adopting) = (RecordSpool::new(folder).into(), ().into());
+        let (spool, adopting, is_leaving) = (RecordSpool::new(folder).into(), ().into(), false.into());
         let overheard = broadcast::Sender::new(MAX_QUEUED_PIECES);
-        let this = Arc::new(Self { recorder, keeping, peers, spool, adopting, overheard: overheard.clone() });
+        let this = Arc::new(Self {
+            recorder,
+            keeping,
+            peers,
+            spool,
+            adopting,
+            is_leaving,
+            overheard: overheard.clone(),
+        });
         let ((batches, to_cut), (pieces, to_spool)) =
             (mpsc::channel(), mpsc::sync_channel(MAX_QUEUED_PIECES));
         let (cutter, spooler) = (Arc::clone(&this), Arc::clone(&this));
@@ -110,10 +123,12 @@ impl Witnessing {
         outcome
     }
 
-    /// `None` leaves the batches unanswered, so that their senders slow down or turn elsewhere.
+    /// `None` leaves the batches unanswered, so that their senders turn elsewhere.
     fn append(&self, batches: &[SpooledBatch]) -> Option<Result<()>> {
         batches.first()?;
         self.change_spool(|spool| match spool.bytes() > self.most_bytes() + SPOOL_SLACK_BYTES {
+            _ if self.is_leaving.load(Ordering::Relaxed) => None,
+            _ if self.recorder.awaits_room() => Some(Err(anyhow::anyhow!("the disk is all but full"))),
             true => self.recorder.is_failing().then(|| Err(anyhow::anyhow!("the spool is full"))),
             false => Some(spool.append(batches).map_err(Into::into)),
         })
@@ -156,6 +171,24 @@ impl Witnessing {
         tokio::spawn(Arc::clone(self).adopt_all()).await?
     }
 
+    /// Moves the whole spool into the history, which an intake that leaves then hands over. The spool may have the only
+    /// second copy of whatever its intakes' keepers have yet to fetch.
+    pub async fn adopt_for_leaving(self: &Arc<Self>) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+        let mut first_pass = None;
+        loop {
+            let (outcome, this) = (self.adopt_orphans().await, Arc::clone(self));
+            let left = spawn_blocking(move || this.spool.lock().series()).await.ok().flatten();
+            if outcome.is_ok() && left.is_some_and(|series| series.is_empty()) {
+                return;
+            }
+            if first_pass.get_or_insert_with(Instant::now).elapsed() >= LEAVERS_PATIENCE {
+                return tracing::warn!("some of other intakes' records could not be handed over");
+            }
+            sleep(INTERVAL).await;
+        }
+    }
+
     async fn adopt_all(self: Arc<Self>) -> Result<()> {
         let _turn = self.adopting.lock().await;
         let mut start = 0;
@@ -175,7 +208,8 @@ impl Witnessing {
         let take = move || {
             let has_ended = |series: Series, epoch| {
                 let has_lost = |it: Series| it.process == series.process && it.losses > series.losses;
-                releases.iter().any(|&(latest, _)| has_lost(latest))
+                this.is_leaving.load(Ordering::Relaxed)
+                    || releases.iter().any(|&(latest, _)| has_lost(latest))
                     || intakes
                         .get(usize::from(series.stream))
                         .is_none_or(|it| !it.is_heard() || it.epoch > epoch)

@@ -6,12 +6,17 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+// Another test gives another cause.
+#ifndef REFUSAL
+#define REFUSAL EROFS
+#endif
+
 static int is_refused(int fd) {
     char link[32], path[4096 + sizeof ".read-only"] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (readlink(link, path, 4096) < 0 || access(strcat(path, ".read-only"), F_OK) != 0)
         return 0;
-    errno = EROFS;
+    errno = REFUSAL;
     return 1;
 }
 

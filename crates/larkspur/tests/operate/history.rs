@@ -440,6 +440,59 @@ fn an_intake_that_leaves_waits_for_both_keepers() {
 }
 
 #[test]
+fn an_intake_that_leaves_hands_over_the_records_that_it_holds_as_a_witness() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    // Tokyo is Chicago's only witness, and Chicago will write no rows for London to copy.
+    site.break_spool(0);
+    let library = site.build_library("disk/slow_journal.c", r#"HUNG_FILES="history.sqlite""#);
+    let mut chicago = site.command("intake --config intake-chicago.toml");
+    let _chicago = Daemon(chicago.env("LD_PRELOAD", library).spawn().unwrap());
+    let _daemons = [0, 1, 3].map(|machine| site.start(NODES[machine]));
+    (0..3).for_each(|machine| site.await_refill(machine));
+    fs::write(site.path().join("hang-writes"), "").unwrap();
+    site.take(2, &token, json!({"tags": ["witnessed"]}));
+    site.ok("intakes remove tokyo");
+    site.await_copy_in_london("witnessed");
+}
+
+#[test]
+fn disks_that_are_briefly_full_at_both_keepers_cost_no_record() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let library = site.build_library("disk/read_only.c", "REFUSAL=ENOSPC");
+    let start = |name| {
+        let mut command = site.command(&format!("intake --config {name}.toml"));
+        Daemon(command.env("LD_PRELOAD", &library).spawn().unwrap())
+    };
+    let _daemons = [start(NODES[0]), start(NODES[1]), site.start(NODES[2]), site.start(NODES[3])];
+    (0..3).for_each(|machine| site.await_refill(machine));
+    let await_metric = |machine, name: &str, least: u64| {
+        eventually(name, || {
+            let text = client()
+                .get(format!("http://{}/metrics", site.admin(machine)))
+                .send()
+                .unwrap()
+                .text()
+                .unwrap();
+            text.lines()
+                .filter_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+                .any(|it: u64| it >= least)
+        })
+    };
+    let mut ids = site.take_bulk(0, &token, 15);
+    (0..2).for_each(|machine| await_metric(machine, "larkspur_history_bytes", 2 << 20));
+    let flags =
+        [0, 1].map(|it| site.path().join(format!("data/{}/history/history.sqlite-wal.read-only", NODES[it])));
+    flags.iter().for_each(|flag| fs::write(flag, "").unwrap());
+    ids.extend([0, 1].map(|machine| site.take(machine, &token, json!({"tags": ["meanwhile"]}))));
+    (0..2).for_each(|machine| await_metric(machine, "larkspur_history_failures", 1));
+    flags.iter().for_each(|flag| fs::remove_file(flag).unwrap());
+    eventually("each is found", || ids.iter().all(|id| site.look_up(2, &token, id) == 200));
+    eventually("nothing is missing", || site.history("--tag meanwhile").0 == Some(0));
+}
+
+#[test]
 fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
     let site = Site::init();
     let token = site.add_publisher();
