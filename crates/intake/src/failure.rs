@@ -52,6 +52,8 @@ pub enum ApiError {
     OverRate { retry_after: Duration, purges_per_s: u32 },
     #[error("this publisher has too many large requests in progress")]
     TooManyUploads,
+    #[error("this intake's links are full, and this publisher is among those that send it the most bytes")]
+    TooManyBytes,
     #[error("this publisher has too many searches in progress")]
     TooManyQuestions,
     #[error("{0}; try another intake")]
@@ -112,9 +114,11 @@ impl ApiError {
             | Self::TooManyReadings
             | Self::TooManyToRepeat => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Self::UnknownEncoding => (StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_request"),
-            Self::OverRate { .. } | Self::TooManyRepeats | Self::TooManyUploads | Self::TooManyQuestions => {
-                (StatusCode::TOO_MANY_REQUESTS, "rate_limited")
-            }
+            Self::OverRate { .. }
+            | Self::TooManyRepeats
+            | Self::TooManyUploads
+            | Self::TooManyBytes
+            | Self::TooManyQuestions => (StatusCode::TOO_MANY_REQUESTS, "rate_limited"),
             Self::Unavailable(_)
             | Self::LacksTable
             | Self::AwaitingApproval

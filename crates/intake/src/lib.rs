@@ -45,7 +45,7 @@ mod succession;
 mod unsettled;
 mod waiters;
 
-pub use admission::{REFUSAL_PAUSE, RateLimiter};
+pub use admission::{Backlog, BacklogShares, REFUSAL_PAUSE, RateLimiter};
 pub use api::lines::{LineOutcome, LineResult};
 pub use api::native::{Covers, ReceiptBody, SavedBody};
 pub use api::request::{MAX_AGAIN_AFTER_S, MAX_REASON_BYTES};

@@ -423,9 +423,6 @@ impl Machine for IntakeMachine {
             IntakeCommand::Propose { outcome, .. } if self.lacks_second_disk() => {
                 _ = outcome.send(Err(TableRefusal::Unavailable))
             }
-            IntakeCommand::Submit { ticket, .. } if !self.unsettled.sender.has_room_for(ticket.request()) => {
-                ticket.settle(Err(Refusal::Overloaded))
-            }
             IntakeCommand::Submit { purges, again_after_s, ticket } => {
                 self.submit(now, &purges, again_after_s, ticket, outbox)
             }
@@ -497,7 +494,7 @@ impl Machine for IntakeMachine {
         self.bulk.brief(|| self.intake.take_brief());
         self.origin_file.follow(now, &mut self.intake);
         self.free_waiters(now);
-        self.allowance.follow(&self.intake);
+        self.allowance.follow(&self.intake, &self.unsettled.sender);
         if now >= self.next_state_check {
             self.next_state_check = now + STATE_CHECK_INTERVAL;
             self.learn_clocks(now);

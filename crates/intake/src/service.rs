@@ -169,7 +169,7 @@ impl Service {
         let (purges, verdict) = self.admit(publisher, body, translate).await?;
         let (count, admitted) = (purges.fingerprints.len(), self.clock.now());
         let room = self.admission.reserve_repeat(publisher, &purges)?;
-        let window = self.admission.await_window(publisher, count).await?;
+        let window = self.admission.await_turn(publisher, std::slice::from_ref(&purges)).await?;
         let saved = self.commit(publisher, api, purges, room, &verdict).await?;
         drop(window);
         tally.saved = count;

@@ -127,6 +127,7 @@ impl Unsettled {
         let mut due = self.sender.due();
         if due <= now {
             let in_touch = intake.voters_in_touch(now);
+            self.sender.set_link(intake.witnesses_link_bytes_per_s());
             self.sender.poll(now, in_touch, |to, train| intake.send_to_witnesses(now, to, train, network));
             due = self.sender.due();
         }

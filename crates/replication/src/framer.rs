@@ -140,13 +140,19 @@ impl Framer {
         PurgeId { stream: self.stream, position, frames, index, branch: self.branch }
     }
 
-    /// Settles the ticket once the stream is saved that far.
+    /// How long the open purges will take to leave, if links are thin.
+    pub fn backlog(&self) -> Duration {
+        let purges = Duration::from_secs((self.open.len() / Purge::BYTES) as u64);
+        self.purges_per_s.map_or(Duration::ZERO, |purges_per_s| purges / purges_per_s)
+    }
+
+    /// Settles the ticket once the stream is saved that far. Its time for that runs from when its last frame will leave.
     pub fn hold(&mut self, now: Time, ticket: u64, id: PurgeId, purges: usize) {
         assert!(
             self.unsaved.back().is_none_or(|last| last.id.position <= id.position),
             "requests are out of order"
         );
-        self.unsaved.push_back(Unsaved { ticket, id, purges, deadline: now + SAVE_TIMEOUT });
+        self.unsaved.push_back(Unsaved { ticket, id, purges, deadline: now + self.backlog() + SAVE_TIMEOUT });
         self.unsaved_purges += purges;
         self.newly_placed += 1;
     }

@@ -473,6 +473,10 @@ impl Replication {
         self.framer.iter_mut().for_each(|framer| framer.purges_per_s = purges_per_s);
     }
 
+    pub fn frames_backlog(&self) -> Duration {
+        self.framer.as_ref().map_or(Duration::ZERO, Framer::backlog)
+    }
+
     /// Seals the open frame if it is time, and returns when it next will be.
     pub fn seal(&mut self, now: Time) -> Time {
         let discarded = self.writer.discarded()[usize::from(self.index)];

@@ -27,6 +27,7 @@ pub struct Disk {
     backups: FxHashMap<u32, (MemoryDisk, MemoryDisk, RefCell<StoredOriginLeases>)>,
     extra_sync_ns: u64,
     pub is_full: bool,
+    pub fails_syncs: bool,
 }
 
 impl Disk {
@@ -71,9 +72,10 @@ impl Disk {
     pub fn set_health(&mut self, faults: impl Iterator<Item = NodeFault> + Clone) {
         let has = |action| faults.clone().any(|fault| fault == action);
         self.is_full = has(NodeFault::DiskFull);
+        self.fails_syncs = has(NodeFault::SyncFailure);
         for files in [&self.log, &self.table] {
             files.set_capacity(has(NodeFault::DiskFull).then(|| files.used_bytes()));
-            files.set_syncs_fail(has(NodeFault::SyncFailure));
+            files.set_syncs_fail(self.fails_syncs);
         }
         let delay_ns = |fault| if let NodeFault::SlowDisk { ms } = fault { ms_to_ns(ms) } else { 0 };
         self.extra_sync_ns = faults.clone().map(delay_ns).sum();

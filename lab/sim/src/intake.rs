@@ -132,7 +132,9 @@ impl IntakeProcess {
                     core.new_frames().skip(known).for_each(|frame| hops.add(&frame, host.nic.node, at_us));
                 }
             }
-            Input::Submit(submission) => daemon.admission.admit(now, submission, core, host),
+            Input::Submit(submission) => {
+                daemon.admission.admit(now, submission, core, daemon.witnesses.backlog(core), host)
+            }
             Input::Reply { ticket, id } => daemon.admission.reply(now, ticket, id, host),
             Input::Admitted(submission) => {
                 let is_starting =
@@ -254,7 +256,10 @@ impl IntakeProcess {
                 outcome => host.finish_edit(outcome.ok()),
             }
         }
-        let due = core.poll(now, host).min(host.daemon.witnesses.poll(now, core, host.host));
+        let due = core.poll(now, host).min(host.daemon.witnesses.poll(now, core, disk, host.host));
+        for (ticket, id) in host.daemon.witnesses.take_replies() {
+            host.daemon.admission.reply(now, ticket, id, host.host);
+        }
         if let Some(stored) = core.take_origin_write(now) {
             let sync_ns = disk.sync_ns(0, &mut host.host.env.random);
             host.host.complete(sync_ns, Input::WriteOriginLeases(Box::new(stored)));
@@ -362,8 +367,7 @@ impl IntakeHost for DiskHost<'_, '_, '_> {
     }
 
     fn settle(&mut self, ticket: u64, outcome: Result<PurgeId, Refusal>) {
-        self.daemon.witnesses.forget(ticket);
-        self.daemon.admission.reply(self.now, ticket, outcome.ok(), self.host);
+        self.daemon.witnesses.settle(ticket, outcome.ok());
     }
 
     fn hear_witness(&mut self, now: Time, message: &[u8]) {

@@ -1,12 +1,13 @@
 //! Puts each record on a second disk before its purge is acknowledged.
 //!
-//! As soon as a request has its place in the stream, its intake sends the record to the two nearest others, its
+//! As soon as a request has its place in the stream, its intake sends the record to the two quickest others, its
 //! *witnesses*. It acknowledges the request once either has synced it. That happens while a majority saves the purge, and
 //! a majority is no nearer, so it adds no round trip.
 //!
 //! A witness keeps records in its [`RecordSpool`] until their intake *releases* them, which it does once two histories hold
 //! them. If that intake fails first, the witness *adopts* them into its own history.
 
+mod choice;
 mod pieces;
 mod sender;
 mod spool;

@@ -9,10 +9,10 @@ use rustc_hash::FxHashMap;
 use super::{BatchName, WitnessMessage};
 
 /// With all that goes round it, a piece fits one datagram.
-const PIECE_BYTES: usize = 1080;
+pub(super) const PIECE_BYTES: usize = 1080;
 /// With its spares, a block stays within the code's 256 pieces.
 const MOST_ORIGINALS: usize = 200;
-/// Longer than a sender goes on trying.
+/// After its last piece. That is longer than a sender waits to try again.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
 /// A piece that comes this long after the answer is from a new attempt, so the answer was lost.
 const ANSWER_AGAIN_AFTER: Duration = Duration::from_millis(20);
@@ -80,10 +80,11 @@ impl Assembler {
     pub fn add(&mut self, now: Instant, piece: &WitnessMessage) -> Option<(BatchName, Vec<u8>)> {
         let &WitnessMessage::Piece { batch, length, block, index, bytes } = piece else { return None };
         if self.last_pruned.is_none_or(|pruned| now - pruned > FORGET_AFTER / 4) {
-            self.batches.retain(|_, (began, _)| now - *began < FORGET_AFTER);
+            self.batches.retain(|_, (heard, _)| now - *heard < FORGET_AFTER);
             self.last_pruned = Some(now);
         }
-        let (_, arrival) = self.batches.entry(batch).or_insert((now, BatchArrival::Partial(Vec::new())));
+        let (heard, arrival) = self.batches.entry(batch).or_insert((now, BatchArrival::Partial(Vec::new())));
+        *heard = now;
         match arrival {
             BatchArrival::Partial(blocks) => {
                 let PieceLayout { blocks: count, originals, .. } = PieceLayout::of(length as usize);

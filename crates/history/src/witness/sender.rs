@@ -1,4 +1,8 @@
 //! An intake's side: it gathers records into batches, and sends each until a witness has synced it.
+//!
+//! The pace is a share of the link's estimate. No slow disk at a minority lowers it, and no fault for longer than it lasts
+//! and [`RETURN_TIME`].
+//! The sender refuses nothing. It shows its [backlog](WitnessSender::backlog), and admission keeps that short.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -7,6 +11,8 @@ use std::time::Duration;
 use larkspur_types::position::PerIntake;
 use larkspur_types::{Time, TokenBucket};
 
+use super::choice::{WitnessChoice, WitnessPeer};
+use super::pieces::PIECE_BYTES;
 use super::{BatchName, Pieces, Series, WitnessMessage};
 use crate::record::{RecordedRequest, Spot};
 
@@ -16,42 +22,41 @@ const SPACING: Duration = Duration::from_millis(1);
 /// Where the nearest witness answers well before a majority does, a quarter of that lead goes on gathering, up to this.
 const LONGEST_SPACING: Duration = Duration::from_millis(8);
 const BUSY_BYTES: usize = 2 << 10;
+/// On a thin link, batches are as far apart as this takes to send, or their headers and spares would fill it.
+const SPACING_BYTES: u64 = 8 << 10;
 /// While a short batch has failed twice, the next one gathers this much longer, unless it is busy. Each is retried to
 /// every intake, so a batch each millisecond would fill their protocol threads.
 const FAILING_SPACING: Duration = Duration::from_millis(32);
 /// A request with more text has a batch of its own, which smaller ones overtake.
 const LARGE_BYTES: usize = 16 << 10;
 const FULL_BATCH_BYTES: usize = 256 << 10;
-/// A little longer than a save may take, so that the lack of a majority is reported as such.
+/// A little longer than a save may take, so that the lack of a majority is reported as such. The time that the
+/// link needs for the batch, and for those before it, comes on top.
 const TIMEOUT: Duration = Duration::from_millis(2250);
 /// For a witness's sync and its threads, on top of the usual time of an answer.
 const RETRY_MARGIN: Duration = Duration::from_millis(25);
 const LONGEST_RETRY_WAIT: Duration = Duration::from_millis(400);
-/// An intake that has left a batch unanswered for a time in this range is chosen last. After that it gets another try.
-const SHUNNED: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
 
 /// A listener asks again four times as often.
 const LISTENING: Duration = Duration::from_secs(1);
 
-/// To each witness. The most is about 350 Mbit/s, or over a million URLs a second, and the least 4 Mbit/s.
-const MOST_PIECES_PER_S: u64 = 40_000;
-const LEAST_PIECES_PER_S: u64 = 500;
-/// What each piece that gets through adds to the pace.
-const PACE_GAIN: u64 = 2;
+/// To all witnesses together. That is about 375 Mbit/s to each of two, or over a million URLs a second.
+const MOST_BYTES_PER_S: u64 = 94_000_000;
+/// Heavy loss can pass for a link of a few kilobits.
+const LEAST_BYTES_PER_S: u64 = 400_000;
+/// The least that batches which fail can lower the pace to.
+const OVERFLOW_BYTES_PER_S: u64 = 1_200_000;
+/// The pace is whole again this long after the last of them, and doubles so many times on the way.
+const RETURN_TIME: Duration = Duration::from_secs(2);
+const RETURN_DOUBLINGS: f32 = 6.0;
+/// The part of a thin link that records may take, in hundredths. Reports and frames need the rest.
+const LINK_SHARE: u64 = 75;
+/// The proofs and headers round a piece.
+const DATAGRAM_BYTES: usize = 90;
 const PACE_BURST: Duration = Duration::from_millis(2);
 const TRAIN_PIECES: usize = 32;
-/// Shorter batches get through a full link too, so they show nothing of it.
-const TELLING_PIECES: usize = 8;
-/// The pace is halved each time that long batches have only failed for this long. Random loss does not do that.
-const CONGESTED_AFTER: Duration = Duration::from_millis(100);
-/// A large request is refused at once while the unanswered batches would take longer to send.
-const LONGEST_BACKLOG: Duration = Duration::from_millis(600);
-
-#[derive(Clone, Copy)]
-struct WitnessPeer {
-    index: u8,
-    round_trip: Duration,
-}
+/// A batch with fewer pieces is *short*. It gets through a full link too, and so shows nothing of it.
+const LONG_PIECES: usize = 8;
 
 /// Records end to end, which have yet to be compressed, encrypted and cut into [`Pieces`].
 pub struct RecordBatch {
@@ -81,11 +86,12 @@ struct GatheredRecords {
 struct BatchInFlight {
     tickets: Vec<u64>,
     began: Time,
+    deadline: Time,
     /// Empty until the batch has been cut.
     pieces: Vec<Vec<u8>>,
     attempts: u32,
     /// Of the present attempt: its witnesses, how many pieces have yet to go, and when the last one went.
-    witnesses: Vec<WitnessPeer>,
+    witnesses: PerIntake<WitnessPeer>,
     unsent: usize,
     sent_at: Time,
     retry_at: Time,
@@ -93,6 +99,19 @@ struct BatchInFlight {
     unable: BTreeSet<u8>,
 }
 
+impl BatchInFlight {
+    fn is_long(&self) -> bool {
+        self.pieces.len() >= LONG_PIECES
+    }
+
+    /// What so many of its pieces take of the link.
+    fn bytes(&self, pieces: usize) -> u64 {
+        let piece_bytes = self.pieces.first().map_or(0, Vec::len) + DATAGRAM_BYTES;
+        (pieces * piece_bytes * self.witnesses.len().max(1)) as u64
+    }
+}
+
+#[derive(Default)]
 pub struct WitnessSender {
     process: u64,
     open: GatheredRecords,
@@ -107,55 +126,40 @@ pub struct WitnessSender {
     /// The batches that may have a record which the intake's own history lacks.
     unrecorded: VecDeque<(u64, BatchGuard)>,
     outcomes: Vec<(u64, bool)>,
-    /// The candidates at the last look, and since when each intake has owed an answer.
-    in_touch: Vec<WitnessPeer>,
-    owes_since: BTreeMap<u8, Time>,
+    choice: WitnessChoice,
     /// When each last asked.
     listeners: BTreeMap<u8, Time>,
     answer_time: Duration,
+    link_bytes_per_s: Option<u32>,
     pace: TokenBucket,
-    pieces_per_s: u64,
-    pace_stands_until: Time,
-    /// The pieces of the batches that have been synced, each fading over a second, and when that was counted.
+    /// The bytes of the batches that have been synced, each fading over a second, and when that was counted.
     delivered: (f32, Time),
-    backlog: usize,
+    /// When long batches were last failing, if that was lately.
+    overflowed: Option<Time>,
+    backlog: Duration,
 }
 
 fn decayed((count, counted): (f32, Time), now: Time) -> f32 {
     count * (-(now - counted).as_secs_f32()).exp()
 }
 
+fn time_for(bytes: u64, bytes_per_s: u64) -> Duration {
+    Duration::from_secs(bytes) / bytes_per_s.max(1) as u32
+}
+
 impl WitnessSender {
     pub fn new(process: u64) -> Self {
-        let (open, closed, next_close, last_number, flights, due, unrecorded) = Default::default();
-        let (outcomes, in_touch, owes_since, answer_time, pace_stands_until, backlog) = Default::default();
-        Self {
-            process,
-            open,
-            closed,
-            next_close,
-            is_failing: false,
-            last_number,
-            flights,
-            due,
-            unrecorded,
-            outcomes,
-            in_touch,
-            owes_since,
-            listeners: BTreeMap::new(),
-            answer_time,
-            pace: TokenBucket::new(MOST_PIECES_PER_S, PACE_BURST),
-            pieces_per_s: MOST_PIECES_PER_S,
-            pace_stands_until,
-            delivered: (0.0, Time::ZERO),
-            backlog,
-        }
+        Self { process, ..Self::default() }
     }
 
-    /// Whether the links can be expected to carry this request's record in time.
-    pub fn has_room_for(&self, request: &RecordedRequest) -> bool {
-        request.keys.bytes() <= LARGE_BYTES
-            || self.backlog as f32 <= self.pieces_per_s as f32 * LONGEST_BACKLOG.as_secs_f32()
+    /// Takes the capacity of the link that the records cross, unless it is too wide to measure.
+    pub fn set_link(&mut self, bytes_per_s: Option<u32>) {
+        self.link_bytes_per_s = bytes_per_s;
+    }
+
+    /// How long the pieces that wait will take to leave.
+    pub fn backlog(&self) -> Duration {
+        self.backlog
     }
 
     /// The ticket will come back from [`Self::take_outcomes`].
@@ -177,7 +181,8 @@ impl WitnessSender {
     pub fn take_batches(&mut self, now: Time, series: Series, epoch: u32) -> Vec<RecordBatch> {
         if self.closes_at() <= now {
             let least = if self.open.records.len() > BUSY_BYTES { 2 * SPACING } else { SPACING };
-            self.next_close = now + (self.lead_on_majority() / 4).clamp(least, LONGEST_SPACING);
+            let spacing = (self.choice.lead_on_majority() / 4).clamp(least, LONGEST_SPACING);
+            self.next_close = now + spacing.max(time_for(SPACING_BYTES, self.link_share()));
             // The next batch is likely to be as long, and growing would copy it several times.
             let records = Vec::with_capacity(self.open.records.len() * 3 / 2);
             let next = GatheredRecords { records, ..GatheredRecords::default() };
@@ -185,8 +190,8 @@ impl WitnessSender {
         }
         let launch = |GatheredRecords { records, tickets, guard }| {
             self.last_number += 1;
-            self.flights
-                .insert(self.last_number, BatchInFlight { tickets, began: now, ..BatchInFlight::default() });
+            let flight = BatchInFlight { tickets, began: now, deadline: now + TIMEOUT, ..Default::default() };
+            self.flights.insert(self.last_number, flight);
             self.unrecorded.push_back((self.last_number, guard));
             self.due = self.due.min(now + TIMEOUT);
             RecordBatch { name: BatchName { series, epoch, number: self.last_number }, records }
@@ -202,14 +207,6 @@ impl WitnessSender {
             + FAILING_SPACING * u32::from(self.is_failing && self.open.records.len() <= BUSY_BYTES)
     }
 
-    fn lead_on_majority(&self) -> Duration {
-        let mut round_trips = Vec::from_iter(self.in_touch.iter().map(|other| other.round_trip));
-        round_trips.sort_unstable();
-        let lead =
-            |first: &WitnessPeer| round_trips[(round_trips.len() - 1) / 2].saturating_sub(first.round_trip);
-        self.in_touch.first().map_or(Duration::ZERO, lead)
-    }
-
     pub fn handle_pieces(&mut self, Pieces { number, messages }: Pieces) {
         self.flights.entry(number).and_modify(|flight| flight.pieces = messages);
         self.due = Time::ZERO;
@@ -220,26 +217,25 @@ impl WitnessSender {
             self.listeners.insert(listener, now);
         }
         let &WitnessMessage::Answer { witness, process, number, is_synced } = answer else { return };
-        if is_synced {
-            self.owes_since.remove(&witness);
+        if process != self.process {
+            return;
         }
-        let Some(flight) = self.flights.get_mut(&number).filter(|_| process == self.process) else { return };
-        if is_synced && flight.unsent == 0 {
-            // After a retry it may answer an earlier attempt, so the whole time counts.
-            let since = if flight.attempts == 1 { flight.sent_at } else { flight.began };
-            self.answer_time = (7 * self.answer_time + (now - since)) / 8;
-        }
+        self.choice.note_answer(now, witness, number, is_synced);
+        let Some(flight) = self.flights.get_mut(&number) else { return };
         if is_synced {
-            let pieces = flight.pieces.len();
-            self.pieces_per_s = MOST_PIECES_PER_S.min(self.pieces_per_s + PACE_GAIN * pieces as u64);
-            self.delivered = (decayed(self.delivered, now) + pieces as f32, now);
-            if flight.attempts == 1 && pieces >= TELLING_PIECES {
-                self.pace_stands_until = now + CONGESTED_AFTER;
+            self.delivered = (decayed(self.delivered, now) + flight.bytes(flight.pieces.len()) as f32, now);
+            if flight.unsent == 0 {
+                // After a retry it may answer an earlier attempt, so the whole time counts.
+                let since = if flight.attempts == 1 { flight.sent_at } else { flight.began };
+                self.answer_time = (7 * self.answer_time + (now - since)) / 8;
             }
+        } else if flight.unable.insert(witness)
+            && flight.witnesses.iter().all(|it| flight.unable.contains(&it.index))
+        {
+            (flight.retry_at, self.due) = (now, now);
         }
-        flight.unable.extend((!is_synced).then_some(witness));
         // Purges go on if no other history can be written. Each of those disks has then failed already.
-        if is_synced || self.in_touch.iter().all(|other| flight.unable.contains(&other.index)) {
+        if is_synced || self.choice.ranked().iter().all(|other| flight.unable.contains(&other.index)) {
             self.outcomes.extend(flight.tickets.iter().map(|&ticket| (ticket, true)));
             self.flights.remove(&number);
         }
@@ -265,86 +261,111 @@ impl WitnessSender {
     /// receivers, so that each is proven once.
     pub fn poll(&mut self, now: Time, in_touch: Vec<(u8, Duration)>, send: impl FnMut(&[u8], &[Vec<u8>])) {
         self.recorded_through();
-        for (_, flight) in self.flights.extract_if(.., |_, flight| now - flight.began >= TIMEOUT) {
+        for (_, flight) in self.flights.extract_if(.., |_, flight| flight.deadline <= now) {
             self.outcomes.extend(flight.tickets.iter().map(|&ticket| (ticket, false)));
         }
-        self.rank(
-            now,
-            in_touch.into_iter().map(|(index, round_trip)| WitnessPeer { index, round_trip }).collect(),
-        );
+        self.choice.rank(now, &in_touch);
         self.listeners.retain(|_, asked| now - *asked < LISTENING);
         self.begin_attempts(now);
-        self.send_pieces(now, send);
-        self.is_failing = self.flights.values().any(|it| it.attempts > 2 && it.pieces.len() < TELLING_PIECES);
+        let bytes_per_s = self.choose_pace(now);
+        self.pace.reprice(now, bytes_per_s, PACE_BURST);
+        self.send_pieces(now, bytes_per_s, send);
+        self.backlog = time_for(self.unsent_bytes(), bytes_per_s);
+        self.is_failing = self.flights.values().any(|it| it.attempts > 2 && !it.is_long());
         let due = |flight: &BatchInFlight| match flight.unsent {
-            _ if flight.pieces.is_empty() => flight.began + TIMEOUT,
-            0 => flight.retry_at.min(flight.began + TIMEOUT),
+            _ if flight.pieces.is_empty() => flight.deadline,
+            0 => flight.retry_at.min(flight.deadline),
             _ => self.pace.ready_at(),
         };
         self.due = self.flights.values().map(due).min().unwrap_or(Time::NEVER);
     }
 
-    fn rank(&mut self, now: Time, mut in_touch: Vec<WitnessPeer>) {
-        self.owes_since.retain(|_, since| now - *since < SHUNNED.end);
-        let is_shunned =
-            |index| self.owes_since.get(&index).is_some_and(|&since| now - since >= SHUNNED.start);
-        in_touch.sort_by_key(|other| (is_shunned(other.index), other.round_trip));
-        self.in_touch = in_touch;
+    fn unsent_bytes(&self) -> u64 {
+        self.flights.values().map(|flight| flight.bytes(flight.unsent)).sum()
     }
 
-    /// Both witnesses may have just failed, so a retry goes to another too. That of a short batch goes to all.
+    fn link_share(&self) -> u64 {
+        let link = u64::from(self.link_bytes_per_s.unwrap_or(u32::MAX));
+        (link * LINK_SHARE / 100).clamp(LEAST_BYTES_PER_S, MOST_BYTES_PER_S)
+    }
+
+    /// A second attempt reaches a sound disk. So if long batches need a third, the way to the witnesses is narrower than the
+    /// link's estimate. The pace then follows what gets through, and returns with time alone once they no longer fail.
+    fn choose_pace(&mut self, now: Time) -> u64 {
+        self.overflowed.take_if(|overflowed| now - *overflowed >= RETURN_TIME);
+        let excused = if self.overflowed.is_some() { 1 } else { 2 };
+        let failing = self.flights.values().filter(|flight| flight.attempts > excused && flight.is_long());
+        let failing: u64 = failing.map(|flight| flight.bytes(flight.pieces.len())).sum();
+        let delivered = decayed(self.delivered, now) as u64;
+        // Random loss fails far fewer.
+        if failing > delivered / 16 {
+            self.overflowed = Some(now);
+        }
+        let Some(overflowed) = self.overflowed else { return self.link_share() };
+        let doublings = (now - overflowed).div_duration_f32(RETURN_TIME) * RETURN_DOUBLINGS;
+        let slowed = OVERFLOW_BYTES_PER_S.max(delivered * 3 / 2) as f32 * doublings.exp2();
+        self.link_share().min(slowed as u64)
+    }
+
+    /// A retry reaches enough new witnesses that a minority of bad disks cannot have them all. That of a short batch goes to all.
     fn begin_attempts(&mut self, now: Time) {
+        let (ranked, link_share, mut ahead) = (self.choice.ranked(), self.link_share(), self.unsent_bytes());
         let is_due = |it: &&mut BatchInFlight| !it.pieces.is_empty() && it.unsent == 0 && it.retry_at <= now;
         for flight in self.flights.values_mut().filter(is_due) {
-            if flight.attempts > 0 && flight.pieces.len() >= TELLING_PIECES && self.pace_stands_until <= now {
-                // A stalled machine fails batches too, so the pace stays above what the link has just carried.
-                let least = LEAST_PIECES_PER_S.max(decayed(self.delivered, now) as u64);
-                self.pieces_per_s = least.clamp(self.pieces_per_s / 2, self.pieces_per_s);
-                self.pace_stands_until = now + CONGESTED_AFTER;
-            }
-            flight.witnesses.clone_from(&self.in_touch);
-            if flight.attempts == 0 || flight.pieces.len() >= TELLING_PIECES {
-                // The first stays, since it may have most of the pieces. The next is a new one, if any is left.
-                let others = flight.witnesses.get_mut(1..).unwrap_or_default();
-                others.sort_by_key(|other| flight.tried.contains(&other.index));
+            let first = flight.witnesses.first().map(|it| it.index);
+            flight.witnesses = ranked.iter().copied().collect();
+            if flight.attempts == 0 {
                 flight.witnesses.truncate(WITNESSES);
+                ahead += flight.bytes(flight.pieces.len());
+                flight.deadline = flight.deadline + time_for(ahead, link_share);
+            } else if flight.is_long() {
+                // The first stays, since it may have most of the pieces.
+                flight.witnesses.sort_by_key(|WitnessPeer { index, .. }| {
+                    (flight.unable.contains(index), Some(*index) != first, flight.tried.contains(index))
+                });
+                flight.witnesses.truncate(WITNESSES.max(ranked.len() / 2));
             }
             flight.tried.extend(flight.witnesses.iter().map(|witness| witness.index));
             flight.attempts += 1;
             flight.unsent = flight.pieces.len();
         }
-        self.pace.reprice(now, self.pieces_per_s, PACE_BURST);
     }
 
-    /// The shortest batch goes first, so that a flood of large requests delays no small one.
-    fn send_pieces(&mut self, now: Time, mut send: impl FnMut(&[u8], &[Vec<u8>])) {
-        let mut waiting = Vec::from_iter(self.flights.values_mut().filter(|flight| flight.unsent > 0));
-        waiting.sort_by_key(|flight| flight.unsent);
-        for flight in waiting {
+    /// Short batches go first. The others go by when they would have left on an idle link, so a large one is overtaken, but
+    /// not for ever.
+    fn send_pieces(&mut self, now: Time, bytes_per_s: u64, mut send: impl FnMut(&[u8], &[Vec<u8>])) {
+        let mut waiting = Vec::from_iter(self.flights.iter_mut().filter(|(_, flight)| flight.unsent > 0));
+        waiting.sort_by_cached_key(|(_, it)| {
+            (it.is_long(), it.began + time_for(it.bytes(it.pieces.len()), bytes_per_s))
+        });
+        // A thin link's queue is short.
+        let longest_train =
+            (bytes_per_s / 100 / (WITNESSES * PIECE_BYTES) as u64).clamp(1, TRAIN_PIECES as u64);
+        for (&number, flight) in waiting {
             let witnesses = PerIntake::from_iter(flight.witnesses.iter().map(|witness| witness.index));
             let listeners =
                 self.listeners.keys().filter(|it| flight.attempts == 1 && !witnesses.contains(it));
-            let listeners = Vec::from_iter(listeners.copied());
-            while flight.unsent > 0 && self.pace.is_ready(now) {
-                let unsent = &flight.pieces[flight.pieces.len() - flight.unsent..];
-                let train = &unsent[..unsent.len().min(TRAIN_PIECES)];
-                send(&witnesses, train);
-                for &witness in &witnesses {
-                    self.owes_since.entry(witness).or_insert(now);
+            let listeners = PerIntake::from_iter(listeners.copied());
+            while flight.unsent > 0 {
+                if !self.pace.is_ready(now) {
+                    return;
                 }
+                let unsent = &flight.pieces[flight.pieces.len() - flight.unsent..];
+                let train = &unsent[..unsent.len().min(longest_train as usize)];
+                send(&witnesses, train);
                 if !listeners.is_empty() {
                     let copies = train.iter().map(|piece| WitnessMessage::ForListener(piece).encode());
                     send(&listeners, &Vec::from_iter(copies));
                 }
-                self.pace.spend(now, train.len());
+                self.pace.spend(now, flight.bytes(train.len()) as usize);
                 flight.unsent -= train.len();
             }
-            let farthest =
-                flight.witnesses.iter().map(|witness| witness.round_trip).max().unwrap_or_default();
+            witnesses.iter().for_each(|&witness| self.choice.note_sent(now, witness, number));
+            let farthest = flight.witnesses.iter().map(|it| it.round_trip).max().unwrap_or_default();
+            let soonest = flight.witnesses.iter().map(|it| it.hoped).min().unwrap_or_default();
             let wait = (farthest.max(self.answer_time) * 5 / 4 + RETRY_MARGIN) * flight.attempts;
-            (flight.sent_at, flight.retry_at) =
-                (now, now + wait.min(LONGEST_RETRY_WAIT.max(farthest * 5 / 4)));
+            let longest = LONGEST_RETRY_WAIT.max(farthest.max(soonest) * 5 / 4);
+            (flight.sent_at, flight.retry_at) = (now, now + wait.min(longest));
         }
-        self.backlog = self.flights.values().map(|flight| flight.pieces.len()).sum();
     }
 }

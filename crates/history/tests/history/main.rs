@@ -1,6 +1,8 @@
 //! Real recorders on real files, joined by hand as two intakes join them.
 
 mod accounting;
+mod gaps;
+mod links;
 mod witnesses;
 
 use std::fs;

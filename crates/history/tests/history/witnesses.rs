@@ -1,96 +1,12 @@
 //! A record's way to a witness's disk, and from there into its history.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
-use std::time::Instant;
-
 use larkspur_history::witness::{
-    Assembler, BatchName, Pieces, RecordSpool, Series, SpooledBatch, WitnessMessage, WitnessSender,
+    BatchName, Pieces, RecordSpool, Series, SpooledBatch, WitnessMessage, WitnessSender,
 };
 use larkspur_types::Time;
 
+use super::links::{Links, MS, Request, SERIES};
 use super::*;
-
-const SERIES: Series = Series { stream: 0, process: 7, losses: 0 };
-const MS: Duration = Duration::from_millis(1);
-
-/// One sender and its peers, in simulated time.
-struct Links {
-    /// Of peers 1, 2 and so on. All seem to be in touch.
-    round_trips_ms: Vec<u32>,
-    silent: Vec<u8>,
-    loss: f32,
-    /// What the sender's link carries, behind a queue of 50 ms.
-    pieces_per_s: u32,
-}
-
-impl Links {
-    fn across_an_ocean() -> Self {
-        Self {
-            round_trips_ms: vec![150, 150, 160, 170],
-            silent: Vec::new(),
-            loss: 0.1,
-            pieces_per_s: 100_000,
-        }
-    }
-
-    /// Each millisecond of `seconds`, `offer` gives the sizes of the requests. Returns, by size, each one's wait in ms.
-    fn run(&self, seconds: u32, offer: impl Fn(u32) -> Vec<usize>) -> BTreeMap<usize, Vec<u32>> {
-        let (mut sender, mut rng, origin) =
-            (WitnessSender::new(SERIES.process), fastrand::Rng::with_seed(1), Instant::now());
-        let mut witnesses = Vec::from_iter((0..=self.round_trips_ms.len()).map(|_| Assembler::default()));
-        let (mut requests, mut offered, mut waits) =
-            (BTreeMap::new(), Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        let (mut under_way, mut link_free) = (BinaryHeap::<Reverse<(u32, u8, Vec<u8>)>>::new(), Time::ZERO);
-        let one_way_ms = |peer: u8| self.round_trips_ms[usize::from(peer) - 1] / 2;
-        for ms in 0..(seconds + 3) * 1000 {
-            let now = Time::ZERO + ms * MS;
-            while under_way.peek().is_some_and(|next| next.0.0 <= ms) {
-                let Reverse((_, to, bytes)) = under_way.pop().unwrap();
-                let (message, witness) =
-                    (WitnessMessage::decode(&bytes).unwrap(), &mut witnesses[usize::from(to)]);
-                sender.handle_answer(now, &message);
-                if let Some((name, data)) = witness.add(origin + ms * MS, &message) {
-                    assert!(lz4_flex::decompress_size_prepended(&data).is_ok());
-                    witness.answer(origin + ms * MS, name, true);
-                }
-                for (_, answer) in witness.take_answers(to).into_iter().filter(|_| rng.f32() >= self.loss) {
-                    under_way.push(Reverse((ms + one_way_ms(to), 0, answer)));
-                }
-            }
-            for bytes in if ms < seconds * 1000 { offer(ms) } else { Vec::new() } {
-                let request = requests.entry((bytes, ms % 2)).or_insert_with(|| noise("p0", bytes));
-                if sender.has_room_for(request) {
-                    sender.add(offered.len() as u64, Spot::default(), request);
-                    offered.push((bytes, ms));
-                }
-            }
-            for batch in sender.take_batches(now, SERIES, 1) {
-                sender.handle_pieces(Pieces::cut(batch.name, batch.compressed()));
-            }
-            if sender.due() <= now {
-                let in_touch = (1..).zip(self.round_trips_ms.iter().map(|&it| it * MS)).collect();
-                sender.poll(now, in_touch, |witnesses, train| {
-                    for (to, piece) in witnesses.iter().flat_map(|&to| train.iter().map(move |it| (to, it))) {
-                        if link_free - now < 50 * MS {
-                            link_free = link_free.max(now) + Duration::from_secs(1) / self.pieces_per_s;
-                            let arrives = ms + (link_free - now).as_millis() as u32 + one_way_ms(to);
-                            let is_lost = self.silent.contains(&to) || rng.f32() < self.loss;
-                            under_way.extend((!is_lost).then(|| Reverse((arrives, to, piece.clone()))));
-                        }
-                    }
-                });
-            }
-            for (ticket, is_witnessed) in sender.take_outcomes() {
-                let (bytes, began) = offered[ticket as usize];
-                waits.entry(bytes).or_default().push(if is_witnessed { ms - began } else { u32::MAX });
-            }
-        }
-        assert_eq!(waits.values().map(Vec::len).sum::<usize>(), offered.len());
-        waits.values_mut().for_each(|waits| waits.sort_unstable());
-        waits
-    }
-}
 
 fn percentile(waits: &[u32], share: f64) -> u32 {
     waits[(waits.len() as f64 * share) as usize]
@@ -182,16 +98,85 @@ fn a_request_may_go_without_a_witness_only_once_every_intake_in_touch_has_said_t
 
 #[test]
 fn a_flood_of_large_records_on_a_thin_link_gets_through_and_delays_no_small_one_for_a_second() {
-    let links = Links { loss: 0.0, pieces_per_s: 2_000, ..Links::across_an_ocean() };
     let offer = |ms: u32| {
         [(10, 64), (20, 100_000)].into_iter().filter(|it| ms.is_multiple_of(it.0)).map(|it| it.1).collect()
     };
-    let waits = links.run(20, offer);
-    let carried = waits[&100_000].iter().filter(|&&wait| wait < u32::MAX).count();
-    println!("small: p99 {} ms; {carried} of {} large", percentile(&waits[&64], 0.99), waits[&100_000].len());
-    assert!(percentile(&waits[&64], 0.99) < 1000);
-    // The link has room for about 160, beside the small ones.
-    assert!(carried > 80);
+    for is_measured in [false, true] {
+        let waits =
+            Links { loss: 0.0, pieces_per_s: 2_000, is_measured, ..Links::across_an_ocean() }.run(20, offer);
+        let carried = waits[&100_000].iter().filter(|&&wait| wait < u32::MAX).count();
+        println!(
+            "small: p99 {} ms; {carried} of {} large",
+            percentile(&waits[&64], 0.99),
+            waits[&100_000].len()
+        );
+        assert!(percentile(&waits[&64], 0.99) < 1000);
+        // The link has room for about 160, beside the small ones.
+        assert!(carried > 80);
+    }
+}
+
+/// In each millisecond, 40,000 URLs a second that compress to 64 bytes each, and another publisher's single purges.
+fn peak(ms: u32) -> Vec<usize> {
+    [vec![2_560], vec![64; ms.is_multiple_of(10).into()]].concat()
+}
+
+#[test]
+fn bad_disks_at_a_minority_cost_one_retry_and_then_none() {
+    for (round_trips_ms, bad) in [(vec![20, 30, 150, 170], 2), (vec![20, 30, 40, 150, 160, 170], 3)] {
+        // Full, slow and hung.
+        for disk_ms in [None, Some(350), Some(600), Some(100_000)] {
+            let round_trips_ms = round_trips_ms.clone();
+            let sound = Links { round_trips_ms, loss: 0.0, ..Links::across_an_ocean() };
+            let faulty = Links { disks_ms: vec![disk_ms; bad], ..sound.clone() };
+            let links = |ms| if ms < 1000 { &sound } else { &faulty };
+            let requests = Links::run_changing(links, 8, |ms| {
+                [peak(ms), vec![40_000; ms.is_multiple_of(100).into()]].concat()
+            });
+            let longest =
+                |since_ms| requests.iter().filter(|it| it.at_ms >= since_ms).map(Request::wait).max();
+            assert!(
+                longest(0) < Some(300) && longest(2000) < Some(170),
+                "{bad} of {disk_ms:?}: {:?}",
+                [0, 2000].map(longest)
+            );
+        }
+    }
+}
+
+#[test]
+fn the_peak_and_the_largest_record_get_full_service_within_three_seconds_of_any_fault() {
+    let sound = Links { round_trips_ms: vec![200, 210], ..Links::across_an_ocean() };
+    let faults = [
+        Links { pieces_per_s: 2_000, ..sound.clone() },
+        Links { pieces_per_s: 500, is_measured: true, ..sound.clone() },
+        Links { disks_ms: vec![Some(600); 2], ..sound.clone() },
+        Links { disks_ms: vec![Some(4000); 2], ..sound.clone() },
+        Links { silent: vec![1, 2], ..sound.clone() },
+        Links { loss: 0.6, ..sound.clone() },
+    ];
+    let quiet = |ms: u32| vec![20_000; (ms < 5000 && ms.is_multiple_of(500)).into()];
+    for (faulty, load) in faults.iter().flat_map(|it| [(it, peak as fn(_) -> _), (it, quiet)]) {
+        let links = |ms| if (1000..5000).contains(&ms) { faulty } else { &sound };
+        let offer = |ms| [load(ms), vec![1 << 20; (ms == 8000).into()]].concat();
+        let requests = Links::run_changing(links, 10, offer);
+        let longest = requests.iter().filter(|it| it.at_ms >= 8000).map(Request::wait).max();
+        assert!(longest < Some(1000), "{longest:?} after {faulty:?}");
+    }
+}
+
+#[test]
+fn no_record_that_was_admitted_fails_for_the_time_that_the_pace_takes() {
+    let ample = Links::across_an_ocean();
+    let thin = Links { pieces_per_s: 1000, is_measured: true, ..ample.clone() };
+    // More than the link carries: batches of many lengths, and then a record that takes seconds.
+    let flood = |ms: u32| [vec![15_000; 2 + ms as usize % 7], vec![64]].concat();
+    let largest =
+        |ms: u32| [vec![1 << 20; (ms == 0).into()], vec![64; ms.is_multiple_of(50).into()]].concat();
+    for waits in [ample.run(4, flood), thin.run(4, largest)] {
+        assert!(waits.values().flatten().all(|&wait| wait < u32::MAX));
+        assert!(percentile(&waits[&64], 0.99) < 1000);
+    }
 }
 
 fn spooled(number: u64, request: &RecordedRequest) -> SpooledBatch {
@@ -247,6 +232,24 @@ fn a_spool_outlasts_a_restart_and_a_write_that_was_cut_short() {
     let mut spool = RecordSpool::new(path);
     spool.append(&[spooled(3, &noise("p0", 32))]).unwrap();
     assert_eq!(orphans(&mut spool, u64::MAX, true), [1, 3]);
+}
+
+#[test]
+fn a_file_that_cannot_be_read_holds_up_no_other_and_is_adopted_once_it_can() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, aside) = (folder.path().join("spool"), folder.path().join("aside"));
+    let mut spool = RecordSpool::new(path.clone());
+    spool.append(&[spooled(1, &noise("p0", 32))]).unwrap();
+    fs::rename(path.join("0"), &aside).unwrap();
+    fs::create_dir(path.join("0")).unwrap();
+    assert!(orphans(&mut spool, u64::MAX, true).is_empty());
+    spool.append(&[spooled(2, &noise("p0", 32))]).unwrap();
+    assert_eq!(orphans(&mut spool, u64::MAX, true), [2]);
+    assert_eq!((spool.bytes(), spool.series()), (0, Some(Vec::new())));
+
+    fs::remove_dir(path.join("0")).unwrap();
+    fs::rename(&aside, path.join("0")).unwrap();
+    assert_eq!(orphans(&mut spool, u64::MAX, true), [1]);
 }
 
 #[test]

@@ -74,7 +74,7 @@ impl RateLimiter {
         Self::new(limits.total_purges_per_s, Duration::from_millis(limits.longest_delay_ms.into()))
     }
 
-    fn new(capacity_per_s: u32, longest_delay: Duration) -> Self {
+    pub(super) fn new(capacity_per_s: u32, longest_delay: Duration) -> Self {
         Self {
             capacity_per_s,
             total: TokenBucket::new(capacity_per_s.into(), TOTAL_BURST),

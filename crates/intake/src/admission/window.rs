@@ -20,6 +20,8 @@ const LARGE_PURGES: usize = 2_000;
 const ROUND_TRIP: Duration = Duration::from_millis(200);
 /// With the time that a save may take, this keeps an answer within 3 s.
 const LONGEST_WAIT: Duration = Duration::from_millis(700);
+/// A pause or a cut slows a save too, and must not cost its publisher as long again.
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 /// One for each publisher that has a large request in progress.
 #[derive(Default)]
@@ -64,7 +66,7 @@ impl Drop for WindowPlace {
         let (took, permit) = (self.taken.elapsed(), self.permit.take());
         if took > 2 * ROUND_TRIP {
             tokio::spawn(async move {
-                sleep(took).await;
+                sleep(took.min(LONGEST_REST)).await;
                 drop(permit);
             });
         }
@@ -86,6 +88,16 @@ mod tests {
         drop(first);
         assert!(enter("flood", 2_000).await.is_err());
         assert!(enter("flood", 10_000).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_during_a_save_costs_its_publisher_only_a_second_more() {
+        let windows = Windows::default();
+        let place = windows.enter("site", 50_000, 10_000).await;
+        sleep(Duration::from_secs(30)).await;
+        drop(place);
+        sleep(Duration::from_secs(1)).await;
+        assert!(windows.enter("site", 50_000, 10_000).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]

@@ -105,7 +105,7 @@ pub async fn answer(
     let memory = service.admission.reserve_body(caller, reply_bytes)?;
     let rooms: Vec<_> =
         purges.iter().map(|it| service.admission.reserve_repeat(caller, it)).collect::<Result<_, _>>()?;
-    let window = service.admission.await_window(caller, count).await?;
+    let window = service.admission.await_turn(caller, &purges).await?;
     let commit = |(purges, room)| service.commit(caller, Api::Larkspur, purges, room, &verdict);
     let saves = stream::iter(purges.into_iter().zip(rooms)).map(commit).buffered(SAVES_AT_ONCE);
     let ids: Vec<_> = saves.map_ok(|saved| saved.text).try_collect().await?;

@@ -282,7 +282,7 @@ impl Intake {
         holds_index.then(|| self.overlay.profile(role))
     }
 
-    /// Takes one request whole. It is settled within three seconds, perhaps before this returns.
+    /// Takes one request whole. It is settled within three seconds and [`Self::frames_backlog`], perhaps before this returns.
     pub fn submit(&mut self, now: Time, ticket: u64, purges: &[Purge], host: &mut impl IntakeHost) {
         Work::Request.count(1);
         self.replication.submit(now, ticket, purges, &mut settle_by(host));

@@ -48,6 +48,16 @@ impl Intake {
         in_touch.filter(|&index| index != own && voters.contains(index)).map(with_round_trip).collect()
     }
 
+    /// The narrower of this intake's link and a majority's, unless both are too wide to measure.
+    pub fn witnesses_link_bytes_per_s(&self) -> Option<u32> {
+        self.overlay.link_bytes_per_s().into_iter().chain(self.overlay.majoritys_link_bytes_per_s()).min()
+    }
+
+    /// How long the purges that thin links hold back will take to leave.
+    pub fn frames_backlog(&self) -> Duration {
+        self.replication.frames_backlog()
+    }
+
     /// The hosts of the intakes with these indexes get each message in [`crate::IntakeHost::hear_witness`]. One gets
     /// them all before the next gets any, so that a full link spoils only the later one's copy.
     pub fn send_to_witnesses(

@@ -48,6 +48,39 @@ fn large_requests_on_very_thin_links_leave_other_publishers_their_purges_and_hit
 }
 
 #[test]
+fn a_request_that_thin_links_take_seconds_to_carry_gets_nobody_refused() {
+    let trial = Trial::lasting(12).args(|args| (args.servers, args.settle) = (Some(8), Some(0.0)));
+    let large =
+        "purges_per_s = 20000, batch = 10000, from = 'washington', publishers = 2, from_s = 6, to_s = 7";
+    let run = trial.and_load(large).fault("bandwidth", 0.0..12.0, "where = 'all', mbit_s = 6").run();
+    let attempts = &run.outcome.record.attempts;
+    assert!(attempts.iter().any(|it| it.saved().is_some() && it.ended_us - it.sent_us > 2 * SECOND));
+    let refused =
+        refusals(&run).into_iter().filter(|it| it.sent_us >= 6 * SECOND && it.publisher < PUBLISHERS);
+    assert_eq!(refused.count(), 0, "{}", run.report);
+}
+
+#[test]
+fn the_peak_gets_full_service_within_five_seconds_of_any_fault() {
+    let faults = [
+        ("bandwidth", "where = 'washington', mbit_s = 10"),
+        ("bandwidth", "where = 'all', mbit_s = 10"),
+        ("loss", "where = 'washington', percent = 60"),
+        ("slow_disk", "where = 'all', role = 'intake', ms = 1500"),
+        ("partition", "sides = [['washington'], ['rest']]"),
+        ("pause", "where = 'washington', role = 'intake'"),
+    ];
+    for (kind, fields) in faults {
+        let trial = Trial::lasting(12).args(|args| (args.servers, args.settle) = (Some(8), Some(0.0)));
+        let run = trial.burst(40_000).fault(kind, 1.0..5.0, fields).run();
+        let later = Vec::from_iter(run.outcome.record.attempts.iter().filter(|it| it.sent_us >= 10 * SECOND));
+        let missed =
+            later.iter().filter(|it| it.saved().is_none() || it.ended_us - it.sent_us > SECOND).count();
+        assert!(later.len() > 1000 && missed == 0, "{missed} of {} after {kind}, {fields}", later.len());
+    }
+}
+
+#[test]
 fn servers_that_all_run_short_of_processor_time_get_nobodys_usual_load_refused() {
     let trial = Trial::lasting(7).args(|args| (args.servers, args.settle) = (Some(24), Some(0.0)));
     let trial = trial.and_load("purges_per_s = 100000, batch = 50, from = 'washington', publishers = 40");

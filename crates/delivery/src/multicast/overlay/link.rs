@@ -38,6 +38,8 @@ pub(super) struct SiteLink {
     /// Some train was so even that no jitter can have spread it.
     pub is_certain: bool,
     next_train: Time,
+    /// Between trains while the link is certainly thin.
+    thin_interval: Duration,
     /// Until then one train follows another, since a full link loses most requests.
     hurries_until: Time,
     /// It keeps a busy host, whose answers are often late, from asking for many.
@@ -51,8 +53,10 @@ pub(super) struct SiteLink {
 }
 
 impl SiteLink {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, is_intake: bool) -> Self {
         Self {
+            // Publishers are held to what an intake's link carries, so it must soon learn that the link is well again.
+            thin_interval: if is_intake { TRAIN_INTERVAL / 2 } else { TRAIN_INTERVAL },
             senders: Vec::new(),
             arriving: Vec::new(),
             rates: [f32::INFINITY; _],
@@ -148,8 +152,11 @@ impl SiteLink {
         }
         self.is_certain = self.is_certain && rates[TRAINS_KEPT - 1].is_finite() || train.is_exact();
         if rate == self.bytes_per_s || (0.7..1.4).contains(&(rate / self.bytes_per_s)) {
-            let wait =
-                if rate.is_infinite() || self.is_certain { TRAIN_INTERVAL } else { TRAIN_INTERVAL / 5 };
+            let wait = match (rate.is_infinite(), self.is_certain) {
+                (true, _) => TRAIN_INTERVAL,
+                (false, true) => self.thin_interval,
+                (false, false) => TRAIN_INTERVAL / 5,
+            };
             (self.hurries_until, self.next_train) = (now, now + wait);
         } else {
             self.hurry(now);

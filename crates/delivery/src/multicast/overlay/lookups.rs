@@ -44,6 +44,11 @@ impl Overlay {
         Some(links[(links.len() - 1) / 2]).filter(|&link| link < u32::MAX)
     }
 
+    /// The capacity of this site's own link, unless that is too wide to measure.
+    pub fn link_bytes_per_s(&self) -> Option<u32> {
+        self.link.bytes_per_s()
+    }
+
     /// A few of the peers that answer.
     pub fn list(&self, now: Time, rng: &mut fastrand::Rng) -> Vec<SocketAddr> {
         rng.choose_multiple(self.peers.live(now).map(|(contact, _)| contact.address), NEIGHBOURS)

@@ -120,7 +120,7 @@ impl Overlay {
             is_stub: false,
             peers: OverlayPeers::new(now, config),
             fellow: None,
-            link: SiteLink::new(now),
+            link: SiteLink::new(now, own_stream.is_some()),
             lag: OwnLag::new(now),
             told_lag_ms: 0,
             peak_purges_per_s: 0.0,
