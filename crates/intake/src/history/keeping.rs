@@ -45,6 +45,9 @@ struct PeerInventories {
     others: HashMap<u8, Other>,
     /// Since when each has been silent to the protocol, while this one had a majority.
     silent_since: HashMap<u8, Instant>,
+    /// What this intake held when the roster last changed, until its own rows among that have a copy. An intake that was
+    /// removed while dead may have been their witness.
+    uncopied: Option<HistoryInventory>,
 }
 
 struct Other {
@@ -155,6 +158,24 @@ impl PeerInventories {
             total = total.map(|total| total + rows);
         }
         total
+    }
+
+    fn set_roster(&mut self, roster: Roster, held: &HistoryInventory) {
+        if !self.roster.is_unknown() && self.roster.version != roster.version {
+            self.uncopied = Some(held.clone());
+        }
+        self.roster = roster;
+    }
+
+    /// Counts the rows of [`Self::uncopied`] that no other intake has yet.
+    fn await_own_copy(&mut self, own: u8, held: &HistoryInventory) -> u64 {
+        let others = Vec::from_iter(STREAMS.filter_map(|it| self.inventory(it)));
+        let Some(then) = self.uncopied.as_ref().filter(|_| !others.is_empty()) else { return 0 };
+        // It may have lost some since, or they may have expired.
+        let lacked = |lane| then.rows_beyond(&others, own, lane).min(held.rows_beyond(&others, own, lane));
+        let rows = LANES.map(lacked).iter().sum();
+        self.uncopied.take_if(|_| rows == 0);
+        rows
     }
 
     /// Whether each keeper has all of its streams that a leaver holds, unless it is down or cannot write.
@@ -272,8 +293,8 @@ impl HistoryKeeper {
                     self.recorder.outlive_removal();
                 }
                 self.note_removals(&roster).await;
-                let mut view = self.view.lock();
-                view.roster = roster;
+                let (mut view, held) = (self.view.lock(), self.recorder.inventory());
+                view.set_roster(roster, &held);
                 // A leaver accepts nothing, but still hears who is there.
                 let heard = (0..).zip(&status.intakes).filter(|(_, it)| it.is_up()).map(|(index, _)| index);
                 let has_majority = match status.intakes.get(usize::from(self.peers.own)) {
@@ -282,10 +303,10 @@ impl HistoryKeeper {
                 };
                 view.note_silence(&status.intakes, has_majority);
                 self.recorder.name_stand_in(self.stand_in(&view));
-                let held = self.recorder.inventory();
                 self.recorder.note_hand_over(&held, view.has_handed_over(&held));
                 view.refill(Instant::now(), self.peers.own, &held);
                 view.await_second_copies(&held);
+                view.await_own_copy(self.peers.own, &held);
                 let jobs = view.jobs(self.peers.own, &held);
                 running.retain(|job, _| jobs.contains(job));
                 for job in jobs {
@@ -358,13 +379,12 @@ impl HistoryKeeper {
     pub fn rows_to_refill(&self, roster: &Roster) -> Option<u64> {
         let mut view = self.view.lock();
         // The view is up to a second old, and a command may just have changed the roster.
-        if view.roster.is_unknown()
-            || kept_by(roster, self.peers.own) != kept_by(&view.roster, self.peers.own)
-        {
+        if view.roster.is_unknown() || view.roster.version != roster.version {
             return None;
         }
         let held = self.recorder.inventory();
         let rows = view.refill(Instant::now(), self.peers.own, &held).max(view.await_second_copies(&held)?);
+        let rows = rows.max(view.await_own_copy(self.peers.own, &held));
         (!view.is_asking(self.peers.own)).then_some(rows)
     }
 
@@ -511,6 +531,18 @@ mod tests {
         assert!(view.refill(now, 1, &keeper.inventory()) > 0);
         copy().await;
         assert_eq!((view.refill(now, 1, &keeper.inventory()), view.is_asking(1)), (0, false));
+
+        // The source waits too, once an intake that may have been its witness is removed.
+        let (held, mut roster) = (take(6).await, view.roster.clone());
+        let other = Other { inventory: keeper.inventory(), ..view.others.remove(&0).unwrap() };
+        view.others.insert(1, other);
+        assert_eq!(view.await_own_copy(0, &held), 0);
+        (roster.members[2].standing, roster.version) = (Standing::Removed, roster.version + 1);
+        view.set_roster(roster, &held);
+        assert!(view.await_own_copy(0, &held) > 0);
+        copy().await;
+        view.others.get_mut(&1).unwrap().inventory = keeper.inventory();
+        assert_eq!(view.await_own_copy(0, &take(7).await), 0);
     }
 
     #[test]
