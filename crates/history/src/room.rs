@@ -24,7 +24,7 @@ const SET_ASIDE_BYTES: u64 = 512 << 20;
 /// A disk that is too small for that gives the history one part in this many.
 const SMALL_DISK_SHARE: u64 = 8;
 const LEAST_CAP_BYTES: u64 = 1 << 20;
-/// The log fills this in about three minutes of 40,000 purges a second. A smaller history reserves its own size.
+/// The log fills this in about three minutes of 40,000 purges a second. A smaller history reserves a quarter of its size.
 const MOST_RESERVE_BYTES: u64 = 64 << 20;
 /// How long a shortage must last before records go.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -94,7 +94,7 @@ impl Room {
         self.shares.retain(|&(at, earlier)| earlier > share && now - at < PATIENCE);
         self.shares.push_back((now, share));
         // It changes in large steps, so that it is seldom written.
-        let reserve = (file / LEAST_CAP_BYTES * LEAST_CAP_BYTES).min(MOST_RESERVE_BYTES);
+        let reserve = (file / 4 / LEAST_CAP_BYTES * LEAST_CAP_BYTES).min(MOST_RESERVE_BYTES);
         self.tight_since = (free < reserve / 4 * 5).then(|| self.tight_since.unwrap_or(now));
         self.has_stayed_full = self.tight_since.is_some_and(|since| now - since >= PATIENCE);
         if self.tight_since.is_some() { 0 } else { reserve }

@@ -44,14 +44,16 @@ impl WitnessChoice {
         self.answers.entry(witness).or_default().owed.push_back((number, now));
     }
 
-    /// Late answers count too, though another witness has long settled their batches.
-    pub fn note_answer(&mut self, now: Time, witness: u8, number: u64, is_synced: bool) {
-        let Some(Answers { owed, last }) = self.answers.get_mut(&witness) else { return };
-        let Some(place) = owed.iter().position(|&(owed, _)| owed == number) else { return };
+    /// Late answers count too, though another witness has long settled their batches. A witness answers in order, so this
+    /// returns the earlier batches that it still owed, which were lost on the way.
+    pub fn note_answer(&mut self, now: Time, witness: u8, number: u64, is_synced: bool) -> Vec<u64> {
+        let Answers { owed, last } = self.answers.entry(witness).or_default();
+        let Some(place) = owed.iter().position(|&(owed, _)| owed == number) else { return Vec::new() };
         *last = (if is_synced { now - owed[place].1 } else { LONGEST_ANSWER }, now);
-        // A witness answers in order, so the earlier ones were lost. An answer is for every attempt at its batch.
-        owed.drain(..place);
+        let lost = owed.drain(..place).map(|(number, _)| number).collect();
+        // An answer is for every attempt at its batch.
         owed.retain(|&(owed, _)| owed != number);
+        lost
     }
 
     /// The first is the quickest that has been seen, so no batch waits for a trial. The rest follow by what may be hoped.

@@ -49,11 +49,15 @@ const OVERFLOW_BYTES_PER_S: u64 = 1_200_000;
 /// The pace is whole again this long after the last of them, and doubles so many times on the way.
 const RETURN_TIME: Duration = Duration::from_secs(2);
 const RETURN_DOUBLINGS: f32 = 6.0;
+/// If every batch is lost, no answer shows that. So one that has been retried counts as lost at this age.
+const LOST_AFTER: Duration = Duration::from_millis(900);
 /// The part of a thin link that records may take, in hundredths. Reports and frames need the rest.
 const LINK_SHARE: u64 = 75;
 /// The proofs and headers round a piece.
 const DATAGRAM_BYTES: usize = 90;
 const PACE_BURST: Duration = Duration::from_millis(2);
+/// A thread that wakes late makes up for this much of the pace, or a busy machine would send a fraction of it.
+const MOST_MADE_UP: (Duration, u64) = (Duration::from_millis(25), 512 << 10);
 const TRAIN_PIECES: usize = 32;
 /// A batch with fewer pieces is *short*. It gets through a full link too, and so shows nothing of it.
 const LONG_PIECES: usize = 8;
@@ -90,6 +94,8 @@ struct BatchInFlight {
     /// Empty until the batch has been cut.
     pieces: Vec<Vec<u8>>,
     attempts: u32,
+    /// How often a witness that was sent it has answered a later batch instead.
+    lost_copies: usize,
     /// Of the present attempt: its witnesses, how many pieces have yet to go, and when the last one went.
     witnesses: PerIntake<WitnessPeer>,
     unsent: usize,
@@ -220,7 +226,9 @@ impl WitnessSender {
         if process != self.process {
             return;
         }
-        self.choice.note_answer(now, witness, number, is_synced);
+        for lost in self.choice.note_answer(now, witness, number, is_synced) {
+            self.flights.entry(lost).and_modify(|flight| flight.lost_copies += 1);
+        }
         let Some(flight) = self.flights.get_mut(&number) else { return };
         if is_synced {
             self.delivered = (decayed(self.delivered, now) + flight.bytes(flight.pieces.len()) as f32, now);
@@ -266,8 +274,8 @@ impl WitnessSender {
         }
         self.choice.rank(now, &in_touch);
         self.listeners.retain(|_, asked| now - *asked < LISTENING);
-        self.begin_attempts(now);
         let bytes_per_s = self.choose_pace(now);
+        self.begin_attempts(now, bytes_per_s);
         self.pace.reprice(now, bytes_per_s, PACE_BURST);
         self.send_pieces(now, bytes_per_s, send);
         self.backlog = time_for(self.unsent_bytes(), bytes_per_s);
@@ -289,12 +297,15 @@ impl WitnessSender {
         (link * LINK_SHARE / 100).clamp(LEAST_BYTES_PER_S, MOST_BYTES_PER_S)
     }
 
-    /// A second attempt reaches a sound disk. So if long batches need a third, the way to the witnesses is narrower than the
-    /// link's estimate. The pace then follows what gets through, and returns with time alone once they no longer fail.
+    /// A slow disk or a stall delays batches, but loses none. So if long ones are lost again and again, the way to the witnesses
+    /// is narrower than the link's estimate. The pace then follows what gets through, and returns with time alone once no retry is in flight.
     fn choose_pace(&mut self, now: Time) -> u64 {
         self.overflowed.take_if(|overflowed| now - *overflowed >= RETURN_TIME);
-        let excused = if self.overflowed.is_some() { 1 } else { 2 };
-        let failing = self.flights.values().filter(|flight| flight.attempts > excused && flight.is_long());
+        let is_lost = |flight: &BatchInFlight| {
+            let is_suspect = self.overflowed.is_some() || now - flight.began > LOST_AFTER;
+            flight.lost_copies > WITNESSES || flight.attempts > 1 && is_suspect
+        };
+        let failing = self.flights.values().filter(|flight| flight.is_long() && is_lost(flight));
         let failing: u64 = failing.map(|flight| flight.bytes(flight.pieces.len())).sum();
         let delivered = decayed(self.delivered, now) as u64;
         // Random loss fails far fewer.
@@ -308,7 +319,7 @@ impl WitnessSender {
     }
 
     /// A retry reaches enough new witnesses that a minority of bad disks cannot have them all. That of a short batch goes to all.
-    fn begin_attempts(&mut self, now: Time) {
+    fn begin_attempts(&mut self, now: Time, bytes_per_s: u64) {
         let (ranked, link_share, mut ahead) = (self.choice.ranked(), self.link_share(), self.unsent_bytes());
         let is_due = |it: &&mut BatchInFlight| !it.pieces.is_empty() && it.unsent == 0 && it.retry_at <= now;
         for flight in self.flights.values_mut().filter(is_due) {
@@ -316,8 +327,10 @@ impl WitnessSender {
             flight.witnesses = ranked.iter().copied().collect();
             if flight.attempts == 0 {
                 flight.witnesses.truncate(WITNESSES);
-                ahead += flight.bytes(flight.pieces.len());
-                flight.deadline = flight.deadline + time_for(ahead, link_share);
+                let bytes = flight.bytes(flight.pieces.len());
+                flight.deadline =
+                    flight.deadline + time_for(ahead, link_share) + time_for(bytes, bytes_per_s);
+                ahead += bytes;
             } else if flight.is_long() {
                 // The first stays, since it may have most of the pieces.
                 flight.witnesses.sort_by_key(|WitnessPeer { index, .. }| {
@@ -338,6 +351,8 @@ impl WitnessSender {
         waiting.sort_by_cached_key(|(_, it)| {
             (it.is_long(), it.began + time_for(it.bytes(it.pieces.len()), bytes_per_s))
         });
+        let made_up = MOST_MADE_UP.0.min(time_for(MOST_MADE_UP.1, bytes_per_s));
+        let paid_from = if self.backlog.is_zero() { now } else { now - made_up };
         // A thin link's queue is short.
         let longest_train =
             (bytes_per_s / 100 / (WITNESSES * PIECE_BYTES) as u64).clamp(1, TRAIN_PIECES as u64);
@@ -357,7 +372,7 @@ impl WitnessSender {
                     let copies = train.iter().map(|piece| WitnessMessage::ForListener(piece).encode());
                     send(&listeners, &Vec::from_iter(copies));
                 }
-                self.pace.spend(now, flight.bytes(train.len()) as usize);
+                self.pace.spend(paid_from, flight.bytes(train.len()) as usize);
                 flight.unsent -= train.len();
             }
             witnesses.iter().for_each(|&witness| self.choice.note_sent(now, witness, number));

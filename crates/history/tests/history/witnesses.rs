@@ -166,6 +166,14 @@ fn the_peak_and_the_largest_record_get_full_service_within_three_seconds_of_any_
 }
 
 #[test]
+fn a_stall_at_every_witness_gets_nobody_refused() {
+    let sound = Links { round_trips_ms: vec![20, 30], loss: 0.0, ..Links::across_an_ocean() };
+    let stalled = Links { disks_ms: vec![Some(100_000); 2], ..sound.clone() };
+    let requests = Links::run_changing(|ms| if ms % 1000 < 600 { &stalled } else { &sound }, 4, peak);
+    assert_eq!(requests.iter().filter(|it| it.wait() > 1000).count(), 0);
+}
+
+#[test]
 fn no_record_that_was_admitted_fails_for_the_time_that_the_pace_takes() {
     let ample = Links::across_an_ocean();
     let thin = Links { pieces_per_s: 1000, is_measured: true, ..ample.clone() };

@@ -449,6 +449,7 @@ fn an_intake_that_leaves_hands_over_the_records_that_it_holds_as_a_witness() {
     let mut chicago = site.command("intake --config intake-chicago.toml");
     let _chicago = Daemon(chicago.env("LD_PRELOAD", library).spawn().unwrap());
     let _daemons = [0, 1, 3].map(|machine| site.start(NODES[machine]));
+    (0..3).for_each(|machine| site.await_status(machine, |status| status["ready"] == true));
     (0..3).for_each(|machine| site.await_refill(machine));
     fs::write(site.path().join("hang-writes"), "").unwrap();
     site.take(2, &token, json!({"tags": ["witnessed"]}));
@@ -466,6 +467,7 @@ fn disks_that_are_briefly_full_at_both_keepers_cost_no_record() {
         Daemon(command.env("LD_PRELOAD", &library).spawn().unwrap())
     };
     let _daemons = [start(NODES[0]), start(NODES[1]), site.start(NODES[2]), site.start(NODES[3])];
+    (0..3).for_each(|machine| site.await_status(machine, |status| status["ready"] == true));
     (0..3).for_each(|machine| site.await_refill(machine));
     let await_metric = |machine, name: &str, least: u64| {
         eventually(name, || {

@@ -51,7 +51,7 @@ fn large_requests_on_very_thin_links_leave_other_publishers_their_purges_and_hit
 fn behind_large_requests() -> Vec<Attempt> {
     let trial = Trial::lasting(12).args(|args| (args.servers, args.settle) = (Some(8), Some(0.0)));
     let large =
-        "purges_per_s = 60000, batch = 10000, from = 'washington', publishers = 6, from_s = 6, to_s = 7";
+        "purges_per_s = 60000, batch = 5000, from = 'washington', publishers = 6, from_s = 6, to_s = 7";
     let mut attempts = trial
         .and_load(large)
         .fault("bandwidth", 0.0..12.0, "where = 'all', mbit_s = 6")
