@@ -12,4 +12,5 @@
 
 **Cost.** Behind such a backlog, an intake that has lost its majority can take that much longer to say so.
 
-**Test.** `a_request_that_thin_links_take_seconds_to_carry_gets_nobody_refused`.
+**Tests.** `a_request_that_thin_links_take_seconds_to_carry_gets_nobody_refused`, and `known_issue_small_requests_wait_behind_a_large_one_on_thin_links`.
+A simulated flood of 60,000 purges in a second on 6 Mbit/s was tried as the test first. Hardly anything is saved for 3 s there, with or without the fix, which was not traced.

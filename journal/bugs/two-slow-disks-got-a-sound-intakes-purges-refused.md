@@ -6,7 +6,7 @@
 
 **Cause.** Witnesses were chosen by round trip, and any answer, however late, kept one in favour. Late answers were taken for a full link.
 
-**Fix.** [Witnesses are chosen](../the-pace-of-witnesses.md) by their own times to answer, and a failed write counts as the slowest. A retry reaches enough new ones that a minority cannot have them all. One retry lowers no pace.
+**Fix.** [Witnesses are chosen](../the-pace-of-witnesses.md) by their own times to answer, and a failed write counts as the slowest. A retry reaches enough new ones that a minority cannot have them all. A batch that is only late lowers no pace.
 
 **Cost.** The second witness is at times one that was slow, to see whether it still is.
 

@@ -47,35 +47,6 @@ fn large_requests_on_very_thin_links_leave_other_publishers_their_purges_and_hit
     assert!(run.passes(&["not-hiding"]).report.purges_acknowledged > 200_000, "{}", run.report);
 }
 
-/// The other publishers' requests, from when some that take seconds to leave have come.
-fn behind_large_requests() -> Vec<Attempt> {
-    let trial = Trial::lasting(12).args(|args| (args.servers, args.settle) = (Some(8), Some(0.0)));
-    let large =
-        "purges_per_s = 60000, batch = 5000, from = 'washington', publishers = 6, from_s = 6, to_s = 7";
-    let mut attempts = trial
-        .and_load(large)
-        .fault("bandwidth", 0.0..12.0, "where = 'all', mbit_s = 6")
-        .run()
-        .outcome
-        .record
-        .attempts;
-    attempts.retain(|it| it.sent_us >= 6 * SECOND && it.publisher < PUBLISHERS);
-    attempts
-}
-
-#[test]
-fn a_request_that_thin_links_take_seconds_to_carry_gets_nobody_refused() {
-    let attempts = behind_large_requests();
-    assert_eq!(attempts.iter().filter(|it| it.saved().is_none()).count(), 0, "of {}", attempts.len());
-}
-
-#[test]
-#[should_panic(expected = "small requests wait")]
-fn known_issue_small_requests_wait_behind_a_large_one_on_thin_links() {
-    let longest = behind_large_requests().iter().map(|it| it.ended_us - it.sent_us).max();
-    assert!(longest < Some(SECOND), "small requests wait {longest:?} µs");
-}
-
 #[test]
 fn the_peak_gets_full_service_within_five_seconds_of_any_fault() {
     let faults = [
