@@ -7,6 +7,7 @@ mod after_reboots;
 mod first_format;
 mod hearing;
 mod lag;
+mod observers;
 mod retirements;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use self::hearing::Hearing;
 use self::lag::Lag;
+use self::observers::Observers;
 pub use self::retirements::KeptRetirements;
 use self::retirements::Retirements;
 use crate::status::{CityStatus, Receipt, ServerState, ServerStatus};
@@ -88,8 +90,9 @@ impl KnownServer {
         self.name.clone().unwrap_or_else(|| self.about.address.to_string())
     }
 
-    fn is_autoscaled(&self) -> bool {
-        self.name.as_deref().and_then(autoscaler_of).is_some()
+    /// Whether it is autoscaled, and silence shows that it has no readers. An observer passes its health check with no agent.
+    fn expires(&self) -> bool {
+        self.name.as_deref().and_then(autoscaler_of).is_some() && !self.observes()
     }
 
     /// Whether what its gate has applied is what its readers get.
@@ -211,17 +214,12 @@ pub(crate) struct Fleet {
     homes: FxHashMap<ServerId, String>,
     /// None of them has a home.
     absent: FxHashMap<ServerId, (Absence, KnownServer)>,
-    /// How many of those were observing, at the last count.
-    absent_observers: u32,
-    /// The same, with those on the list.
-    pub observers: u32,
-    /// The most that another intake has lately counted.
-    pub others_observers: PeerCount,
+    pub observers: Observers,
     /// None of them has a home or is absent.
     pub retirements: Retirements,
     /// None of them is merely remembered.
     has_settled: bool,
-    /// It rises when a process comes, goes or falls silent.
+    /// It rises when a process comes, goes, falls silent, or begins or ceases to observe.
     pub changes: u64,
     /// At the last count.
     live_servers: usize,
@@ -430,6 +428,7 @@ impl Fleet {
             self.homes.insert(server, home.clone());
             self.cities.entry(home.clone()).or_default();
         }
+        self.changes += u64::from(self.observers.note(server, known.observes()));
         let city = self.cities.get_mut(home).expect("a server's home has a row");
         city.heard = city.heard.max(known.heard);
         city.sound_until = city.sound_until.min(known.sound_until(now));
@@ -522,6 +521,7 @@ impl Fleet {
 
     fn take(&mut self, server: ServerId) -> Option<KnownServer> {
         self.changes += u64::from(self.last_process(server).is_some());
+        self.observers.note(server, false);
         let Some(name) = self.homes.remove(&server) else {
             return self.absent.remove(&server).map(|it| it.1);
         };
@@ -546,7 +546,7 @@ impl Fleet {
             let is_gone = |known: &KnownServer| {
                 (city.heard - known.heard > SERVER_FORGOTTEN_AFTER
                     || known.silence(now) > CITY_FORGOTTEN_AFTER)
-                    && !known.is_autoscaled()
+                    && !known.expires()
             };
             forgotten.extend(
                 city.servers
@@ -557,12 +557,11 @@ impl Fleet {
         }
         for server in forgotten {
             if let Some(known) = self.take(server) {
-                self.absent.insert(server, (Absence::LongSilent, known));
+                self.set_aside(server, Absence::LongSilent, known);
             }
         }
         self.changes += u64::from(std::mem::replace(&mut self.live_servers, live) != live);
         self.review_absent(now);
-        self.count_observers();
     }
 
     pub fn cities_in_touch(&self, now: Time) -> usize {
@@ -581,7 +580,7 @@ impl Fleet {
         };
         let holds = |known: &&KnownServer| is_open && known.is_unguarded(now);
         let observes = |known: &&KnownServer| known.observes() && !holds(known);
-        let mut receipt = Receipt { done, observing: self.absent_observers, ..Receipt::default() };
+        let mut receipt = Receipt { done, observing: self.observers.most(), ..Receipt::default() };
         for (name, city) in &self.cities {
             let count = |is_counted: &dyn Fn(&&KnownServer) -> bool| {
                 city.servers.values().filter(is_counted).count() as u32
@@ -592,12 +591,12 @@ impl Fleet {
             };
             let servers = city.servers.len() as u32 - observing;
             receipt.applied += applied;
-            receipt.observing += observing;
             if applied < servers {
                 let pending = count(&|it| !has_applied(it) && !observes(it) && (!done || holds(it)));
                 receipt.pending += pending;
                 for holder in city.servers.values().filter(holds) {
                     receipt.unguarded += 1;
+                    receipt.observing -= u32::from(holder.observes());
                     receipt.held_by.get_or_insert_with(|| holder.name());
                 }
                 receipt.barred += servers - applied - pending;
@@ -605,10 +604,7 @@ impl Fleet {
             }
         }
         // A server that is silent here may have told the others that it observes, and then nothing bars its cache.
-        if now - self.others_observers.heard < SERVER_SILENT_AFTER {
-            let missed = self.others_observers.count.saturating_sub(receipt.observing).min(receipt.barred);
-            (receipt.barred, receipt.observing) = (receipt.barred - missed, receipt.observing + missed);
-        }
+        receipt.barred = receipt.barred.saturating_sub(self.observers.most() - self.observers.known());
         let unheard = match (is_done_for_all, done) {
             (true, _) => &mut receipt.applied,
             (false, true) => &mut receipt.barred,
@@ -652,6 +648,7 @@ impl Fleet {
             city: known.about.city.name.clone(),
             address: known.about.address,
             state: known.state(now),
+            observes: known.observes(),
             may_be_well: known.state(now) == ServerState::Down && !self.hears_all(now),
             version: known.about.release.map(|number| number.to_string()).join("."),
             draining: known.is_draining(&self.drains),
@@ -677,12 +674,13 @@ impl KnownCity {
     fn status(&self, now: Time, name: &str, receipts: &Receipts, drains: &Drains) -> CityStatus {
         // An unguarded cache holds every receipt, so nothing may hide it.
         let (autoscaled_down, mut in_service): (Vec<_>, Vec<_>) = (self.servers.values())
-            .partition(|it| !it.is_live(self.heard) && it.is_autoscaled() && !it.is_unguarded(now));
+            .partition(|it| !it.is_live(self.heard) && it.expires() && !it.is_unguarded(now));
         in_service.retain(|it| !it.is_draining(drains) || it.is_unguarded(now));
         let live = || in_service.iter().copied().filter(|known| known.is_live(self.heard));
         let may_serve = in_service.iter().filter(|known| {
-            now - known.heard <= lease_wait(STALENESS_BOUND)
-                && (known.about.is_confirmed || !known.is_live(self.heard))
+            known.observes()
+                || now - known.heard <= lease_wait(STALENESS_BOUND)
+                    && (known.about.is_confirmed || !known.is_live(self.heard))
         });
         let confirmed = || live().filter(|known| known.about.is_confirmed);
         let lag = |known: &KnownServer| {
@@ -694,8 +692,11 @@ impl KnownCity {
             false => known.progress.table,
         };
         let mut symptoms = BTreeMap::<_, Vec<_>>::new();
-        for known in in_service.iter().filter(|it| it.is_live(self.heard) || it.holds_receipts) {
-            for symptom in Symptom::all_in(known.about.health) {
+        for known in &in_service {
+            let is_current = known.is_live(self.heard) || known.holds_receipts;
+            for symptom in
+                Symptom::all_in(known.about.health).filter(|&it| is_current || it == Symptom::Observing)
+            {
                 symptoms.entry(symptom).or_default().push(known.about.address);
             }
         }

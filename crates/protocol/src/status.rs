@@ -77,6 +77,9 @@ pub struct IntakeStatus {
     /// By city. `cities` leaves them out.
     #[serde(default)]
     pub missing: Vec<MissingServer>,
+    /// The most servers that any intake knows to observe, heard or not. Their readers may get purged pages at any time.
+    #[serde(default)]
+    pub observing: u32,
     /// It lacks a majority, or has only just started or woken. So servers that it does not hear may be well.
     #[serde(default)]
     pub may_miss_servers: bool,
@@ -132,7 +135,7 @@ pub struct CityStatus {
     pub live: u32,
     /// Servers that are heard now, and say that they hold a lease.
     pub confirmed: u32,
-    /// Servers that can no longer serve unchecked.
+    /// Servers that can no longer serve unchecked. One that observes always can.
     pub barred: u32,
     /// The lowest version of the table that any of its live servers has in force.
     #[serde(default)]
@@ -147,7 +150,7 @@ pub struct CityStatus {
     /// Live servers at which [purges are late](NodeStatus::are_purges_late).
     #[serde(default)]
     pub late: u32,
-    /// The live servers that have each.
+    /// The live servers that have each, and the silent ones that observed when they were last heard.
     #[serde(default)]
     pub symptoms: BTreeMap<Symptom, Vec<SocketAddr>>,
     /// The enrolled names of the servers whose unguarded caches keep every receipt from being done.
@@ -169,6 +172,9 @@ pub struct MissingServer {
     pub silent_ms: u64,
     /// Its agent stopped cleanly while the cache ran. Otherwise it fell silent.
     pub has_agent_stopped: bool,
+    /// When it was last heard.
+    #[serde(default)]
+    pub observes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,6 +198,9 @@ pub struct ServerStatus {
     pub city: String,
     pub address: SocketAddr,
     pub state: ServerState,
+    /// When it was last heard, whatever its `state`.
+    #[serde(default)]
+    pub observes: bool,
     /// It is silent here, but this intake [may miss servers](IntakeStatus::may_miss_servers).
     #[serde(default)]
     pub may_be_well: bool,

@@ -78,7 +78,7 @@ pub enum FleetNews {
     Stranger(Alias),
     /// This word of a process ended its cache's hold on receipts.
     HoldEnded(ServerId, Nonce),
-    /// The sender knows of so many servers that observe, silent or not. It sends this only while there are any.
+    /// Release 0.6.0 sends it, and it is ignored. See [`crate::Outbox::observers`].
     Observers(u32),
 }
 

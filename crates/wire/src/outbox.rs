@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use larkspur_base::{MAX_WHOLE_BYTES, Network, NetworkId, PATIENT_MARK};
 use larkspur_credentials::IntakeKeys;
 
-use crate::envelope::{CHUNK_MARK, Envelope};
+use crate::envelope::{CHUNK_MARK, Envelope, append};
 use crate::intakes_only::prove;
 use crate::message::Body;
 use crate::packer::FramePacker;
@@ -13,6 +13,8 @@ pub struct Outbox {
     from: SocketAddr,
     /// The node's, which every message carries.
     pub network: NetworkId,
+    /// How many servers an intake knows to observe. It is appended to each report, unless it is zero.
+    pub observers: u32,
     intake_keys: Option<IntakeKeys>,
     bytes: Vec<u8>,
 }
@@ -22,6 +24,7 @@ impl Outbox {
         Self {
             from,
             network: NetworkId::default(),
+            observers: 0,
             intake_keys: None,
             bytes: Vec::with_capacity(2 * MAX_WHOLE_BYTES),
         }
@@ -42,7 +45,11 @@ impl Outbox {
 
     /// A patient message may wait for its receiver's next beat.
     pub fn encode_as(&mut self, is_patient: bool, body: &Body, tail: &[u8]) -> &[u8] {
-        self.encode_appending(is_patient, body, &[], tail)
+        let mut appended = Vec::new();
+        if self.observers > 0 && matches!(body, Body::Report(_)) {
+            append(&self.observers, &mut appended);
+        }
+        self.encode_appending(is_patient, body, &appended, tail)
     }
 
     /// `appended` has the encoded fields that the kind has gained since its release.

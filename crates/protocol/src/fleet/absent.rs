@@ -25,21 +25,21 @@ impl Fleet {
         self.absent.iter().filter(move |(_, it)| is_wanted(it.0)).map(|(server, it)| (server, &it.1))
     }
 
-    /// That process has said goodbye. A built-in edge's cache goes with it, but an agent's does not.
+    pub(super) fn set_aside(&mut self, server: ServerId, why: Absence, known: KnownServer) {
+        self.observers.note(server, known.observes());
+        self.absent.insert(server, (why, known));
+    }
+
+    /// That process has said goodbye. A built-in edge's cache goes with it, but an agent's does not. One that observes may
+    /// even start again without its agent, and pass its health check.
     pub(super) fn see_off(&mut self, server: ServerId) {
         let is_without_cache =
             |health| Symptom::CacheDown.is_in(health) || Symptom::CacheUnseen.is_in(health);
         let may_have_readers =
-            |it: &KnownServer| !it.about.asks_origins && !is_without_cache(it.about.health);
+            |it: &KnownServer| it.observes() || !it.about.asks_origins && !is_without_cache(it.about.health);
         if let Some(known) = self.take(server).filter(may_have_readers) {
-            self.absent_observers += u32::from(known.observes());
-            self.absent.insert(server, (Absence::AgentStopped, known));
+            self.set_aside(server, Absence::AgentStopped, known);
         }
-    }
-
-    pub(super) fn count_observers(&mut self) {
-        self.absent_observers = self.absent.values().filter(|(_, it)| it.observes()).count() as u32;
-        self.observers = self.absent_observers + self.listed().filter(|(_, it)| it.observes()).count() as u32;
     }
 
     /// Takes another intake's word of such a goodbye. Its own word of a server comes first, unless only its file has that.
@@ -49,7 +49,7 @@ impl Fleet {
         };
         if !self.homes.contains_key(&word.server) && self.absent.get(&word.server).is_none_or(is_outdated) {
             self.changes += 1;
-            self.absent.insert(word.server, (Absence::AgentStopped, KnownServer::recalled(now, word)));
+            self.set_aside(word.server, Absence::AgentStopped, KnownServer::recalled(now, word));
         }
     }
 
@@ -67,7 +67,11 @@ impl Fleet {
             by_age.select_nth_unstable(MOST_ABSENT);
             by_age[MOST_ABSENT..].iter().for_each(|(_, server)| _ = self.absent.remove(server));
         }
-        self.changes += u64::from(self.absent.len() != before);
+        if self.absent.len() != before {
+            self.changes += 1;
+            self.observers
+                .retain(|server| self.homes.contains_key(server) || self.absent.contains_key(server));
+        }
     }
 
     /// Takes the server off every list, unless it has been heard since it was retired or its cache holds receipts.
@@ -88,7 +92,7 @@ impl Fleet {
         is_awaited: impl Fn(ServerId) -> bool,
     ) {
         let all = self.listed().chain(self.absent_for(|_| true));
-        let expired = all.filter(|(_, it)| it.silence(now) > longest_lease && it.is_autoscaled());
+        let expired = all.filter(|(_, it)| it.silence(now) > longest_lease && it.expires());
         for (server, silence) in Vec::from_iter(expired.map(|(&server, it)| (server, it.silence(now)))) {
             // Dated by its last word here, so that an intake which has heard it since keeps it.
             if !is_awaited(server) {
@@ -124,13 +128,14 @@ impl Fleet {
 
     pub fn missing(&self, now: Time) -> Vec<MissingServer> {
         let in_service =
-            self.absent.values().filter(|(_, it)| !it.is_draining(&self.drains) && !it.is_autoscaled());
+            self.absent.values().filter(|(_, it)| !it.is_draining(&self.drains) && !it.expires());
         let mut missing = Vec::from_iter(in_service.map(|(why, known)| MissingServer {
             name: known.name(),
             city: known.about.city.name.clone(),
             location: known.about.city.location,
             silent_ms: known.silence(now).as_millis() as u64,
             has_agent_stopped: *why == Absence::AgentStopped,
+            observes: known.observes(),
         }));
         missing.sort_unstable_by(|a, b| (&a.city, &a.name).cmp(&(&b.city, &b.name)));
         missing
@@ -174,7 +179,9 @@ impl Fleet {
             // The streams may have taken another branch since.
             word.progress.positions.fill(Position(0));
             let why = if has_agent_stopped { Absence::AgentStopped } else { Absence::Remembered };
-            self.absent.entry(server).or_insert((why, KnownServer::recalled(now, word)));
+            if !self.absent.contains_key(&server) {
+                self.set_aside(server, why, KnownServer::recalled(now, word));
+            }
         }
     }
 
@@ -190,9 +197,9 @@ impl Fleet {
 
     /// One that has long been silent stays off the list, or it would stop counting as missing until it left again.
     pub(super) fn insert_silent(&mut self, now: Time, server: ServerId, known: KnownServer) {
-        if known.silence(now) > CITY_FORGOTTEN_AFTER && !known.holds_receipts && !known.is_autoscaled() {
+        if known.silence(now) > CITY_FORGOTTEN_AFTER && !known.holds_receipts && !known.expires() {
             self.changes += 1;
-            self.absent.insert(server, (Absence::LongSilent, known));
+            self.set_aside(server, Absence::LongSilent, known);
         } else {
             self.insert(now, server, known);
         }

@@ -326,7 +326,7 @@ impl Intake {
                 }
                 FleetNews::Stranger(alias) => self.aliases.want(alias),
                 FleetNews::HoldEnded(server, last) => self.hear_end_of_hold(server, last),
-                FleetNews::Observers(count) => self.fleet.others_observers.hear(now, count),
+                FleetNews::Observers(_) => {}
             }
         }
     }
@@ -449,8 +449,6 @@ impl Intake {
     pub(super) fn share_heartbeats(&mut self, now: Time, network: &mut impl Network) {
         self.unshared
             .extend(self.unguarded.take_answers().map(|(server, last)| FleetNews::HoldEnded(server, last)));
-        self.unshared
-            .extend((self.fleet.observers > 0).then_some(FleetNews::Observers(self.fleet.observers)));
         for heartbeats in
             Heartbeats::pack(std::mem::take(&mut self.unshared), self.fleet.sound_servers, self.branches)
         {

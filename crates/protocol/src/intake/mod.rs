@@ -178,17 +178,19 @@ impl Intake {
         self.overlay.hear_input(now, &self.node.cx.input);
         let decoded = self.node.decode(now, message, host);
         self.follow_roster(now, host);
-        let message = decoded.and_then(|decoded| match decoded {
+        let taken = decoded.and_then(|decoded| match decoded {
             Decoded::Own(message) => Some(message),
             Decoded::Foreign(theirs, message) => self.hear_foreigner(now, theirs, message, host),
         });
-        let Some(Message { from, body, tail }) = message else { return };
+        let Some(Message { from, body, tail }) = taken else { return };
         let (node, overlay) = (&mut self.node, &mut self.overlay);
         if matches!(body, Body::Push) {
             overlay.hear_push(now, from);
         }
         match body {
-            Body::Report(report) => self.handle_report(now, from, &report),
+            Body::Report(report) => {
+                self.handle_report(now, from, &report, Message::appended(message).unwrap_or(0))
+            }
             Body::Ask(ask) => self.handle_ask(now, from, &ask, host),
             Body::Answer(answer) if answer.nonce.incarnation == node.cx.incarnation() => {
                 overlay.hear_answer(now, from, &answer);
@@ -258,7 +260,7 @@ impl Intake {
         self.node.read_digest(now, &ask.digest, self.overlay.source(now, from));
     }
 
-    fn handle_report(&mut self, now: Time, from: SocketAddr, report: &Report) {
+    fn handle_report(&mut self, now: Time, from: SocketAddr, report: &Report, observers: u32) {
         let node = &mut self.node;
         let is_newest = self.replication.hear(now, from, report, node.cx.config());
         self.receipts.hear(now, report, is_newest);
@@ -268,6 +270,7 @@ impl Intake {
                 node.streams.hear_clocks(echo.sent, now, &report.clocks, writes);
                 node.hear_clock(now, echo.sent, from, report.nonce);
             }
+            self.fleet.observers.hear(now, report.index, observers);
             self.overlay.place_intake(now, report.index, from, report.epoch);
             self.table.hear(now, from, report, node);
         }
@@ -472,6 +475,7 @@ impl Intake {
         let table_due =
             self.table.poll(now, &self.replication, self.receipts.done().table, overlay, node, host);
         let applied = (self.receipts.progress(), &settled, self.receipts.circle(), &self.in_touch.own);
+        node.cx.outbox.observers = self.fleet.observers.known();
         self.replication.send_reports(
             now,
             applied,
@@ -645,6 +649,7 @@ impl Intake {
             intakes: self.replication.peers(now, self.node.cx.config(), &OverlayRoutes(&self.overlay)),
             cities: Vec::new(),
             missing: Default::default(),
+            observing: self.fleet.observers.most(),
             may_miss_servers: !self.fleet.hears_all(now),
             is_timing_out: false,
             is_table_frozen: self.replication.quorum().is_table_frozen(now),

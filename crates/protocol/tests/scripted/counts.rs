@@ -401,8 +401,7 @@ fn an_intake_that_missed_a_return_to_observing_counts_that_server_as_neither_app
 }
 
 #[test]
-#[should_panic(expected = "the observer is left out")]
-fn known_issue_an_observer_that_came_and_died_while_an_intake_was_cut_off_is_not_counted_there() {
+fn an_observer_that_came_and_died_while_an_intake_was_cut_off_is_counted_there() {
     let mut net = Net::new(3);
     let [_, _] = net.add_city("north");
     net.run(secs(20));
@@ -423,8 +422,7 @@ fn known_issue_an_observer_that_came_and_died_while_an_intake_was_cut_off_is_not
 }
 
 #[test]
-#[should_panic(expected = "the observer counts as barred")]
-fn known_issue_an_intake_that_hears_no_count_of_observers_calls_a_silent_one_barred() {
+fn an_intake_that_hears_only_reports_calls_no_silent_observer_barred() {
     let (mut net, observer) = miss_a_return_to_observing();
     net.crash(observer);
     let id = purge(&mut net, 1);
@@ -434,4 +432,53 @@ fn known_issue_an_intake_that_hears_no_count_of_observers_calls_a_silent_one_bar
     let Receipt { done, barred, .. } = receipt(&mut net, 0, id);
     assert!(done);
     assert_eq!(barred, 0, "the observer counts as barred");
+}
+
+fn observers(net: &mut Net) -> [u32; 3] {
+    let id = purge(net, 0);
+    [0, 1, 2].map(|intake| receipt(net, intake, id).observing)
+}
+
+#[test]
+fn an_observer_that_stopped_after_its_cache_counts_until_it_is_retired() {
+    let mut net = Net::new(3);
+    let [_, observer] = net.add_city("north");
+    net[observer].server_mut().unwrap().set_symptoms([Symptom::Observing, Symptom::CacheDown]);
+    net.run(secs(2));
+    net.leave(observer);
+    net.run(secs(20));
+    assert_eq!(observers(&mut net), [1; 3]);
+    assert!(net.intake_status(0).missing[0].observes);
+    let name = ServerName::Enrolled(crate::network::edge_keys(observer).id);
+    let processes = net.with_intake(0, |intake, now, _| intake.traces_of(now, name)).unwrap().processes;
+    net.with_intake(0, |intake, now, _| intake.take_word(now, 1, OperatorsWord::AreOff(processes)));
+    net.run(secs(2));
+    assert_eq!(observers(&mut net), [0; 3]);
+}
+
+#[test]
+fn each_change_of_mode_has_the_list_of_servers_saved_again() {
+    let mut net = Net::new(3);
+    let [server] = net.add_city("north");
+    net.run(secs(10));
+    for symptom in [Some(Symptom::Observing), None] {
+        let changes = |net: &Net| [0, 1, 2].map(|at| net[at].intake().unwrap().changes_to_servers());
+        let before = changes(&net);
+        net[server].server_mut().unwrap().set_symptoms(symptom);
+        net.run(secs(2));
+        assert!(changes(&net).iter().zip(before).all(|(&now, before)| now > before), "{symptom:?}");
+    }
+}
+
+#[test]
+fn the_status_calls_no_silent_observer_barred() {
+    let mut net = Net::new(3);
+    let [enforcer, observer] = net.add_city("north");
+    net[observer].server_mut().unwrap().set_symptoms([Symptom::Observing]);
+    net.run(secs(2));
+    net.isolate(&[enforcer, observer]);
+    net.run(secs(15));
+    let status = net.intake_status(0);
+    let city = &status.cities[0];
+    assert_eq!((city.barred, city.symptoms[&Symptom::Observing].len(), status.observing), (1, 1, 1));
 }

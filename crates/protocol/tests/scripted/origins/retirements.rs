@@ -221,6 +221,21 @@ fn a_dead_autoscaled_server_counts_against_its_city_only_if_all_of_that_is_silen
 }
 
 #[test]
+fn a_silent_autoscaled_server_that_observes_does_not_expire() {
+    let mut net = Net::new(3);
+    let [_, observer] = net.add_city("north");
+    net[observer].uses_origins = false;
+    autoscale(&mut net, observer);
+    net[observer].server_mut().unwrap().set_symptoms([Symptom::Observing]);
+    net.run(secs(2));
+    net.crash(observer);
+    net.step = ms(50);
+    net.run(85 * MINUTE);
+    let status = net.intake_status(0);
+    assert_eq!((status.observing, status.missing.len()), (1, 1));
+}
+
+#[test]
 fn a_silent_autoscaled_server_leaves_once_its_origin_lease_is_over_unless_its_cache_is_unguarded() {
     let (mut net, [cut_off, _]) = network(3);
     let [unguarded, stopped] = net.add_city("east");
