@@ -9,7 +9,7 @@ groups:
         for: 15s
         labels: { severity: page }
         annotations:
-          summary: "No intake accepts purges, and edges revalidate every read"
+          summary: "No intake accepts purges; an intake's page says what readers get"
           runbook: docs/operators/alerts.md#intakes
       - alert: LarkspurMajorityAtRisk
         expr: max(larkspur_voting_intakes_up) <= floor(max(larkspur_intakes) / 2) + 1 < max(larkspur_intakes)
@@ -99,7 +99,7 @@ groups:
         for: 30s
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} revalidates every read"
+          summary: "{{ $labels.instance }} is not confirmed; `larkspur status` there says what its readers get"
           runbook: docs/operators/alerts.md#servers
       # Dead autoscaled servers count only if their whole city is silent.
       - alert: LarkspurCityBarred

@@ -31,6 +31,10 @@ def read(cluster: Cluster, server: str) -> tuple[int, str]:
     return fetch(Request(f"{cluster.node(server)['http']}/news", headers={"Host": "p1.example"}))
 
 
+def await_hit(cluster: Cluster, origin: Origin, server: str) -> None:
+    until("the page is cached", lambda: origin.requests == (read(cluster, server), origin.requests)[1])
+
+
 def await_all_well(page: Page, cluster: Cluster) -> None:
     page.goto(cluster.admin(LONDON))
     expect(finding(page, "good", ALL_WELL)).to_be_visible()
@@ -145,7 +149,7 @@ def check_a_change_of_origin(page: Page, cluster: Cluster, origin: Origin) -> No
 
 
 def check_a_stopped_agent(page: Page, cluster: Cluster, origin: Origin) -> None:
-    until("the page is cached", lambda: origin.requests == (read(cluster, "tokyo-0"), origin.requests)[1])
+    await_hit(cluster, origin, "tokyo-0")
     cluster.fault("leave", FOR_GOOD, where="tokyo-0")
     expect(finding(page, "warn", "Agent stopped: tokyo-0.*goes to the origin")).to_be_visible()
     expect(finding(page, "good", ALL_WELL)).to_have_count(0)
@@ -207,6 +211,45 @@ def check_slow_links(page: Page, cluster: Cluster) -> None:
     expect(total(page, "Intakes accepting")).to_have_text(re.compile("not known|^0 /"))
     assert not re.search("disk|another intake|are accepted", page.locator("#findings").inner_text())
     picture(page, "slow-links")
+
+
+def check_observers(page: Page, larkspur: str, folder: Path) -> None:
+    """Each fault leaves an observing cache serving a purged page, and the page must say no less."""
+    cities = ("sydney", "paris", "lima", "cairo")
+    servers = dict.fromkeys(("london", "chicago", "tokyo", *cities), 1)
+    options = ("--intakes=london,chicago,tokyo", "--cache=nginx", "--observe")
+
+    def check(node: str, tone: str, start: str, server: str) -> None:
+        page.goto(cluster.admin(node))
+        expect(finding(page, tone, f"{start}.*purged pages too")).to_be_visible()
+        findings = page.locator("#findings").inner_text()
+        assert not re.search("Nothing stale|to the origin|asks the origin|gives hits|revalidates", findings), (
+            findings
+        )
+        before = origin.requests
+        assert read(cluster, server) == (200, "old") and origin.requests == before
+
+    with (
+        Origin() as origin,
+        in_cities(larkspur, folder, servers, f"--origin={origin.url}", *options) as cluster,
+    ):
+        for city in cities:
+            await_hit(cluster, origin, f"{city}-0")
+        origin.text = "new"
+        assert purge(cluster, LONDON)[0] in (200, 202)
+        cluster.fault("partition", FOR_GOOD, sides=[["sydney"], ["rest"]])
+        cluster.fault("kill", FOR_GOOD, where="paris-0")
+        cluster.fault("leave", FOR_GOOD, where="lima-0")
+        check("sydney-0", "bad", "This edge is not ready", "sydney-0")
+        check(LONDON, "bad", "Cut off or down: .*sydney", "sydney-0")
+        check(LONDON, "bad", "Cut off or down: .*paris", "paris-0")
+        check(LONDON, "warn", "Agent stopped: lima-0", "lima-0")
+        expect(finding(page, "warn", "Observing when last heard: 3 servers")).to_be_visible()
+        assert "revalidates" not in cluster.status("sydney-0")
+        assert re.search(", 0 barred.*observing: 7,", cluster.status(LONDON), re.DOTALL)
+        for intake in INTAKES[1:]:
+            cluster.fault("kill", FOR_GOOD, where=intake)
+        check(LONDON, "unknown", "cannot tell what readers get", "cairo-0")
 
 
 def check_waits(page: Page, larkspur: str, folder: Path) -> None:

@@ -13,7 +13,7 @@ from locators import finding, row, total
 from monitoring import check_monitoring
 from pictures import DESKTOP, PHONE, picture
 from playwright.sync_api import Locator, Page, ViewportSize, expect, sync_playwright
-from reads import check_reads, check_waits
+from reads import check_observers, check_reads, check_waits
 from report import check_report
 from troubles import check_troubles, holds_for, purge
 
@@ -304,6 +304,9 @@ class Pages(unittest.TestCase):
 
     def test_reads(self) -> None:
         check_reads(self.new_page(), self.larkspur, self.folder)
+
+    def test_observers(self) -> None:
+        check_observers(self.new_page(), self.larkspur, self.folder)
 
     def test_waits(self) -> None:
         check_waits(self.new_page(), self.larkspur, self.folder)

@@ -1,4 +1,4 @@
-use larkspur_protocol::{IntakeState, IntakeStatus, NodeStatus};
+use larkspur_protocol::{IntakeState, IntakeStatus, NodeStatus, Symptom};
 use larkspur_types::{STALENESS_BOUND, lease_term};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,12 @@ impl CoreReport {
             Self::Edge(node) => match node.confirmation_age_ms {
                 None => Some("not confirmed yet"),
                 Some(age_ms) if u128::from(age_ms) >= lease_term(STALENESS_BOUND).as_millis() => {
-                    Some("no longer confirmed, so it revalidates every read")
+                    Some(match node.symptoms.contains(&Symptom::Observing) {
+                        true => {
+                            "no longer confirmed, and it may serve purged pages on the hosts that it observes"
+                        }
+                        false => "no longer confirmed, so it revalidates every read",
+                    })
                 }
                 Some(_) => None,
             },

@@ -55,8 +55,9 @@ impl ServerQuery {
     ) -> Option<ServerPage> {
         let [name, city] = [&self.name, &self.city].map(|text| text.as_deref().map(str::to_lowercase));
         let matches = |server: &ServerStatus| {
-            self.state.is_none_or(|state| state == server.state)
-                && self.version.as_ref().is_none_or(|version| *version == server.version)
+            self.state.is_none_or(|state| {
+                state == server.state || state == ServerState::Observing && server.observes
+            }) && self.version.as_ref().is_none_or(|version| *version == server.version)
                 && self.autoscaler.as_deref().is_none_or(|id| autoscaler_of(&server.name) == Some(id))
                 && self.draining.is_none_or(|draining| draining == server.draining)
                 && self.key_behind.is_none_or(|is_behind| is_behind == server.key_behind)

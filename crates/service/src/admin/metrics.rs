@@ -1,6 +1,6 @@
 //! A [`Status`] as Prometheus metrics.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::{self, Write};
 
 use larkspur_protocol::{CityStatus, IntakeStatus, Standing, Symptom};
@@ -117,13 +117,16 @@ impl MetricsWriter<'_> {
         for symptom in Symptom::ALL {
             let name = format!("city_{}_servers", symptom.name());
             let count = |city: &CityStatus| city.symptoms.get(&symptom).map_or(0, Vec::len) as f64;
-            let counts = intake.cities.iter().map(|city| (&*city.name, count(city)));
-            self.by_city(&name, &format!("Edges where {}", symptom.meaning()), counts)?;
+            let mut counts = BTreeMap::from_iter(intake.cities.iter().map(|city| (&*city.name, count(city))));
+            for server in intake.missing.iter().filter(|it| it.observes && symptom == Symptom::Observing) {
+                *counts.entry(&server.city).or_default() += 1.0;
+            }
+            self.by_city(&name, &format!("Edges where {}", symptom.meaning()), counts.into_iter())?;
         }
         let silent = Vec::from_iter(intake.missing.iter().filter(|it| !it.has_agent_stopped));
         let missing = silent.chunk_by(|a, b| a.city == b.city).map(|all| (&*all[0].city, all.len() as f64));
         let none = intake.cities.iter().map(|city| (&*city.name, 0.0));
-        let missing = std::collections::BTreeMap::from_iter(none.chain(missing));
+        let missing = BTreeMap::from_iter(none.chain(missing));
         self.by_city(
             "city_missing_servers",
             "Silent edges that the other figures leave out",

@@ -56,6 +56,8 @@ pub fn list(
     }
     let row = |it: ServerStatus| {
         let state = if it.may_be_well { "not heard here".into() } else { word(it.state) };
+        let state =
+            state + if it.observes && it.state != ServerState::Observing { ", observing" } else { "" };
         let state = state + if it.draining { ", draining" } else { "" };
         let state = state + if it.key_behind { ", key behind" } else { "" };
         let lag = joined(it.lag_ms.map(|ms| format!("{ms} ms")));

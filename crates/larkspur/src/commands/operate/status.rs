@@ -85,6 +85,12 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
             print_cities(&intake.cities)?;
             print_silent(&intake.cities);
             print_missing(&intake.missing);
+            if intake.observing > 0 {
+                println!(
+                    "observing: {}, which may serve purged pages even while silent or stopped",
+                    intake.observing
+                );
+            }
             if intake.may_miss_servers {
                 println!(
                     "\nThis intake lacks a majority, or has just started or woken. Servers and intakes that it does not hear may be well."

@@ -16,6 +16,8 @@ const BAD_SHARE_OUT = 0.25;
 const CUT_OFF_AFTER_LOSS = "cut off after heavy loss";
 const REFUSING = "refusing purges";
 const LOSSY_AND_DOWN = "heavy loss, servers down";
+const ASKING = "asking origins";
+const UNCONFIRMED = "not confirmed";
 const AGENT_STOPPED = "agent stopped";
 export const NOT_HEARD = "not heard here";
 // An intake cannot see whether an edge still holds its origin lease. The edge's own page can.
@@ -77,6 +79,18 @@ const ifOriginFails = (status) =>
   status.may_serve_stale
     ? "If the origin fails, publishers who chose serve-stale may get old pages, even purged ones, and others get errors."
     : "Nothing stale is served, so a read fails if the origin does.";
+const observers = (city) => city.symptoms.observing?.length ?? 0;
+
+/**
+ * What readers get at `servers` that have no lease, of which `observing` may observe. Every such statement goes through
+ * this, since nothing bars a cache that observes. `ifEnforcing` is what holds for the others.
+ */
+function withoutLease(servers, observing, ifEnforcing) {
+  if (observing === 0) return ifEnforcing;
+  const observed = "A cache that observes goes on serving its observed hosts as before, purged pages too.";
+  return observing >= servers ? observed : `${observed} For hosts that are enforced: ${ifEnforcing}`;
+}
+
 const worstFirst = (a, b) => TONES.indexOf(b.tone) - TONES.indexOf(a.tone);
 
 /** Servers whose readers get neither the cache nor the origin's pages, as far as is known. */
@@ -93,12 +107,13 @@ function withMissing({ cities, missing }) {
   const all = new Map(cities.map((city) => [city.name, { ...city, silent: { ...city.silent }, stopped: [] }]));
   const figures = ["servers", "draining", "live", "confirmed", "late", "table_version", "lag_ms", "loss_percent", "repaired_frames_per_s"];
   const zeros = Object.fromEntries(figures.map((figure) => [figure, 0]));
-  for (const { name, city: home, location, silent_ms, has_agent_stopped } of missing) {
+  for (const { name, city: home, location, silent_ms, has_agent_stopped, observes } of missing) {
     if (!all.has(home)) {
       all.set(home, { ...zeros, name: home, location, symptoms: {}, unguarded: [], silent: {}, stopped: [], silent_ms, isUnlisted: true });
     }
     const city = all.get(home);
     if (city.isUnlisted) city.silent_ms = Math.min(city.silent_ms, silent_ms);
+    if (observes) city.symptoms = { ...city.symptoms, observing: [...(city.symptoms.observing ?? []), name] };
     if (has_agent_stopped) {
       city.stopped.push(name);
     } else {
@@ -129,7 +144,7 @@ function judgeCity(city, intake) {
   if (isSilent) return ["bad", "cut off or down"];
   const tone = servers - confirmed > BAD_SHARE_OUT * servers ? "bad" : "warn";
   if (symptom?.isOut) return [symptom.tone, symptom.state];
-  if (confirmed < live) return [tone, "asking origins"];
+  if (confirmed < live) return [tone, observers(city) > 0 ? UNCONFIRMED : ASKING];
   if (live < servers) return [tone, "servers down"];
   if (symptom) return [symptom.tone, symptom.state];
   if (city.stopped.length > 0) return ["warn", AGENT_STOPPED];
@@ -190,15 +205,17 @@ function* readerFindings(status, cities, draining) {
     const known = cities.flatMap((city) => Object.keys(city.silent));
     return servers(cities, value) + (known.length ? ` (${names(known, sum(cities, value))})` : "");
   };
+  const unplaced = Math.max(0, status.intake.observing - sum(cities, observers));
+  const readsIn = (cities, ifEnforcing) =>
+    withoutLease(sum(cities, (city) => city.servers) + unplaced, sum(cities, observers) + unplaced, ifEnforcing);
   const heard = cities.filter((city) => city.isHeard && city.tone !== "unknown");
   const cutOff = [...inState("cut off or down"), ...inState(CUT_OFF_AFTER_LOSS)];
-  const [asking, down] = [inState("asking origins"), heard.filter((city) => city.down > 0 && !city.has_heavy_loss)];
+  const [asking, down] = [[...inState(ASKING), ...inState(UNCONFIRMED)], heard.filter((city) => city.down > 0 && !city.has_heavy_loss)];
 
   yield* group(cutOff.filter((city) => withoutCache(city) === 0), "bad", (cities, where) =>
     `Cut off or down: ${where}, with ${silent(cities, (city) => city.servers)}. This intake cannot tell which. ` +
-    "If cut off, or if only agents are down, every read there goes to the origin after 10 s. " +
-    `${ifOriginFails(status)} ${OR_503} ` +
-    "If the caches are down, readers there get no answer.");
+    readsIn(cities, `If cut off, or if only agents are down, every read there goes to the origin after 10 s. ${ifOriginFails(status)} ${OR_503}`) +
+    " If the caches are down, readers there get no answer.");
   yield* group(cutOff.filter((city) => withoutCache(city) > 0), "bad", (cities, where) =>
     `Cut off or down: ${where}, with ${silent(cities, (city) => city.servers)}. ` +
     "Caches there were down or unguarded before that, so what its readers get is not known.");
@@ -209,38 +226,44 @@ function* readerFindings(status, cities, draining) {
     };
     const hit = cities.filter((city) => city.symptoms[name]);
     yield* group(hit.filter((city) => city.isHeard), tone, describe(""));
-    yield* group(hit.filter((city) => !city.isHeard && (isOut || city.has_heavy_loss)), tone, describe(" when last heard"));
+    yield* group(hit.filter((city) => !city.isHeard && (isOut || name === "observing" || city.has_heavy_loss)), tone, describe(" when last heard"));
+  }
+  if (unplaced > 0) {
+    yield { who: "Readers", tone: "warn", text: `Observing, and draining or known only to other intakes: ${counted(unplaced, "server")}. ${SYMPTOMS.observing.effect}.` };
   }
   yield* group(cities.filter((city) => city.unguarded.length > 0), "bad", (cities) =>
     `No receipt is done because of ${names(cities.flatMap((city) => city.unguarded))}. ` +
     "Mend or stop the cache, and leave its agent running. If the server is off, run larkspur node retire with that name, or revoke it if it is stolen.");
   yield* group(asking, toneOf(asking), (cities, where) =>
-    `Not serving from cache: ${servers(cities, (city) => city.live - city.confirmed)} in ${where}. ` +
-    `Every read there goes to the origin. ${ifOriginFails(status)} ${OR_503}`);
+    `${sum(cities, observers) > 0 ? "Not confirmed" : "Not serving from cache"}: ${servers(cities, (city) => city.live - city.confirmed)} in ${where}. ` +
+    readsIn(cities, `Every read there goes to the origin. ${ifOriginFails(status)} ${OR_503}`));
   yield* group(down, toneOf(down), (cities, where) =>
     `Down or out of touch: ${silent(cities, (city) => city.down)} in ${where}. ` +
-    `If only an agent or a link has failed, the cache there asks the origin on every read. ${OR_503} If the server is dead, it answers nobody.`);
+    readsIn(cities, `If only an agent or a link has failed, the cache there asks the origin on every read. ${OR_503}`) +
+    " If the server is dead, it answers nobody.");
   yield* group(inState(LOSSY_AND_DOWN), toneOf(inState(LOSSY_AND_DOWN)), (cities, where) =>
     `Down or out of touch: ${servers(cities, (city) => longSilent(city).length)} (${names(cities.flatMap(longSilent))}) in ${where}. ` +
     "Others there are heard in spite of heavy loss.");
   yield* group(cities.filter((city) => city.stopped.length > 0), "warn", (cities, where) =>
-    `Agent stopped: ${names(cities.flatMap((city) => city.stopped))} in ${where}. If the cache still runs, every read there goes to the origin. ` +
-    "If the server is gone for good, run larkspur node retire with that name.");
+    `Agent stopped: ${names(cities.flatMap((city) => city.stopped))} in ${where}. ` +
+    readsIn(cities, "If the cache still runs, every read there goes to the origin.") +
+    " If the server is gone for good, run larkspur node retire with that name.");
   yield* group(cities.filter((city) => city.tone === "unknown"), "unknown", (cities, where) =>
     `This intake cannot tell what readers get in ${where}, with ${servers(cities, (city) => city.servers)}. ` +
     "It lacks a majority, or has just started or woken. If other intakes have a majority, their pages can tell. " +
-    "If not, no server gives hits after 10 s.");
+    readsIn(cities, "If none has, no server gives hits after 10 s."));
   const isLate = (city) => city.state === "lagging" || (city.late > 0 && city.isHeard && !city.has_heavy_loss);
   yield* group(cities.filter(isLate), "warn", (_, where) => `Purges arrive late in ${where}, and receipts wait for them.`);
-  yield* group(cities.filter((city) => city.has_heavy_loss && city.isHeard), "warn", (_, where) =>
-    `Heavy packet loss in ${where}, within the last 30 s. While it lasts, purges arrive late there, and servers that fall out of touch give no hits.`);
-  yield* group(inState("heavy loss, or cut off"), "warn", (_, where) =>
-    `Heavy packet loss in ${where}, and now silence. If that lasts 10 s, no server there gives hits.`);
+  yield* group(cities.filter((city) => city.has_heavy_loss && city.isHeard), "warn", (cities, where) =>
+    `Heavy packet loss in ${where}, within the last 30 s. While it lasts, purges arrive late there. ` +
+    readsIn(cities, "Servers that fall out of touch give no hits."));
+  yield* group(inState("heavy loss, or cut off"), "warn", (cities, where) =>
+    `Heavy packet loss in ${where}, and now silence. ${readsIn(cities, "If that lasts 10 s, no server there gives hits.")}`);
   yield* group(inState("lossy"), "note", (_, where) => `Packet loss in ${where}. No server there reports late purges.`);
   yield* group(draining, "note", (cities, where) =>
     `Draining: ${servers(cities, (city) => city.draining)} in ${where}. They are still purged, and the figures here leave them out.`);
   if (cities.length + draining.length === 0) yield { who: "Readers", tone: "unknown", text: "No edge has reported to this intake yet." };
-  if (cities.length > 0 && !isInDoubt(status.intake) && cities.every((city) => city.out === 0 && !city.has_heavy_loss && Object.keys(city.symptoms).length === 0)) {
+  if (cities.length > 0 && unplaced === 0 && !isInDoubt(status.intake) && cities.every((city) => city.out === 0 && !city.has_heavy_loss && Object.keys(city.symptoms).length === 0)) {
     yield { who: "Readers", tone: "good", text: "Every server is serving from cache." };
   }
 }
@@ -248,7 +271,7 @@ function* readerFindings(status, cities, draining) {
 /** One that is joining or leaving counts towards no majority. */
 export const voters = (intakes) => intakes.filter((intake) => intake.standing === "voting");
 
-function publisherFinding(status, intakes) {
+function publisherFinding(status, intakes, servers) {
   const isRefusing = status.trouble || isSlow(status.intake);
   // When this one refuses, those that refuse with it are not the cause.
   const out = intakes.filter((intake) => intake.tone !== "good" && !(isRefusing && intake.state === REFUSING));
@@ -275,7 +298,7 @@ function publisherFinding(status, intakes) {
   // An intake that refuses purges of its own still saves those of others.
   if (spare < 0) return ["bad", `Purges are accepted here, but ${missing} refuse them or are not heard.`];
   return spare === 0
-    ? ["bad", `Purges are accepted without ${missing}. If one more fails, all are refused and every read goes to the origin.`]
+    ? ["bad", `Purges are accepted without ${missing}. If one more fails, all are refused. ${withoutLease(servers, status.intake.observing, "Every read then goes to the origin.")}`]
     : ["warn", `Purges are accepted without ${missing}. ${spare} more may fail.`];
 }
 
@@ -299,7 +322,7 @@ function* nodeFindings(status, node) {
 }
 
 export function networkFindings(status, intakes, cities) {
-  const [tone, text] = publisherFinding(status, voters(intakes));
+  const [tone, text] = publisherFinding(status, voters(intakes), sum(cities, (city) => city.servers));
   const disks = intakes.filter((intake) => intake.disk_failed).map((intake) => intake.city);
   const ofDisks = disks.length ? [{ who: "Intakes", tone: "bad", text: `Disk failed or full: ${names(disks)}. Free some room, or mend the disk and restart.` }] : [];
   const draining = status.intake.cities.filter((city) => city.draining > 0);
@@ -320,9 +343,12 @@ export function edgeFindings(status) {
     readers.push({ tone: "warn", text: "This edge is starting. Reads wait for its first lease, for about 2 s at most." });
   } else if (status.trouble && status.trouble !== "draining" && !symptoms.some((symptom) => symptom.isOut)) {
     const effect = status.details.refuses_reads ? "Every read gets 503." : `Every read goes to the origin. ${ifOriginFails(status)}`;
+    const observes = status.edge.symptoms.includes("observing");
+    const enforcesSome = status.details.observing?.hosts !== true || !status.details.observing.is_in_force;
+    const reads = withoutLease(observes + enforcesSome, Number(observes), effect);
     readers.push(status.details.gate_serving
       ? { tone: "note", text: `This edge is serving from cache, but asks for no readers: ${status.trouble}.` }
-      : { tone: "bad", text: `This edge is not serving from cache: ${status.trouble}. ${effect}${catchingUp}` });
+      : { tone: "bad", text: `This edge is ${observes ? "not ready" : "not serving from cache"}: ${status.trouble}. ${reads}${catchingUp}` });
   }
   if (readers.length === 0) {
     readers.push({ tone: "good", text: "This edge is serving from cache. Each intake's page shows the whole network." });

@@ -95,10 +95,11 @@ async function showServers() {
   const query = new URLSearchParams({ limit: SERVERS_SHOWN, name: find("#servers input").value.trim() });
   const page = find("#servers").open && (await ask(`servers?${query}`));
   if (!page) return;
-  const row = ({ name, city, address, state, may_be_well, version, draining, lag_ms, silent_ms }) => {
+  const row = ({ name, city, address, state, may_be_well, observes, version, draining, lag_ms, silent_ms }) => {
     const tone = draining ? "note" : may_be_well ? "unknown" : state === "serving" ? "good" : "bad";
     const progress = lag_ms === null ? `silent ${duration(silent_ms)}` : `lag ${lag(lag_ms)}`;
-    return [name, tone, name, (may_be_well ? NOT_HEARD : state.replace("_", " ")) + (draining ? ", draining" : ""), `${city}, ${address}, version ${version}, ${progress}`];
+    const states = [may_be_well ? NOT_HEARD : state.replace("_", " "), observes && state !== "observing" && "observing", draining && "draining"];
+    return [name, tone, name, states.filter(Boolean).join(", "), `${city}, ${address}, version ${version}, ${progress}`];
   };
   showRows(find("#servers ul"), page.servers.map(row), withChildren("li", "b", "span", "small"));
   setText(find("#servers > small"), `${page.next ? `The first ${SERVERS_SHOWN} of ` : ""}${counted(page.total, "server")}`);
