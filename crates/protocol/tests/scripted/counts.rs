@@ -429,9 +429,9 @@ fn an_intake_that_hears_only_reports_calls_no_silent_observer_barred() {
     net.heal();
     net.drop_if(|packet| packet.to == 0 && packet.kind() == kind::HEARTBEATS);
     net.run(secs(15));
-    let Receipt { done, barred, .. } = receipt(&mut net, 0, id);
-    assert!(done);
-    assert_eq!(barred, 0, "the observer counts as barred");
+    let Receipt { done, applied, barred, observing, .. } = receipt(&mut net, 0, id);
+    // It may not hear the two that enforce either.
+    assert_eq!((done, applied + barred, observing), (true, 2, 1));
 }
 
 fn observers(net: &mut Net) -> [u32; 3] {

@@ -221,7 +221,7 @@ fn a_dead_autoscaled_server_counts_against_its_city_only_if_all_of_that_is_silen
 }
 
 #[test]
-fn a_silent_autoscaled_server_that_observes_does_not_expire() {
+fn a_silent_autoscaled_server_that_observes_is_missing_like_any_other() {
     let mut net = Net::new(3);
     let [_, observer] = net.add_city("north");
     net[observer].uses_origins = false;
@@ -230,7 +230,7 @@ fn a_silent_autoscaled_server_that_observes_does_not_expire() {
     net.run(secs(2));
     net.crash(observer);
     net.step = ms(50);
-    net.run(85 * MINUTE);
+    net.run(11 * MINUTE);
     let status = net.intake_status(0);
     assert_eq!((status.observing, status.missing.len()), (1, 1));
 }
