@@ -1,5 +1,6 @@
 //! `larkspur agent`: an edge whose cache is another program.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use larkspur_gate::Quota;
 use larkspur_keys::Fingerprinter;
 use larkspur_runtime::{Clock, Seams};
-use larkspur_service::files::{self, FileWatch};
+use larkspur_service::files::FileWatch;
 use larkspur_service::{NodeConfig, RoleSettings};
 use larkspur_shm::{Attendance, GateWriter, Inheritance, Layout, Purger};
 use parking_lot::Mutex;
@@ -28,6 +29,8 @@ use crate::shared::{SharedGateOwner, digest};
 const CACHE_STOPS_WITHIN: Duration = Duration::from_secs(5);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 const REREAD_INTERVAL: Duration = Duration::from_millis(200);
+/// Loading a config may look up the intakes' names.
+const RETRY_INTERVAL: Duration = Duration::from_millis(800);
 const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The `[agent]` section of a config file.
@@ -87,6 +90,7 @@ impl RoleSettings for AgentSettings {
                 "`{name}` must be from {least} to 65536"
             );
         }
+        self.observe.check()?;
         // Agents may share a folder, but never a gate.
         let own_name = self.gate.to_string_lossy().replace('%', "%25").replace('/', "%2F");
         self.gate = folder.join(&self.gate);
@@ -135,6 +139,7 @@ async fn serve(config: &NodeConfig<AgentSettings>, seams: Seams) -> Result<Agent
     if let Some(path) = &config.path {
         tokio::spawn(follow_config(
             path.clone(),
+            config.address.ip(),
             config.role.observe.clone(),
             never_enforced,
             Arc::clone(&gate),
@@ -203,28 +208,26 @@ fn open_never_enforced(settings: &AgentSettings) -> Result<NeverEnforced> {
     NeverEnforced::open(listeners.with_added_extension("observed"), &settings.observe.0, is_first_agent)
 }
 
-/// Takes up each edit to `observe`. After a failure, the hosts stay as they are, and it tries again.
+/// Takes up each edit to `observe`, if a start would take the whole file. After a failure, the hosts stay as they are, and
+/// it tries again.
 async fn follow_config(
     path: PathBuf,
+    own_address: IpAddr,
     mut in_force: Observe,
     file: NeverEnforced,
     gate: Arc<SharedGateOwner>,
 ) {
-    #[derive(Deserialize)]
-    struct AgentSection {
-        agent: AgentSettings,
-    }
     let (mut watch, file, mut is_due, mut told) =
         (FileWatch::new(&path), Arc::new(Mutex::new(file)), true, None);
     loop {
-        tokio::time::sleep(REREAD_INTERVAL).await;
+        tokio::time::sleep(if told.is_some() { RETRY_INTERVAL } else { REREAD_INTERVAL }).await;
         if !watch.settled_change().await && !is_due {
             continue;
         }
         let (path, old, file, gate) = (path.clone(), in_force.clone(), Arc::clone(&file), Arc::clone(&gate));
         let switch = move || {
             let (wanted, mut file) =
-                (toml::from_str::<AgentSection>(&files::read_text(&path)?)?.agent.observe, file.lock());
+                (NodeConfig::<AgentSettings>::load_at(&path, Some(own_address))?.role.observe, file.lock());
             if wanted != old {
                 file.narrow(&wanted.0)?;
                 gate.observer.follow(&gate.writer, wanted.0.clone(), &file)?;

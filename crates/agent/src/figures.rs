@@ -44,7 +44,7 @@ impl Figures {
                 "gate_shortfalls": usage.tables.shortfalls,
                 "unowned_fetches": usage.unowned_fetches,
                 "cache_fault": cache_fault,
-                "observing": self.gate.observer.status(),
+                "observing": self.gate.observer.status(self.gate.modules_fault()),
                 "gate_serving": usage.is_confirmed,
                 "checkpoint_age_ms": saving.last_saved.map(|saved| (boot_time() - saved).as_millis() as u64),
                 "checkpoint_error": saving.error,

@@ -35,6 +35,21 @@ impl Observe {
     pub fn is_off(&self) -> bool {
         self.0.is_empty()
     }
+
+    /// Readers may send any name, but a slip in the setting would enforce the hosts that it was meant to list.
+    pub fn check(&self) -> Result<()> {
+        let is_label = |label: &str| {
+            !label.is_empty()
+                && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+        };
+        for name in &self.0.listed {
+            ensure!(
+                name.starts_with('[') || name.split('.').all(is_label),
+                "{name:?} in `observe` is no host's name: give each in full, as a string of its own"
+            );
+        }
+        Ok(())
+    }
 }
 
 impl TryFrom<Value> for Observe {
@@ -147,12 +162,14 @@ impl ModeSwitch {
         self.0.lock().never_enforced.has_all
     }
 
-    pub fn status(&self) -> Value {
+    /// `fault` would hold receipts once the cache enforced.
+    pub fn status(&self, fault: Option<String>) -> Value {
         let Switch { wanted, never_enforced, going_back } = self.0.lock().clone();
         serde_json::json!({
             "hosts": Observe(wanted),
             "never_enforced": Observe(never_enforced),
             "is_in_force": going_back.is_none(),
+            "fault": fault,
         })
     }
 }

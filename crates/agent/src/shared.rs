@@ -6,7 +6,7 @@ use larkspur_protocol::{Bookmark, Dates, FrameRef, Symptom};
 use larkspur_publishers::Publishers;
 use larkspur_runtime::boot_time;
 use larkspur_service::CancellationToken;
-use larkspur_shm::{GateWriter, Purger};
+use larkspur_shm::{Attendance, GateWriter, Purger};
 use larkspur_tier::AppliedSet;
 use larkspur_types::Time;
 use parking_lot::Mutex;
@@ -64,12 +64,20 @@ impl SharedGateOwner {
         self.writer.lock().set_unguarded(is_unguarded);
     }
 
-    /// A cache that has never enforced may lose its module, and holds no receipt for that.
+    /// Why a module says that some readers skip the gate.
+    pub fn modules_fault(&self) -> Option<String> {
+        match self.writer.lock().attendance() {
+            Attendance::Unguarded(reason) => Some(reason),
+            _ => None,
+        }
+    }
+
+    /// A cache that has never enforced may lose its module or skip it, and holds no receipt for that.
     pub fn cache_state(&self) -> CacheState {
         let state = self.cache.lock().clone();
         match state {
             CacheState::Unguarded(_) | CacheState::Suspect if self.observer.has_never_enforced() => {
-                CacheState::NeverSeen
+                self.modules_fault().map_or(CacheState::NeverSeen, |_| CacheState::Guarded)
             }
             state => state,
         }
