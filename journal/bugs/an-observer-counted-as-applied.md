@@ -21,11 +21,6 @@ If the agent had died meanwhile, they counted it as `barred` for good. Either wa
 
 **Cost.** One full ask for each agent after a cut of 3 to 10 s. Longer cuts already had that. For a few seconds after a pilot ends, a receipt can call a dead server `observing`.
 
-**Left.** The count is not part of the majority's answers. An intake misses it if it hears no sightings from any intake that knows.
-
-The count also only relabels servers that the intake lists. A model tester cut one intake off, started an observing agent, killed it and healed the cut.
-On real processes that intake's receipts then had no `observing`, while the other two had 1. With no cut, all three had 1.
-Taking the others' count outright was not done: no count is sent once it falls to zero, so receipts would show observers for 3 s after every pilot's end.
-`done` stays true as it is defined, since it never covers an observer. Both cases are `known_issue_` tests in `crates/protocol/tests/scripted/counts.rs`.
+**Left.** The count was not part of the majority's answers, and only relabelled servers that the intake listed. [Both have been mended](receipts-lost-count-of-observers.md).
 
 **Tests.** `an_intake_that_missed_a_return_to_observing_…`, and the rules `GapNeedsFullAsk` and `TakesOthersCount` in `lab/model/src/observing.rs`.

@@ -223,9 +223,9 @@ def check_observers(page: Page, larkspur: str, folder: Path) -> None:
         page.goto(cluster.admin(node))
         expect(finding(page, tone, f"{start}.*purged pages too")).to_be_visible()
         findings = page.locator("#findings").inner_text()
-        assert not re.search("Nothing stale|to the origin|asks the origin|gives hits|revalidates", findings), (
-            findings
-        )
+        assert not re.search(
+            "Nothing stale|to the origin|asks the origin|gives hits|revalidates", findings
+        ), findings
         before = origin.requests
         assert read(cluster, server) == (200, "old") and origin.requests == before
 
