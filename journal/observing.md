@@ -19,9 +19,12 @@ Removing it brought a purged page back, and stalled every receipt.
 | The gate lacks a purge that was done because the server was barred | Going back waits for a lease dated 3 s after its asks began to say so |
 | A reboot forgets that the host was enforced | A file lists the hosts that never were. It is synced before the gate enforces |
 | The agent is dead | The mode is in the gate. Intakes count a silent or missing observer until it is retired |
+| The agent loses its files | Stamps show whether their host had been enforced, and a first agent refuses those that had |
+| The cache loses the gate's file | It enforces |
+| A purge is sent to the cache | It goes to an intake, and then through the cache's own rules |
 | A receipt says `applied` too early | The gate enforces first, and the asks change afterwards |
 
-`lab/model/src/observing.rs` has nine such rules, and breaks without any one.
+`lab/model/src/observing.rs` has ten such rules, and breaks without any one.
 
 ## Options
 
@@ -39,12 +42,12 @@ Removing it brought a purged page back, and stalled every receipt.
 ## Varnish's hash
 
 The module salts the hash, so that VCL without it finds no guarded object. A pilot must find the stock objects, and enforcing must find the pilot's, so such a Varnish has no salt until it restarts.
-That weakens one guard: a labelled VCL without the include is noticed at its first stored object, as before, but now gets hits until then. A second lookup under the stock hash would have needed a restart of each miss.
+That weakens one guard: a labelled VCL without the include gets hits. So the module follows the active VCL's labels, and reports a fault while any lacks it. A second lookup under the stock hash would have needed a restart of each miss.
 
 ## What is left
 
 - With no gate at all, the module cannot know the mode, and enforces.
-- If the gate's file is deleted and the cache may not open the new one, it goes on observing. The agent reports it as unguarded, unless it is in another network namespace.
+- A cache in another network namespace goes on observing if the gate's folder is renamed or mounted over, and so is neither deleted nor changed for it.
 - An agent of an earlier release does not know the mode. Delete the gate before going back to one.
 
 ## Varnish 9.1

@@ -174,7 +174,7 @@ ngx_int_t ngx_larkspur_guard(ngx_http_request_t *r) {
         ngx_larkspur_note_slice(r) != NGX_OK || ngx_larkspur_note_lookup(r) != NGX_OK)
         return NGX_ERROR;
     larkspur_name_host(&reader->visit, gate_of(r), &reader->request);
-    if (!larkspur_is_stock(&reader->visit) && (add_capabilities_to_key(r) != NGX_OK || ngx_larkspur_lift_needless_lock(r) != NGX_OK))
+    if ((!larkspur_is_stock(&reader->visit) && add_capabilities_to_key(r) != NGX_OK) || ngx_larkspur_lift_needless_lock(r) != NGX_OK)
         return NGX_ERROR;
     ngx_http_set_ctx(r, reader, ngx_http_larkspur_module);
     u->create_request = ngx_larkspur_create_request;

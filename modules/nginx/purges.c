@@ -2,6 +2,7 @@
 
 #include "headers.h"
 #include "hooks.h"
+#include "own_purge.h"
 
 #define NGINX_DEFAULT_TIMEOUT_MS 60000
 /* As long as every other kind of edge gives one intake. */
@@ -65,6 +66,10 @@ bool ngx_larkspur_divert_purge(ngx_http_request_t *r) {
     if (!is_diverted(r))
         return false;
     ngx_larkspur_visit(r)->is_purge = true;
+    if (ngx_larkspur_plan_own_purge(r) != NGX_OK) {
+        ngx_http_finalize_request(r, NGX_ERROR);
+        return true;
+    }
     handle_request_event = r->connection->read->handler;
     r->connection->read->handler = ignore_hang_up;
     if (r->http_version < NGX_HTTP_VERSION_20)
@@ -78,7 +83,7 @@ bool ngx_larkspur_divert_purge(ngx_http_request_t *r) {
 }
 
 ngx_int_t ngx_larkspur_hide_token(ngx_http_request_t *r) {
-    if (r == r->main || !is_diverted(r->main))
+    if (r == r->main || !is_diverted(r->main) || ngx_larkspur_is_in_own_rules(r->main))
         return NGX_OK;
     r->headers_in.authorization = NULL;
     r->headers_in.user = r->headers_in.passwd = (ngx_str_t){0};

@@ -59,11 +59,15 @@ static bool is_exempt(ngx_http_request_t *r) {
     return holds;
 }
 
+static bool rewrite_note(ngx_http_request_t *r, const reader_t *reader, larkspur_note note) {
+    return larkspur_rewrite_note(gate_of(r), file_of(r->cache), r->cache->uniq, reader->note.stamp, note);
+}
+
 /* nginx renews the copy by itself, with its old headers. The stamp must still gain any tag that the 304 has brought. */
 static ngx_int_t renew_stamp_alone(ngx_http_request_t *r, reader_t *reader) {
     larkspur_note note = {reader->fetch->stamp, reader->note.changes, reader->note.room};
     bool is_left = !note.room || ngx_larkspur_is_superseded(r, reader);
-    if (!is_left && !larkspur_rewrite_note(file_of(r->cache), r->cache->uniq, note) && !larkspur_condemn(file_of(r->cache)))
+    if (!is_left && !rewrite_note(r, reader, note) && !larkspur_condemn(file_of(r->cache)))
         ngx_larkspur_delete_copy(r->cache);
     return ngx_larkspur_apply_changes(r, reader);
 }
@@ -95,7 +99,7 @@ ngx_int_t ngx_larkspur_renew(ngx_http_request_t *r, reader_t *reader) {
     if (!fetch->may_store || ngx_larkspur_is_superseded(r, reader))
         return NGX_OK;
     /* The old note may lack a tag that the page has now. The request holds the old file open, so no other has its inode. */
-    if (is_for_same_readers && larkspur_rewrite_note(file_of(r->cache), r->cache->uniq, note))
+    if (is_for_same_readers && rewrite_note(r, reader, note))
         extend_life(r, fetch);
     else
         ngx_larkspur_delete_copy(r->cache);

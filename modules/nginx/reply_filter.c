@@ -2,6 +2,7 @@
 
 #include "headers.h"
 #include "hooks.h"
+#include "own_purge.h"
 #include "stacked.h"
 
 static ngx_http_output_header_filter_pt next_header_filter;
@@ -26,18 +27,20 @@ static bool is_origins(ngx_http_request_t *r, const ngx_table_elt_t *line) {
 }
 
 /* Returns whether there were any. Where it has no cache, this nginx may be the origin of one that needs them. */
-static bool hide_tags(ngx_http_request_t *r) {
-    if (!r->upstream || !r->upstream->conf || r->upstream->conf->cache <= 0 || is_stock(r))
+static bool hide_tags(ngx_http_request_t *r, bool *has_removed) {
+    if (!r->upstream || !r->upstream->conf || r->upstream->conf->cache <= 0)
         return false;
-    bool has_hidden = false;
+    bool has_tags = false;
     ngx_list_part_t rest = r->headers_out.headers.part;
     for (ngx_table_elt_t *line; (line = next_line(&rest, NULL));) {
         if (larkspur_is_tag_header(text(line->key)) && is_origins(r, line)) {
-            line->hash = 0;
-            has_hidden = true;
+            *has_removed = has_tags ? *has_removed : !is_stock(r);
+            has_tags = true;
+            if (*has_removed)
+                line->hash = 0;
         }
     }
-    return has_hidden;
+    return has_tags;
 }
 
 static ngx_int_t name_edge(ngx_http_request_t *r) {
@@ -46,6 +49,8 @@ static ngx_int_t name_edge(ngx_http_request_t *r) {
 }
 
 static ngx_int_t filter_header(ngx_http_request_t *r) {
+    if (ngx_larkspur_holds_reply(r, filter_header))
+        return NGX_OK;
     const reader_t *reader = reader_of(r);
     /* An HTTP/0.9 copy from before the module was loaded. */
     if (reader && r->cached && !reader->is_judged) {
@@ -60,8 +65,9 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
     ngx_larkspur_recall_hang_up(r);
     remove_foreign_lines(r);
     /* A Larkspur cache in front must keep no reply that lacks its tags, or that a copy may have had a part in. */
-    bool is_marked = hide_tags(r) || (ngx_larkspur_visit(r) && ngx_larkspur_visit(r)->has_looked_up);
-    if (name_edge(r) != NGX_OK || (is_marked && !add_reply_line(r, "Larkspur-Tags", text((ngx_str_t)ngx_string("hidden")))))
+    bool has_removed = false;
+    bool is_marked = hide_tags(r, &has_removed) || (ngx_larkspur_visit(r) && ngx_larkspur_visit(r)->has_looked_up);
+    if (name_edge(r) != NGX_OK || (is_marked && !add_reply_line(r, "Larkspur-Tags", larkspur_tags_mark(has_removed))))
         return NGX_ERROR;
     return next_header_filter(r);
 }
@@ -69,4 +75,5 @@ static ngx_int_t filter_header(ngx_http_request_t *r) {
 void ngx_larkspur_add_reply_filter(void) {
     next_header_filter = ngx_http_top_header_filter;
     ngx_http_top_header_filter = filter_header;
+    ngx_larkspur_add_own_purge_filter();
 }

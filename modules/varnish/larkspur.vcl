@@ -105,7 +105,9 @@ sub vcl_deliver {
 sub vcl_synth {
     larkspur.fall_back();
     if (larkspur.is_final()) {
-        set resp.http.Content-Type = "text/plain";
+        if (!resp.http.Content-Type) {
+            set resp.http.Content-Type = "text/plain";
+        }
         set resp.http.Cache-Control = "no-store";
         set resp.body = larkspur.own_text();
         return (deliver);

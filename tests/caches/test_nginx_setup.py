@@ -48,8 +48,8 @@ class Tags(ConfigTest):
             location /added { proxy_pass http://origin; add_header Cache-Tag $upstream_http_cache_tag; }
             location /uncached { proxy_pass http://origin; proxy_cache off; add_header Other line; }""")
         for path, tags, mark in [
-            ("/hidden", None, "hidden"),
-            ("/added", ["red"], "hidden"),
+            ("/hidden", None, "removed"),
+            ("/added", ["red"], "removed"),
             ("/uncached", ["red"], None),
         ]:
             PAGES[path].headers["Cache-Tag"] = "red"

@@ -11,11 +11,12 @@ import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, ClassVar
+from typing import Any
 from urllib.parse import urlsplit
 
 import sites
 import traffic_server
+from known_issue import known_issue
 from machine import CONFIGS, HOSTS, TOKEN, Site
 from rig import LARKSPUR, MODULES, PAGES, SMALL_WORLD, Cluster, Reply, eventually, is_listening, port_of, send
 
@@ -201,6 +202,9 @@ class Pilot(Site):
         eventually("the agent knows", lambda: "no cache" in (self.details()["cache_fault"] or ""))
         self.await_counts(observing=1)
         self.stop("agent", signal.SIGTERM)
+        self.await_counts(observing=1)
+        retire = [str(LARKSPUR), "node", "retire", "agent"]
+        subprocess.run(retire, cwd=self.folder, check=True, capture_output=True)
         self.await_counts()
         self.assertEqual(self.fetches(stock + stamped), 0)
 
@@ -287,6 +291,19 @@ class Pilot(Site):
         eventually("it is refused", lambda: "give each in full" in (self.folder / "agent.log").read_text())
         self.assertEqual(self.fetches(stock + watched), 0)
 
+    def test_a_listed_host_is_observed_behind_a_proxy_that_sends_its_own(self) -> None:
+        self.load_module()
+        self.observe([HOSTS[0]])
+        page = PAGES[path := f"/{self.id()}"]
+        page.headers["Surrogate-Key"] = path
+
+        def read() -> Reply:
+            return send(self.port, "GET", path, {"Host": "inner", "X-Forwarded-Host": HOSTS[0]})
+
+        eventually("it is stored", lambda: read().is_hit)
+        self.change_and_wait([path])
+        self.assertEqual((read().body, read().headers["Surrogate-Key"]), (b"1", path))
+
 
 class Varnish(Pilot):
     cache = "varnish"
@@ -301,10 +318,30 @@ class Varnish(Pilot):
         )
         eventually("the cache listens", lambda: is_listening(self.port))
 
-    def reload(self) -> None:
+    def load(self, then: str) -> None:
         self.loads += 1
-        for command in f"vcl.load v{self.loads} {self.config}", f"vcl.use v{self.loads}":
+        for command in f"vcl.load v{self.loads} {self.config}", f"{then} v{self.loads}":
             subprocess.check_output(["varnishadm", "-t", "60", "-n", self.folder / "run/varnish", command])
+
+    def reload(self) -> None:
+        self.load("vcl.use")
+
+    def test_a_labelled_vcl_without_the_include_holds_receipts_until_it_has_it(self) -> None:
+        stock, guarded = self.warm("stock"), self.with_module
+        self.load("vcl.label News")
+        self.with_module += 'sub vcl_recv { if (req.url ~ "stock") { return (vcl(News)); } }'
+        self.load_module()
+        eventually("the agent says so", lambda: self.details()["observing"]["fault"])
+        self.assertTrue(self.passes_health_check())
+        self.assertEqual(self.fetches(stock), 0)
+        self.observe(False)
+        eventually("a receipt waits", lambda: self.receipt(1)["servers"].get("unguarded"))
+        self.reload()
+        self.assertFalse(self.receipt(3)["done"])
+        self.config.write_text(guarded)
+        self.load("vcl.label News")
+        self.change_and_wait(stock)
+        self.assertEqual(self.stale(stock), [])
 
     def test_an_observed_hosts_304_gives_an_enforced_hosts_reader_no_purged_page(self) -> None:
         self.with_module += """
@@ -371,6 +408,64 @@ class Nginx(Pilot):
         self.purge_and_wait([path])
         self.assertEqual(self.read([path])[0].body, b"new")
 
+    def lose_the_agents_files(self, hidden: list[str]) -> None:
+        """The cache has enforced a purge of those pages, and gone back to observing."""
+        self.change_and_wait(hidden)
+        self.observe(True)
+        self.shut_down()
+        for file in self.folder.glob("checkpoint*"):
+            file.unlink()
+        self.boot()
+
+    def test_an_agent_that_has_lost_its_files_uncovers_no_copy_that_was_stamped_while_enforcing(self) -> None:
+        self.load_module()
+        self.observe(False)
+        self.lose_the_agents_files(hidden := self.warm("hidden"))
+        self.assertEqual(self.stale(hidden), [])
+
+    @known_issue("it is served again")
+    def test_an_agent_that_has_lost_its_files_uncovers_no_copy_from_before_enforcing(self) -> None:
+        hidden = self.warm("hidden")
+        self.load_module()
+        self.observe(False)
+        self.lose_the_agents_files(hidden)
+        self.assertEqual(self.stale(hidden), [], "it is served again")
+
+    def test_a_slow_304_erases_no_tag_that_a_faster_one_has_brought(self) -> None:
+        self.load_module()
+        self.await_counts(observing=1)
+        page, release = PAGES[path := f"/{self.id()}"], threading.Event()
+        page.text, page.headers = "old", {"Cache-Control": "max-age=1"}
+        self.read([path])
+        page.headers, page.hold = {}, release
+        with ThreadPoolExecutor() as pool:
+            slow = pool.submit(
+                eventually, "it is revalidated", lambda: self.read([path]) and page.requests[1:]
+            )
+            eventually("it is held", lambda: page.requests[1:])
+            page.headers, page.hold = {"Surrogate-Key": path}, None
+            self.read([path])
+            release.set()
+            slow.result()
+        self.observe(False)
+        self.assertEqual(self.fetches([path]), 0)
+        page.text = "new"
+        self.change_and_wait([path])
+        self.assertEqual(self.read([path])[0].body, b"new")
+
+    def test_a_config_that_a_start_would_refuse_leaves_the_mode_as_it_is(self) -> None:
+        file, log = self.folder / "agent.toml", self.folder / "agent.log"
+        bare = file.read_text().removesuffix("\nobserve = true")
+        for text, complaint in [
+            (f"observe = true\n{bare}", "unknown field `observe`"),
+            (f'{bare}\nobserve = ["a.example,b.example"]', "a string of its own"),
+            (f'{bare}\nobserve = [".a.example"]', '\\".a.example'),
+        ]:
+            file.with_suffix(".new").write_text(text)
+            file.with_suffix(".new").rename(file)
+            eventually("it is refused", lambda words: words in log.read_text(), complaint)
+            self.assertIs(self.details()["observing"]["never_enforced"], True)
+
     def test_a_list_that_has_grown_to_all_hosts_outlasts_a_reboot(self) -> None:
         self.observe([HOSTS[0]])
         self.observe(True)
@@ -421,12 +516,8 @@ def is_fronts_hit(site: sites.Site, path: str) -> bool:
 class Tiers(unittest.TestCase):
     """A cluster in which every agent begins by observing."""
 
-    cluster: ClassVar[Cluster]
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        stack = cls.enterClassContext(contextlib.ExitStack())
-        cls.cluster = Cluster(stack, "mixed", WORLD)
+    def setUp(self) -> None:
+        self.cluster = Cluster(self.enterContext(contextlib.ExitStack()), "mixed", WORLD)
 
     def caches(self) -> list[dict[str, Any]]:
         return [edge for edge in self.cluster.edges if edge.get("cache")]
@@ -441,15 +532,39 @@ class Tiers(unittest.TestCase):
 
         eventually("it enforces", lambda: not hosts())
 
+    def fronts(self, front: dict[str, Any], behind: int) -> list[sites.Site]:
+        place = sites.Place(self.cluster.folder, self.cluster.gate_of(front), behind)
+        server = "location / { proxy_pass http://origin; proxy_set_header Host $host; }"
+        return [self.enterContext(it) for it in (sites.nginx(place, server), sites.varnish(place, ""))]
+
+    def test_an_observing_cache_keeps_no_page_whose_tags_a_cache_behind_has_removed(self) -> None:
+        front, *backs = self.caches()
+        for back in backs:
+            self.enforce(back)
+            for site in self.fronts(front, port_of(back)):
+                PAGES[tagged := f"/{self.id()}/{site.port}"].headers["Surrogate-Key"] = "stacked"
+                eventually("the front has one with no tags", is_fronts_hit, site, f"{tagged}/plain")
+                self.assertEqual([is_fronts_hit(site, tagged) for _ in range(3)], [False] * 3, back["cache"])
+
+    def test_an_enforcing_cache_keeps_no_page_that_an_observing_one_has_passed_without_its_tags(self) -> None:
+        front, back, *_ = self.caches()
+        self.enforce(front)
+        vcl = "sub vcl_recv { return (pass); } sub vcl_deliver { unset resp.http.Surrogate-Key; }"
+        place = sites.Place(self.cluster.folder, self.cluster.gate_of(back), self.cluster.origin_port)
+        for site in self.fronts(front, self.enterContext(sites.varnish(place, vcl)).port):
+            PAGES[path := f"/{self.id()}/{site.port}"].headers["Surrogate-Key"] = "passed"
+            site.get(path)
+            PAGES[path].version = 2
+            self.cluster.purge(tags=["passed"])
+            self.assertEqual(site.get(path).body, b"2")
+
     def test_a_cache_in_front_keeps_no_page_of_an_observing_one_once_it_enforces(self) -> None:
         cluster = self.cluster
         front, *backs = self.caches()
         self.assertEqual({edge["cache"] for edge in backs}, set(CONFIGS))
         pairs = []
         for back in backs:
-            place = sites.Place(cluster.folder, cluster.gate_of(front), port_of(back))
-            server = "location / { proxy_pass http://origin; proxy_set_header Host $host; }"
-            for site in map(self.enterContext, [sites.nginx(place, server), sites.varnish(place, "")]):
+            for site in self.fronts(front, port_of(back)):
                 PAGES[path := f"/{self.id()}/{site.port}"].headers["Surrogate-Key"] = "stacked"
                 eventually("the front has it", is_fronts_hit, site, path)
                 PAGES[path].version = 2

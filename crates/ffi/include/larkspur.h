@@ -284,8 +284,9 @@ larkspur_joint larkspur_check_joint(const larkspur_gate *gate, const larkspur_re
 // Whether a fetch that began later has stored or renewed the page. If so, leave its file in place.
 bool larkspur_is_superseded(const larkspur_refill *refill, const larkspur_gate *gate, const larkspur_request *request, larkspur_file file);
 
-// False if it does not fit, or cannot be written. A file that no longer has this inode is left alone.
-bool larkspur_rewrite_note(larkspur_file file, uint64_t inode, larkspur_note note);
+// For a 304 that has renewed the stamp `old`. False if the note does not fit or cannot be written, or if another 304 has
+// meanwhile brought other tags than this one. A file that no longer has this inode is left alone.
+bool larkspur_rewrite_note(const larkspur_gate *gate, larkspur_file file, uint64_t inode, larkspur_text old, larkspur_note note);
 
 // Leaves the note its room but no stamp, so that the copy reads as purged. False if that cannot be written.
 bool larkspur_condemn(larkspur_file file);
@@ -374,5 +375,14 @@ uint64_t larkspur_pause_ms(larkspur_visit *visit, uint64_t limit_ms);
 
 // This cache's member of Cache-Status (RFC 9211).
 larkspur_text larkspur_cache_status(larkspur_visit *visit, larkspur_served served, larkspur_pool pool);
+
+// If so, a purge that is passed to an intake must also go through the cache's own rules.
+bool larkspur_observes_any(const larkspur_gate *gate);
+
+// Whether a purge's sender may give its token in this header.
+bool larkspur_is_token_header(larkspur_text name);
+
+// The value of `Larkspur-Tags`.
+larkspur_text larkspur_tags_mark(bool has_removed);
 
 #endif  /* LARKSPUR_H */

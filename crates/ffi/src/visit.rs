@@ -106,3 +106,23 @@ pub extern "C" fn larkspur_pause_ms(visit: &mut CVisit, limit_ms: u64) -> u64 {
 pub extern "C" fn larkspur_cache_status(visit: &mut CVisit, served: Served, pool: Pool) -> Text {
     pool.keep(visit.get().cache_status(served).as_bytes())
 }
+
+/// If so, a purge that is passed to an intake must also go through the cache's own rules.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_observes_any(gate: &SharedGate) -> bool {
+    gate.observes_any()
+}
+
+/// Whether a purge's sender may give its token in this header.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_is_token_header(name: Text) -> bool {
+    // SAFETY: C keeps `name` valid until this call returns.
+    let name = unsafe { name.bytes() };
+    larkspur_policy::TOKEN_HEADERS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(name))
+}
+
+/// The value of `Larkspur-Tags`.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_tags_mark(has_removed: bool) -> Text {
+    Text::of(larkspur_policy::stacked::tags_mark(has_removed).value.as_bytes())
+}

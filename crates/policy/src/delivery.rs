@@ -5,7 +5,7 @@ use larkspur_keys::Tag;
 use larkspur_shm::parse_date;
 
 /// Whether a header lists tags, which no reader may get. A reply that has lost one, or that a copy may have had a part
-/// in, gets `Larkspur-Tags: hidden`. A Larkspur cache in front then does not keep it.
+/// in, gets a [`crate::stacked::tags_mark`]. A Larkspur cache in front then does not keep it.
 #[inline]
 pub fn is_tag_header(name: &[u8]) -> bool {
     Tag::is_header_in_any_case(name)

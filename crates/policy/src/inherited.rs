@@ -15,7 +15,9 @@ impl Visit {
         stored: impl FnOnce() -> Lines,
     ) -> bool {
         let is_allowed = self.judge(gate, request, stamp);
-        if self.found.is_some_and(|found| found.is_inherited) && !gate.reads_alike(stamp, stored()) {
+        if self.found.is_some_and(|found| found.is_inherited && !found.may_be_hidden)
+            && !gate.reads_alike(stamp, stored())
+        {
             *stamp = &[];
             return self.judge(gate, request, stamp);
         }

@@ -3,8 +3,9 @@
 //! - **Whatever it stores can be enforced later.** A stamp dates a body, and the cache's own 304 answers no purge. So a
 //!   purged copy stays purged. A reply that enforcement would not keep gets a dead stamp.
 //! - **Nothing that was hidden comes back.** Observing begins again only once the gate holds every purge for which a
-//!   receipt could count this server. Copies from before then still obey the gate's purges, though not its lease.
-//! - **No enforcing cache takes its word.** Its replies have `Larkspur-Tags: hidden`, as all do. It uses no shield, which
+//!   receipt could count this server. Copies from before then still obey the gate's purges, though not its lease. An
+//!   agent that has lost its files takes itself for the first, so no copy counts that another gate stamped while enforcing.
+//! - **No enforcing cache takes its word.** Its replies have `Larkspur-Tags`, as all do. It uses no shield, which
 //!   the operator's own purges would not reach.
 
 use larkspur_gate::Verdict;
@@ -13,8 +14,10 @@ use larkspur_types::Time;
 
 /// Whether the cache's own rules alone decide on the copy.
 pub(crate) fn is_left_to_cache(copy: GateFinding) -> bool {
-    copy.observed_since
-        .is_some_and(|since| since == Time::ZERO || copy.at_origin > since || copy.purges == Verdict::Serve)
+    !copy.may_be_hidden
+        && copy.observed_since.is_some_and(|since| {
+            since == Time::ZERO || copy.at_origin > since || copy.purges == Verdict::Serve
+        })
 }
 
 /// Whether enforcement would stop a hit on such a copy, even with a lease.

@@ -12,7 +12,7 @@ use larkspur_types::Time;
 use crate::displace::{CopyStanding, displaces};
 use crate::status::is_failure;
 use crate::trailers::TrailerScanner;
-use crate::{head, observing, vary};
+use crate::{head, observing, stacked, vary};
 
 /// A config that appends to a header does so again at each 304. A whole fetch begins anew.
 const MOST_GROWTH_BYTES: usize = 512;
@@ -31,8 +31,10 @@ pub struct Refill {
     /// The `Vary` of the shield's reply, before the config could add to it.
     shields_vary: Vec<u8>,
     is_final: bool,
-    /// The stamp is dead, so storing the reply can do enforcement no harm.
+    /// The stamp is dead, so storing the reply can do enforcement no harm. Only a host that was never enforced gets hits on it.
     is_stillborn: bool,
+    /// An enforcing cache behind has removed the reply's tags.
+    has_lost_tags: bool,
     stamp: String,
     trailers: TrailerScanner,
 }
@@ -88,7 +90,8 @@ impl Refill {
     pub fn begin(gate: &SharedGate, request: &CacheRequest<'_>) -> Self {
         let (mut fetch, began) = (gate.begin_fetch(request), boot_time());
         // After the fetch has been dated, so that no reader who comes once the host is enforced can take it for its own.
-        fetch.is_observed = gate.observed_since(request, began).is_some();
+        let since = gate.observed_since(request, began);
+        (fetch.is_observed, fetch.is_of_pilot) = (since.is_some(), since == Some(Time::ZERO));
         Self {
             fetch,
             began,
@@ -99,6 +102,7 @@ impl Refill {
             shields_vary: Vec::new(),
             is_final: false,
             is_stillborn: false,
+            has_lost_tags: false,
             stamp: String::new(),
             trailers: TrailerScanner::default(),
         }
@@ -190,7 +194,10 @@ impl Refill {
 
     /// Takes a reply's tags and validators. Where a config can change headers, give them both before and after.
     pub fn hear<'a>(&mut self, reply: impl IntoIterator<Item = HeaderLine<'a>>) {
-        reply.into_iter().for_each(|line| self.fetch.add_header(line));
+        for line in reply {
+            self.has_lost_tags |= stacked::shows_removed_tags(line);
+            self.fetch.add_header(line);
+        }
     }
 
     /// Whether to drop the shield's reply and ask the origin, since the shield has shared it more widely than this
@@ -272,6 +279,7 @@ impl Refill {
 
     /// Whether the reply may be stored, or given to readers that wait. Ask after the stamp has been made.
     pub fn may_store(&self) -> bool {
-        self.fetch.may_store() || self.is_stock() && self.is_stillborn
+        self.fetch.may_store()
+            || self.is_stock() && self.fetch.is_of_pilot && self.is_stillborn && !self.has_lost_tags
     }
 }

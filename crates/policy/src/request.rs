@@ -11,6 +11,9 @@ pub const NAME_BYTES: usize = 160;
 /// How often each process that takes readers calls [`SharedGate::attend`].
 pub const ATTEND_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Those in which a purge's sender may give its token. No origin may get them.
+pub const TOKEN_HEADERS: [&str; 2] = ["Authorization", "Fastly-Key"];
+
 /// Send it as `text/plain`, with `Cache-Control: no-store`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OwnAnswer {

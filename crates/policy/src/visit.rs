@@ -105,6 +105,13 @@ impl Visit {
         self.stand_in = None;
     }
 
+    /// The config may have given the request another host since it was named.
+    fn check(&mut self, gate: &SharedGate, request: &CacheRequest<'_>, stamp: &[u8]) -> GateFinding {
+        let finding = gate.check(request, stamp);
+        self.is_observed &= finding.observed_since.is_some();
+        finding
+    }
+
     fn allows(&self, finding: GateFinding) -> bool {
         finding.verdict == Verdict::Serve
             || finding.is_newer_than(self.arrived)
@@ -114,7 +121,7 @@ impl Visit {
     /// Whether this reader may have the copy. Call it before every use of one: a hit, a stale fallback, or another
     /// reader's fetch. A missing or malformed stamp reads as purged.
     pub fn judge(&mut self, gate: &SharedGate, request: &CacheRequest<'_>, stamp: &[u8]) -> bool {
-        let finding = gate.check(request, stamp);
+        let finding = self.check(gate, request, stamp);
         (self.found, self.is_refused, self.stand_in) = (Some(finding), !self.allows(finding), None);
         !self.is_refused
     }
@@ -165,7 +172,7 @@ impl Visit {
                 false => Pick::Discard,
             };
         }
-        let finding = gate.check(request, stamp);
+        let finding = self.check(gate, request, stamp);
         let (is_allowed, refused) = (self.allows(finding), self.found.filter(|_| self.is_refused));
         let Candidate::Reply(status) = met else {
             // A purged marker goes, or it would keep the page out of the cache long after its reason had gone.

@@ -7,9 +7,9 @@ use larkspur_keys::{Fingerprinter, Host, PublisherKeys, Url};
 use larkspur_policy::Candidate::{FailureMarker, PassMarker, Reply};
 use larkspur_policy::{
     CacheRequest, Candidate, Fate, OldCopy, Pick, Refill, Sent, Served, SharedGate, Spelling, Usable, Visit,
-    head,
+    head, own_answer,
 };
-use larkspur_shm::{GateWriter, Layout};
+use larkspur_shm::{GateWriter, HostChoice, Layout};
 use larkspur_types::Purge;
 
 const PAGE: CacheRequest<'_> = CacheRequest {
@@ -24,7 +24,7 @@ struct Rig {
     agent: GateWriter,
     gate: SharedGate,
     keys: PublisherKeys,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
 }
 
 impl Rig {
@@ -35,7 +35,7 @@ impl Rig {
         let (mut agent, _) = GateWriter::open(&path, layout, None).unwrap();
         assert!(agent.set_owner(&Host::parse("news.example").unwrap(), keys, 1));
         agent.confirm(boot_time() + Duration::from_hours(1));
-        Self { agent, gate: SharedGate::new(path), keys, _folder: folder }
+        Self { agent, gate: SharedGate::new(path), keys, folder }
     }
 
     fn fetch(&self, reply: &str) -> Vec<u8> {
@@ -159,5 +159,56 @@ fn a_shared_copy_stands_in_after_a_soft_purge_of_its_readers_own_url_until_the_c
         assert_eq!(rig.gate.check(&other, &stamp).validators, Usable::None);
         rig.agent.apply([Purge::new(key, false)], boot_time());
         assert_eq!(rig.gate.grace(&other, &stamp), None);
+    }
+}
+
+#[test]
+fn a_cache_whose_gate_has_been_deleted_stops_observing() {
+    let mut rig = Rig::new();
+    rig.agent.observe_from_the_first(&HostChoice::ALL).unwrap();
+    rig.agent.retire();
+    let is_hit = |gate| Visit::arrive().judge(gate, &PAGE, b"");
+    assert!(is_hit(&rig.gate));
+    std::fs::remove_file(rig.folder.path().join("gate")).unwrap();
+    assert!(rig.gate.trouble().is_some());
+    assert!(!is_hit(&rig.gate));
+    let check = CacheRequest { urls: &[Spelling { host: b"balancer", target: b"/readyz" }], ..PAGE };
+    assert_eq!(own_answer(&rig.gate, b"GET", &check, false).unwrap().status, 503);
+}
+
+#[test]
+fn a_host_with_no_publisher_is_observed_if_all_that_give_it_keys_are() {
+    let mut rig = Rig::new();
+    assert!(rig.agent.set_owner(&Host::parse("shop.example").unwrap(), rig.keys, 1));
+    rig.agent
+        .observe_from_the_first(&HostChoice { has_all: false, listed: ["news.example".into()].into() })
+        .unwrap();
+    for (hosts, front_host, is_observed) in [
+        (["inner"; 2], "news.example", true),
+        (["www.news.example"; 2], "", true),
+        (["inner", "news.example"], "", true),
+        (["inner"; 2], "", false),
+        (["inner"; 2], "news.example, shop.example", false),
+        (["shop.example"; 2], "news.example", false),
+        (["inner", "shop.example"], "news.example", false),
+    ] {
+        let urls = hosts.map(|host| Spelling { host: host.as_bytes(), target: b"/a" });
+        let request = CacheRequest { urls: &urls, front_host: front_host.as_bytes(), ..PAGE };
+        assert_eq!(Visit::arrive().judge(&rig.gate, &request, b""), is_observed, "{hosts:?} {front_host}");
+    }
+}
+
+#[test]
+fn only_a_host_that_was_never_enforced_stores_what_enforcing_would_not() {
+    for is_first_spell in [true, false] {
+        let mut rig = Rig::new();
+        let observe =
+            if is_first_spell { GateWriter::observe_from_the_first } else { GateWriter::observe_from_now };
+        observe(&mut rig.agent, &HostChoice::ALL).unwrap();
+        let mut refill = Refill::begin(&rig.gate, &PAGE);
+        refill.hear(head::whole_lines(b"CDN-Cache-Control: private"));
+        let stamp = refill.stamp().to_owned();
+        let is_hit = Visit::arrive().judge(&rig.gate, &PAGE, stamp.as_bytes());
+        assert_eq!((refill.may_store(), is_hit), (is_first_spell, is_first_spell));
     }
 }

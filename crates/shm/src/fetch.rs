@@ -40,6 +40,8 @@ pub struct SharedFetch {
     is_variant: bool,
     /// The cache revalidates by its own rules, so a 304 may come for a purged copy. That keeps its dates.
     pub is_observed: bool,
+    /// The host has never been enforced.
+    pub is_of_pilot: bool,
     pub(crate) reply: ReplyLines,
     pub(crate) child: ChildRequest,
 }
@@ -127,6 +129,7 @@ impl SharedFetch {
             variant_key: None,
             is_variant: false,
             is_observed: false,
+            is_of_pilot: false,
             reply: ReplyLines::default(),
         }
     }
@@ -252,6 +255,7 @@ impl SharedFetch {
             is_second_hand: shields_copy.is_some(),
             is_from_shield: self.child.is_answered,
             is_shared: shields_copy.is_some(),
+            is_of_pilot: self.is_of_pilot,
             lacks_publisher: self.asked.owners().next().is_none() && inherited.is_empty(),
             has_own_rules: true,
             is_unaltered: true,
@@ -321,6 +325,7 @@ impl SharedFetch {
             is_second_hand: true,
             is_from_shield: stamp.is_from_shield,
             is_shared: stamp.is_shared,
+            is_of_pilot: stamp.is_of_pilot,
             ..old
         };
         let is_confirmed = region.is_confirmed_for(now, renewed.hosts.iter().copied());

@@ -2,6 +2,7 @@
 
 use std::iter::once_with;
 use std::net::IpAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -49,6 +50,8 @@ pub struct GateFinding {
     pub observed_since: Option<Time>,
     /// On the gate's clock, no later than the origin was asked for the body. Zero if that is not known.
     pub at_origin: Time,
+    /// Its stamp is from a gate that is gone, and that may have enforced its host and hidden it.
+    pub may_be_hidden: bool,
     pub validators: Usable,
     /// No purge can reach the copy.
     pub lacks_publisher: bool,
@@ -73,6 +76,7 @@ impl GateFinding {
             purges: Verdict::Refetch,
             observed_since,
             at_origin: Time::ZERO,
+            may_be_hidden: false,
             validators: Usable::None,
             lacks_publisher: false,
             is_inherited: false,
@@ -134,7 +138,13 @@ impl SharedGate {
     }
 
     fn reopen(&self) -> io::Result<()> {
-        let file = FileId::of(&fs::metadata(&self.path)?);
+        let found = fs::metadata(&self.path);
+        // A file that is mounted on the path stays there when it is deleted.
+        let linked = found.as_ref().ok().filter(|file| file.nlink() > 0).map(FileId::of);
+        if let Some(old) = self.region.read().as_deref() {
+            old.is_lost.store(linked != Some(old.file), Relaxed);
+        }
+        let file = FileId::of(&found?);
         if !self.region.all(|region| region.as_ref().is_some_and(|region| region.file == file)) {
             self.region.replace(&Some(Arc::new(Region::open(&self.path, false)?)));
         }
@@ -190,6 +200,14 @@ impl SharedGate {
         }
     }
 
+    /// Whether a copy with the first stamp obeys every purge that it would with the second.
+    pub fn is_as_strict(&self, one: &[u8], other: &[u8]) -> bool {
+        let region = self.region(boot_time());
+        let living = |text| StoredStamp::parse(text, region.as_deref()).filter(|it| it.epoch.is_some());
+        living(one)
+            .is_none_or(|one| living(other).is_some_and(|it| it.keys.iter().all(|&key| one.carries(key))))
+    }
+
     /// Call it before the origin request is sent.
     pub fn begin_fetch(&self, request: &CacheRequest<'_>) -> SharedFetch {
         SharedFetch::new(self.region(boot_time()).clone(), request)
@@ -200,7 +218,7 @@ impl SharedGate {
         let now = boot_time();
         let region = self.region(now);
         let stamp = StoredStamp::parse(stamp, region.as_deref());
-        let observed_since = region.as_deref().and_then(|region| region.observed_since(request.sent_host()));
+        let observed_since = region.as_deref().and_then(|region| request.observed_since(region));
         let (Some(region), Some(stamp)) = (region.as_deref(), &stamp) else {
             let is_confirmed = region.as_ref().is_some_and(|region| !region.confirmed_for(now).is_zero());
             return GateFinding::unjudged(stamp.as_ref(), is_confirmed, observed_since);
@@ -221,6 +239,9 @@ impl SharedGate {
             purges: if fits_reader { purges } else { verdict },
             observed_since,
             at_origin: observed_since.and(stamp.epochs_end(region)).map_or(Time::ZERO, |_| stamp.at_origin),
+            may_be_hidden: observed_since.is_some()
+                && !stamp.is_of_pilot
+                && stamp.epochs_end(region).is_none(),
             validators: stamp.trust.usable(verdict, fits_reader && is_confirmed),
             lacks_publisher: stamp.lacks_publisher,
             is_inherited: !stamp.has_own_rules,
@@ -234,10 +255,16 @@ impl SharedGate {
         }
     }
 
-    /// On the gate's clock, since when the cache only observes the host that the reader named. Zero if it has never
-    /// enforced that. `now` need not be exact.
+    /// On the gate's clock, since when the cache only observes the host that the reader named, or else all
+    /// that stand in for one with no publisher. Zero if it has never enforced them. `now` need not be exact.
     pub fn observed_since(&self, request: &CacheRequest<'_>, now: Time) -> Option<Time> {
-        self.region(now).as_deref()?.observed_since(request.sent_host())
+        request.observed_since(self.region(now).as_deref()?)
+    }
+
+    /// If so, a purge that is passed to an intake must also go through the cache's own rules, whichever host it names.
+    pub fn observes_any(&self) -> bool {
+        let region = self.region(boot_time());
+        region.as_deref().map(Region::spells).is_some_and(|it| it.has_all() || it.has_entries())
     }
 
     /// Whether any host has been observed from the first, so that the cache's copies from before the module still count.
@@ -308,13 +335,6 @@ impl SharedGate {
             });
             is_alike
         })
-    }
-}
-
-impl CacheRequest<'_> {
-    /// Empty if its target is a whole URL, which names a second host.
-    fn sent_host(&self) -> &[u8] {
-        self.urls.first().filter(|url| url.target.starts_with(b"/")).map_or(&[], |url| url.host)
     }
 }
 

@@ -44,6 +44,7 @@ mod hosts;
 mod inbox;
 mod inherited;
 mod mapping;
+mod mode;
 mod note;
 mod observation;
 mod per_core;

@@ -59,6 +59,12 @@ pub(crate) type SpellEntry = [AtomicU64; 2];
 pub(crate) struct Spells<'a>(pub &'a ObservedSpells, pub &'a [SpellEntry]);
 
 impl<'a> Spells<'a> {
+    pub fn none() -> Self {
+        static NONE: ObservedSpells =
+            ObservedSpells { others: AtomicU64::new(ENFORCED), used: AtomicU64::new(0) };
+        Self(&NONE, &[])
+    }
+
     fn live(self) -> impl Iterator<Item = &'a SpellEntry> {
         self.1
             .iter()
@@ -78,6 +84,10 @@ impl<'a> Spells<'a> {
         let others = self.0.others.load(SeqCst);
         let own = self.live().next().and_then(|_| self.own(host()?));
         own.unwrap_or(others).checked_sub(1).map(Time::from_nanos)
+    }
+
+    pub fn has_entries(self) -> bool {
+        self.live().next().is_some()
     }
 
     pub fn has_all(self) -> bool {

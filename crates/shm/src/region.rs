@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::hash::BuildHasher;
 use std::io::{self, Read};
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -168,6 +168,8 @@ pub struct Region {
     arena: Arc<FileArena>,
     pub tables: Arc<Tables>,
     pub file: FileId,
+    /// The cache's path no longer leads to the file, so an agent may have begun to enforce in another.
+    pub is_lost: AtomicBool,
     freezes: FreezeWatch,
 }
 
@@ -179,7 +181,7 @@ impl Region {
     fn over(arena: FileArena, file: FileId) -> Option<Self> {
         let arena = Arc::new(arena);
         let tables = Arc::new(Tables::new(arena.clone())?);
-        Some(Self { arena, tables, file, freezes: FreezeWatch::new(Clock::default()) })
+        Some(Self { arena, tables, file, is_lost: false.into(), freezes: FreezeWatch::new(Clock::default()) })
     }
 
     /// Lays out a new, empty file.
@@ -292,12 +294,12 @@ impl Region {
         self.arena.open(LOOKOUTS_PART, LOOKOUTS * size_of::<Lookout>() / 8);
     }
 
+    /// A lost file has none. They need no lease, so nothing else would end them.
     pub(crate) fn spells(&self) -> Spells<'_> {
-        Spells(&self.header().spells, self.arena.rows(SPELLS_PART))
-    }
-
-    pub fn observed_since(&self, host: &[u8]) -> Option<Time> {
-        self.spells().since(|| Some(self.ownership_key(&Host::parse(host).ok()?).to_bits()))
+        match self.is_lost.load(Relaxed) {
+            true => Spells::none(),
+            false => Spells(&self.header().spells, self.arena.rows(SPELLS_PART)),
+        }
     }
 
     /// No host can be listed before this.

@@ -26,6 +26,7 @@ const HAS_SHORT_KEYS: u64 = 1 << 30;
 /// Releases up to 0.4.0 wrote claims in their place. See [`crate::inherited`].
 const HAS_KEYS: u64 = 1 << 31;
 const HOSTS_SHIFT: u32 = 32;
+const IS_OF_PILOT: u64 = 1 << 48;
 const HAS_VARIANT_KEY: u64 = 1 << 49;
 const HAS_SHIELDS_HEADERS: u64 = 1 << 50;
 const IS_SHARED: u64 = 1 << 51;
@@ -77,6 +78,8 @@ pub struct StoredStamp {
     /// It answered from a copy, which it may have fetched for another reader.
     pub is_shared: bool,
     pub lacks_publisher: bool,
+    /// Its host had never been enforced at its last fetch.
+    pub is_of_pilot: bool,
     /// False if the body was fetched under other [`READING_RULES`], which may have given it other keys.
     pub has_own_rules: bool,
     /// See [`IS_UNALTERED`].
@@ -107,6 +110,7 @@ impl StoredStamp {
             | flag(IS_FROM_SHIELD, self.is_from_shield)
             | flag(HAS_SHIELDS_HEADERS, self.shields_headers.is_some())
             | flag(IS_SHARED, self.is_shared)
+            | flag(IS_OF_PILOT, self.is_of_pilot)
             | flag(LACKS_PUBLISHER, self.lacks_publisher)
             | flag(u64::from(READING_RULES) << RULES_SHIFT, self.has_own_rules)
             | flag(IS_UNALTERED, self.is_unaltered)
@@ -158,6 +162,7 @@ impl StoredStamp {
             is_second_hand: shape & IS_SECOND_HAND != 0,
             is_from_shield: shape & IS_FROM_SHIELD != 0,
             is_shared: shape & IS_SHARED != 0,
+            is_of_pilot: shape & IS_OF_PILOT != 0,
             lacks_publisher: shape & LACKS_PUBLISHER != 0,
             has_own_rules: (shape >> RULES_SHIFT) as u8 == READING_RULES,
             is_unaltered: shape & IS_UNALTERED != 0,

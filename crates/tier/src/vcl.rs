@@ -27,6 +27,10 @@ pub struct VclInputs {
     pub renames_in_pipe: bool,
     /// The same for `X-Forwarded-Host`, which counts only where `Host` has no publisher.
     pub changes_front_host_in_pipe: bool,
+    /// `vcl_hash` has the module guard the lookup.
+    pub guards_lookups: bool,
+    /// Those of the VCLs to which it may pass a request.
+    pub labels: Vec<Vec<u8>>,
     /// The headers that `vcl_backend_response` makes from themselves, and would change again after a 304.
     rewritten: HashSet<Vec<u8>>,
 }
@@ -50,6 +54,8 @@ impl VclInputs {
             goes_by_reader: share_a_module(&fetch, &response) || read_in(&response).any(is_of_connection),
             tries_shield: fetch.iter().any(|token| token.ends_with(b".try_shield")),
             remembers_misses: share_a_module(&miss, &deliver),
+            guards_lookups: reached(&subroutines, "vcl_hash").iter().any(|it| it.ends_with(b".guard_lookup")),
+            labels: sources.iter().flat_map(|source| labels(source)).collect(),
             rewritten,
             renames_in_pipe: pipe_writes(b"bereq.url") || pipe_writes(b"bereq.http.host"),
             changes_front_host_in_pipe: pipe_writes(b"bereq.http.x-forwarded-host"),
@@ -64,6 +70,11 @@ impl VclInputs {
     pub fn rewrites_again(&self, name: &[u8]) -> bool {
         self.rewritten.iter().any(|known| known.eq_ignore_ascii_case(name))
     }
+}
+
+fn labels(source: &[u8]) -> Vec<Vec<u8>> {
+    let is_switch = |it: &&[Vec<u8>]| it[..4].concat().eq_ignore_ascii_case(b"return(vcl(");
+    tokens_spelled(source, <[u8]>::to_vec).windows(5).filter(is_switch).map(|it| it[4].clone()).collect()
 }
 
 fn unquoted(name: &[u8]) -> Vec<u8> {
@@ -206,7 +217,11 @@ const QUOTES: [(&[u8], &[u8]); 4] =
 const COMMENTS: [(&[u8], &[u8]); 3] = [(b"/*", b"*/"), (b"//", b"\n"), (b"#", b"\n")];
 
 /// Identifiers are in lower case. One that ends in a quoted name has that, with its opening quote.
-fn tokens(mut rest: &[u8]) -> Vec<Vec<u8>> {
+fn tokens(source: &[u8]) -> Vec<Vec<u8>> {
+    tokens_spelled(source, <[u8]>::to_ascii_lowercase)
+}
+
+fn tokens_spelled(mut rest: &[u8], spell: fn(&[u8]) -> Vec<u8>) -> Vec<Vec<u8>> {
     let until = |text: &[u8], end: &[u8]| memchr::memmem::find(text, end).unwrap_or(text.len());
     let mut tokens = Vec::new();
     while !rest.is_empty() {
@@ -223,11 +238,11 @@ fn tokens(mut rest: &[u8]) -> Vec<Vec<u8>> {
             tokens.push(rest[..length].to_vec());
         } else if rest[..length].ends_with(b".") && rest[length..].starts_with(b"\"") {
             length += 1 + until(&rest[length + 1..], b"\"");
-            tokens.push(rest[..length].to_ascii_lowercase());
+            tokens.push(spell(&rest[..length]));
             length += 1;
         } else {
             length = length.max(1);
-            tokens.extend((!rest[0].is_ascii_whitespace()).then(|| rest[..length].to_ascii_lowercase()));
+            tokens.extend((!rest[0].is_ascii_whitespace()).then(|| spell(&rest[..length])));
         }
         rest = rest.get(length..).unwrap_or_default();
     }

@@ -29,6 +29,8 @@ pub enum Rule {
     TakesOthersCount,
     /// Stamps do not outlast a time in which the cache ran without its module.
     AbsenceEndsStamps,
+    /// A first agent refuses a copy that another gate has stamped, unless its host had never been enforced.
+    StampsShowEnforcing,
 }
 
 #[derive(Clone, Debug)]
@@ -60,6 +62,8 @@ pub enum Action {
     Enforce,
     /// The checkpoint lacks the purge.
     Reboot,
+    /// The next agent takes itself for the first. A copy from before enforcing would come back, so the cache has none.
+    LoseFiles,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -75,6 +79,7 @@ struct Page {
     /// `None` with no stamp.
     is_dated_before_purge: Option<bool>,
     is_of_this_spell: bool,
+    is_of_pilot: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -106,7 +111,7 @@ impl Bounds {
             world.copy.is_dated_before_purge.is_some_and(|is_before| !is_before || !world.is_applied);
         match world.spell {
             Spell::None => is_clean && world.is_confirmed,
-            Spell::FromTheFirst => true,
+            Spell::FromTheFirst => world.copy.is_of_pilot || !self.has(Rule::StampsShowEnforcing),
             Spell::Again => is_clean || world.copy.is_of_this_spell || !self.has(Rule::OlderCopiesObey),
         }
     }
@@ -137,7 +142,12 @@ impl Model for Bounds {
             is_counted_elsewhere: true,
             is_silent: false,
             is_done: [false; 2],
-            copy: Page { is_old: true, is_dated_before_purge: None, is_of_this_spell: false },
+            copy: Page {
+                is_old: true,
+                is_dated_before_purge: None,
+                is_of_this_spell: false,
+                is_of_pilot: true,
+            },
             fetch: None,
         }]
     }
@@ -145,14 +155,24 @@ impl Model for Bounds {
     fn actions(&self, _: &World, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([Purge, Apply, Lapse, Ask, AskAndAdopt, Receipt, BeginFetch, Store, Renew]);
-        actions.extend([Want(true), Want(false), Enforce, Reboot, AdoptElsewhere, ShortAsk, LeaveAndReturn]);
+        actions.extend([
+            Want(true),
+            Want(false),
+            Enforce,
+            Reboot,
+            AdoptElsewhere,
+            ShortAsk,
+            LeaveAndReturn,
+            LoseFiles,
+        ]);
     }
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut next = world.clone();
         let claim = world.wants_to_observe || world.spell != Spell::None && self.has(Rule::EnforcesFirst);
         let is_old = !world.is_acknowledged;
-        let fresh = Page { is_old, is_dated_before_purge: Some(is_old), is_of_this_spell: true };
+        let is_of_pilot = world.spell == Spell::FromTheFirst;
+        let fresh = Page { is_old, is_dated_before_purge: Some(is_old), is_of_this_spell: true, is_of_pilot };
         match action {
             Action::Purge => next.is_acknowledged = true,
             Action::Apply => next.is_applied = world.is_acknowledged,
@@ -193,6 +213,15 @@ impl Model for Bounds {
                 (!self.has(Rule::NoticeFirst) && world.is_confirmed).then(|| next.go_back());
             }
             Action::Enforce => next.spell = (!world.wants_to_observe).then_some(Spell::None)?,
+            Action::LoseFiles => {
+                (world.spell == Spell::Again
+                    && world.wants_to_observe
+                    && world.is_counted
+                    && !world.copy.is_of_pilot)
+                    .then_some(())?;
+                (next.spell, next.has_never_enforced, next.fetch) = (Spell::FromTheFirst, true, None);
+                (next.is_applied, next.is_confirmed, next.copy.is_dated_before_purge) = (false, false, None);
+            }
             Action::Reboot => {
                 (next.is_applied, next.is_confirmed, next.fetch) = (false, false, None);
                 let is_free = world.wants_to_observe && world.has_never_enforced;

@@ -27,6 +27,7 @@ fn each_rule_is_needed() {
         GapNeedsFullAsk,
         TakesOthersCount,
         AbsenceEndsStamps,
+        StampsShowEnforcing,
     ] {
         let run = search(Some(rule)).assert_any_discovery(RECEIPT_IS_TRUE);
         println!("without {rule:?}: {:?}", run.into_actions());

@@ -188,7 +188,7 @@ unsafe extern "C" fn come_after_pause(timer: Handle, _: c_int, _: Handle) -> c_i
         TSContDestroy(timer);
         resume(
             handle,
-            (*exchange_of(handle)).await_outcome(&Transaction::new(handle)).unwrap_or(NextHook::Step),
+            (*exchange_of(handle)).come_after_pause(&Transaction::new(handle)).unwrap_or(NextHook::Step),
         )
     }
 }

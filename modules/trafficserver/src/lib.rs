@@ -16,6 +16,7 @@ mod head;
 mod hidden;
 mod hooks;
 mod names;
+mod own_purge;
 mod parts;
 mod relay;
 mod retry;

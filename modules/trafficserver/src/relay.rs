@@ -67,7 +67,7 @@ impl Relay {
             }
         }
         if self.is_from_cache {
-            stored::hide_tags(reply);
+            stored::hide_tags(reply, true);
         }
         if self.has_other_pages || transaction.is_transformed() {
             reply.set("Larkspur-CDN-Cache-Control", "no-store");

@@ -3,6 +3,7 @@
 //! Debian's Traffic Server checks a whole head each time that a line is added, which costs a tenth of a hit. Changing a
 //! value costs little. So a copy has just the lines that its readers get, and one of them holds the stamp until then.
 
+use larkspur_policy::stacked::{shows_removed_tags, tags_mark};
 use larkspur_policy::{HeaderLine, is_tag_header};
 
 use crate::head::MessageHead;
@@ -35,7 +36,7 @@ pub fn targets<'a>(copy: &'a MessageHead<'_>) -> impl Iterator<Item = &'a [u8]> 
 }
 
 fn tag_lines<'a>(copy: &'a MessageHead<'_>) -> impl Iterator<Item = HeaderLine<'a>> {
-    hidden_lines(copy).filter(|line| !line.name.is_empty())
+    hidden_lines(copy).filter(|&line| !line.name.is_empty() && !shows_removed_tags(line))
 }
 
 /// With the tag headers among them.
@@ -66,6 +67,8 @@ pub fn write(
         if is_tag_header(line.name) {
             hide(line);
             tag_names.push(line.name.to_vec());
+        } else if shows_removed_tags(line) {
+            hide(line);
         } else if line.name.eq_ignore_ascii_case(STATUS.as_bytes()) {
             statuses.extend([line.value, b", "].concat());
         }
@@ -100,6 +103,9 @@ pub fn show_tags(reply: &mut MessageHead<'_>) {
     lines.iter().for_each(|[name, value]| reply.add(name, value));
 }
 
-pub fn hide_tags(reply: &mut MessageHead<'_>) {
-    reply.change(TAGS, "hidden");
+/// `is_shown` if the reply has had them back.
+pub fn hide_tags(reply: &mut MessageHead<'_>, is_shown: bool) {
+    let is_removed = |line: HeaderLine<'_>| shows_removed_tags(line) || !is_shown && !line.name.is_empty();
+    let has_removed = hidden_lines(reply).any(is_removed);
+    reply.change(TAGS, tags_mark(has_removed).value);
 }

@@ -72,7 +72,8 @@ extern "C" fn vmod_event(ctx: Ctx, mut vcl: Vcl, event: vcl_event_e) -> i32 {
     } else if event == VCL_EVENT_DISCARD {
         broken::remove_filter(ctx);
     } else if event == VCL_EVENT_WARM {
-        watch::add(ctx.vcl, Arc::clone(&vcl.settings().gate), Arc::clone(&vcl.settings().lookups));
+        let settings = vcl.settings();
+        watch::add(ctx.vcl, Arc::clone(&settings.gate), Arc::clone(&settings.lookups), &settings.reading);
     } else if event == VCL_EVENT_COLD {
         watch::remove(ctx.vcl);
     }

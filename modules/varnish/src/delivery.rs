@@ -1,5 +1,6 @@
 //! The start of `vcl_deliver`.
 
+use larkspur_policy::stacked::tags_mark;
 use larkspur_policy::{Served, head, is_failure, is_tag_header, reader_has_date};
 
 use crate::broken;
@@ -7,6 +8,7 @@ use crate::config::Vcl;
 use crate::handover::Handover;
 use crate::http::{DATE, EDGE, Http, IF_MODIFIED_SINCE, IF_NONE_MATCH, VarnishHeaderName, X_VARNISH};
 use crate::object::StoredObject;
+use crate::own_purge;
 use crate::reader::{ClientTask, FallbackStage};
 use crate::relay::is_for_intake;
 use crate::restart::{self, Purpose};
@@ -75,7 +77,7 @@ fn falls_back(ctx: Ctx, mut task: Ptr<ClientTask>) -> bool {
 
 #[unsafe(no_mangle)]
 extern "C" fn vmod_fall_back(ctx: Ctx) {
-    ClientTask::of(ctx, VCL_MET_SYNTH).map(|task| falls_back(ctx, task));
+    ClientTask::of(ctx, VCL_MET_SYNTH).map(|task| own_purge::takes_reply(ctx) || falls_back(ctx, task));
 }
 
 fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
@@ -99,13 +101,13 @@ fn deliver(ctx: Ctx, vcl: Vcl, mut task: Ptr<ClientTask>) {
     let (is_assembled, mut had_tags) = (object.is_template() && req.disable_esi() == 0, false);
     let is_stock = task.visit.is_stock();
     reply.retain(|name| {
-        let has_tags = !is_stock && is_tag_header(name);
+        let has_tags = is_tag_header(name);
         had_tags |= has_tags;
-        !has_tags && name != b"Larkspur-Stamp" && name != b"Larkspur-Asked"
+        (is_stock || !has_tags) && name != b"Larkspur-Stamp" && name != b"Larkspur-Asked"
     });
     if had_tags || served != Served::Bypass || is_assembled || req.restarts > 0 {
         // SAFETY: Varnish keeps the pointer, and the line is static.
-        unsafe { http_SetHeader(reply.0, c"Larkspur-Tags: hidden".as_ptr()) };
+        unsafe { http_SetHeader(reply.0, tags_mark(had_tags && !is_stock).line.as_ptr()) };
     }
     match &*task.visit.cache_status(served) {
         // A constant needs no workspace.
@@ -141,7 +143,8 @@ fn is_final(ctx: Ctx, vcl: Vcl, task: Ptr<ClientTask>) -> bool {
 
 #[unsafe(no_mangle)]
 extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
-    let task = ClientTask::of(ctx, VCL_MET_DELIVER).filter(|&task| !falls_back(ctx, task));
+    let task = ClientTask::of(ctx, VCL_MET_DELIVER)
+        .filter(|&task| !own_purge::takes_reply(ctx) && !falls_back(ctx, task));
     task.inspect(|&task| deliver(ctx, vcl, task));
     // VCL may not return once the task has failed or been restarted.
     // SAFETY: the context is this hook's.
@@ -151,5 +154,7 @@ extern "C" fn vmod_deliver(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
 #[unsafe(no_mangle)]
 extern "C" fn vmod_is_final(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
     crate::reader::label_refusal(ctx, vcl);
-    ClientTask::of(ctx, VCL_MET_SYNTH).is_some_and(|task| is_final(ctx, vcl, task)).into()
+    let Some(task) = ClientTask::of(ctx, VCL_MET_SYNTH) else { return 0 };
+    let of_intake = own_purge::answer(ctx).inspect(|answer| answer.write_to(Ptr(ctx.http_resp)));
+    (of_intake.is_some() || is_final(ctx, vcl, task)).into()
 }

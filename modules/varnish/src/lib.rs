@@ -14,6 +14,7 @@ mod handover;
 mod http;
 mod lookup;
 mod object;
+mod own_purge;
 mod reader;
 mod relay;
 mod reply;

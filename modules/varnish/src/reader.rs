@@ -11,6 +11,7 @@ use crate::config::{Vcl, VclSettings};
 use crate::handover::Handover;
 use crate::http::{ASKED, DEMAND, Http, LABEL, OVERLOAD};
 use crate::object::StoredObject;
+use crate::own_purge;
 use crate::restart::OwnRestart;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, text};
@@ -190,8 +191,9 @@ extern "C" fn vmod_own_status(ctx: Ctx, vcl: Vcl) -> VCL_INT {
 
 #[unsafe(no_mangle)]
 extern "C" fn vmod_own_text(ctx: Ctx) -> *const c_char {
-    let answer = ClientTask::of(ctx, VCL_MET_SYNTH).and_then(|task| task.answer);
-    ctx.string(answer.map_or("", |answer| answer.body).as_bytes())
+    let Some(task) = ClientTask::of(ctx, VCL_MET_SYNTH) else { return std::ptr::null() };
+    let own = task.answer.map_or("", |answer| answer.body).as_bytes();
+    ctx.string(own_purge::answer(ctx).map_or(own, |answer| &answer.body))
 }
 
 /// See [`larkspur_policy::SharedGate::label_refusal`].

@@ -7,6 +7,7 @@ use larkspur_policy::{is_purge_method, sender, settles_purge};
 
 use crate::config::Vcl;
 use crate::http::{Http, VarnishHeaderName};
+use crate::own_purge;
 use crate::sys::*;
 use crate::task::{Ctx, Ptr, StateKind, max_retries, some, text};
 
@@ -69,8 +70,11 @@ extern "C" fn vmod_takes_purge(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
     }
     // Only VCL may say that a request is for an intake.
     Ptr(ctx.http_req).unset(SENDER);
-    if vcl.settings().intakes.is_empty() {
+    if own_purge::resumes(ctx) || vcl.settings().intakes.is_empty() {
         return 0;
+    }
+    if vcl.settings().gate.observes_any() {
+        own_purge::plan(ctx);
     }
     // SAFETY: the context is that of `vcl_recv`, where a body may be read.
     unsafe { VRT_CacheReqBody(ctx.0, MAX_BODY_BYTES) };
@@ -86,8 +90,14 @@ extern "C" fn vmod_is_relay(ctx: Ctx) -> VCL_BOOL {
 
 #[unsafe(no_mangle)]
 extern "C" fn vmod_misses_intake(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
-    let is_purge = ctx.is_in(VCL_MET_MISS | VCL_MET_PASS | VCL_MET_PIPE) && is_for_intake(ctx, vcl);
-    (is_purge && (ctx.method != VCL_MET_PASS || vmod_is_relay(ctx) == 0)).into()
+    if !ctx.is_in(VCL_MET_MISS | VCL_MET_PASS | VCL_MET_PIPE) {
+        return 0;
+    }
+    if own_purge::answer(ctx).is_some() {
+        own_purge::hide_token(Ptr(ctx.http_req));
+        return (ctx.method == VCL_MET_PIPE).into();
+    }
+    (is_for_intake(ctx, vcl) && (ctx.method != VCL_MET_PASS || vmod_is_relay(ctx) == 0)).into()
 }
 
 #[unsafe(no_mangle)]

@@ -5,9 +5,9 @@
 //! object that entered the cache with no stamp. Varnish reports each object that enters.
 //!
 //! A Varnish that begins by observing must find the objects that it had, so it has no salt until it restarts. VCL that
-//! skips the include then gets hits, and shows only once it is the active one or has stored an object.
+//! skips the include then gets hits, and need store nothing. So there the fault lasts for as long as a request can reach one.
 
-use std::ffi::c_void;
+use std::ffi::{CString, c_char, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +15,7 @@ use std::sync::{Arc, Once};
 use std::thread;
 
 use larkspur_policy::{ATTEND_INTERVAL, SharedGate};
+use larkspur_tier::vcl::VclInputs;
 use parking_lot::Mutex;
 
 use crate::object::StoredObject;
@@ -61,6 +62,10 @@ struct WarmVcl {
     lookups: Arc<Lookups>,
     /// It has had readers since the latest culprit's first stray.
     is_in_use: bool,
+    /// Its source has the include, and it has stored no stray.
+    is_sound: bool,
+    /// Those to which it may pass a request. Each is zero if Varnish knows it by another spelling.
+    labels: Vec<usize>,
 }
 
 /// A VCL is named by its address, which is only ever compared.
@@ -89,12 +94,26 @@ static STRAYS: Mutex<Strays> = Mutex::new(Strays {
     culprits: Vec::new(),
 });
 
+// Varnish exports these, but installs no header for them.
+unsafe extern "C" {
+    static mut vcl_active: *mut vcl;
+    fn vcl_find(name: *const c_char) -> *mut vcl;
+    fn VCL_Update(held: *mut *mut vcl, label: *mut vcl);
+}
+
+/// The VCL that a label names now. Ask only while a warm VCL names that label, which Varnish then keeps.
+fn labelled(label: usize) -> Option<usize> {
+    let (label, mut held) = (some(std::ptr::with_exposed_provenance_mut(label))?, null_mut());
+    // SAFETY: the label is kept, and so is warm.
+    unsafe { VCL_Update(&mut held, label.0) };
+    let present = held.addr();
+    // SAFETY: this gives back the reference that was just taken.
+    unsafe { VCL_Rel(&mut held) };
+    Some(present)
+}
+
 /// The one that a request would get, even through a label. It is zero until the first VCL is in use.
 fn vcl_in_use() -> usize {
-    unsafe extern "C" {
-        /// Varnish exports it, but installs no header for it.
-        static mut vcl_active: *mut vcl;
-    }
     // SAFETY: the pointer is only compared. The read is volatile because another thread sets it.
     if unsafe { (&raw const vcl_active).read_volatile() }.is_null() {
         return 0;
@@ -152,13 +171,21 @@ impl Strays {
         }
     }
 
+    /// Whether the active VCL, and each that it may pass a request to, consults the gate.
+    fn are_routes_sound(&self) -> bool {
+        let sound = |address| self.warm.iter().find(|vcl| vcl.address == address && vcl.is_sound);
+        sound(self.active)
+            .is_some_and(|vcl| vcl.labels.iter().all(|&it| labelled(it).and_then(sound).is_some()))
+    }
+
     fn report(&mut self) {
         self.follow_active();
         self.follow_labels();
         let in_force =
             self.warm.iter().find(|vcl| vcl.address == self.active).map(|vcl| Arc::clone(&vcl.gate));
         in_force.iter().for_each(|gate| choose_hash(gate));
-        let fault = self.oldest.map(|_| FAULT);
+        let has_open_route = keeps_stock_hash() && in_force.is_some() && !self.are_routes_sound();
+        let fault = (self.oldest.is_some() || has_open_route).then_some(FAULT);
         self.start_afresh();
         // First, so that the agent sees no gap at a reload.
         in_force.iter().for_each(|gate| gate.attend(fault));
@@ -185,11 +212,13 @@ extern "C" fn note_object(worker: *mut worker, _: *mut c_void, core: *mut objcor
         for vcl in &mut strays.warm {
             vcl.lookups.0.store(false, Relaxed);
             vcl.is_in_use = false;
+            vcl.is_sound &= vcl.address != bo.vcl.addr();
         }
     }
 }
 
-pub fn add(vcl: *mut vcl, gate: Arc<SharedGate>, lookups: Arc<Lookups>) {
+/// For the event that warms it.
+pub fn add(vcl: *mut vcl, gate: Arc<SharedGate>, lookups: Arc<Lookups>, reading: &VclInputs) {
     // The module is never unloaded, so the watch need never end.
     static START: Once = Once::new();
     START.call_once(|| {
@@ -205,9 +234,14 @@ pub fn add(vcl: *mut vcl, gate: Arc<SharedGate>, lookups: Arc<Lookups>) {
         });
     });
     choose_hash(&gate);
+    let find = |name: &Vec<u8>| {
+        // SAFETY: events come on the thread of Varnish's command line, as that call demands.
+        CString::new(name.clone()).map_or(0, |name| unsafe { vcl_find(name.as_ptr()) }.expose_provenance())
+    };
+    let (is_sound, labels) = (reading.guards_lookups, reading.labels.iter().map(find).collect());
     let mut strays = STRAYS.lock();
     strays.culprits.clear();
-    strays.warm.push(WarmVcl { address: vcl.addr(), gate, lookups, is_in_use: false });
+    strays.warm.push(WarmVcl { address: vcl.addr(), gate, lookups, is_in_use: false, is_sound, labels });
     strays.is_vcl_new = true;
 }
 

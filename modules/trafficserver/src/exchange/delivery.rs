@@ -68,7 +68,11 @@ impl Exchange {
         }
         if self.relay().is_none() && self.own_status.is_none() && !self.is_for_intake {
             // Also if a plugin such as slice has made it, perhaps of copies.
-            stored::hide_tags(&mut reply);
+            stored::hide_tags(&mut reply, self.visit.is_stock());
+        }
+        if let Some(purge) = &mut self.own_purge {
+            purge.send();
+            return Some(NextHook::Pause);
         }
         self.withholds_output = is_joined || self.relay().is_some();
         (self.withholds_output || self.body.is_some())

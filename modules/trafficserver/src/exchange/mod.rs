@@ -13,7 +13,7 @@ mod upstream;
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use larkspur_policy::{self as policy, CacheRequest, Served, Visit};
+use larkspur_policy::{self as policy, Served, Visit};
 
 use self::body::ChunkedBody;
 use crate::background::BackgroundRequest;
@@ -22,6 +22,7 @@ use crate::fetch::{DEMAND, OriginFetch};
 use crate::head::MessageHead;
 use crate::hidden::{HiddenCopy, OutcomeWait};
 use crate::names::{READER, RequestNames};
+use crate::own_purge::{OpenCopy, OwnPurge};
 use crate::parts::Whole;
 use crate::relay::Relay;
 use crate::retry::Attempts;
@@ -39,7 +40,7 @@ pub enum NextHook {
     ComeOnceSent,
     /// The same, and call [`crate::write_lock::check`] until the wait is over.
     WatchLock,
-    /// Hold the transaction at this hook, and call [`Exchange::await_outcome`] shortly.
+    /// Hold the transaction at this hook, and call [`Exchange::come_after_pause`] shortly.
     Pause,
     Error,
 }
@@ -64,6 +65,9 @@ pub struct Exchange {
     unanswered: Option<Box<BackgroundRequest>>,
     /// The same, until the purge's body has proved to be blank.
     without_body: Option<Box<BackgroundRequest>>,
+    own_purge: Option<Box<OwnPurge>>,
+    /// This transaction is the copy of such a purge.
+    copy_of_purge: Option<OpenCopy>,
     fetch: Option<Box<OriginFetch>>,
     body: Option<Box<ChunkedBody>>,
     /// Whether a transform's output must stay out of the cache.
@@ -112,6 +116,8 @@ impl Exchange {
             is_for_intake: false,
             unanswered: None,
             without_body: None,
+            own_purge: None,
+            copy_of_purge: None,
             fetch: None,
             body: None,
             withholds_output: false,
@@ -158,6 +164,14 @@ impl Exchange {
     pub fn close(&mut self, transaction: &Transaction) {
         self.judge_body(transaction);
         self.unanswered.iter().for_each(|purge| purge.send());
+        self.own_purge.iter_mut().for_each(|purge| purge.send());
+    }
+
+    pub fn come_after_pause(&mut self, transaction: &Transaction) -> Option<NextHook> {
+        match &mut self.own_purge {
+            Some(purge) => purge.goes_on().then_some(NextHook::Pause),
+            None => self.await_outcome(transaction),
+        }
     }
 
     pub fn come_once_sent(&self, transaction: &Transaction) {
@@ -175,20 +189,24 @@ impl Exchange {
         let is_internal = transaction.is_internal();
         self.part_of = self.names.begin(&mut request, is_internal);
         self.is_for_same_page = self.names.is_for_same_page();
-        self.visit
-            .name_host(gate, &CacheRequest { urls: &[self.names.as_sent()], ..CacheRequest::default() });
+        self.names.lend(|asked| self.visit.name_host(gate, asked));
         self.relay = Relay::of(gate, &mut request, is_internal);
         if let Some(relay) = &mut self.relay {
             relay.has_other_pages = is_internal && !self.is_for_same_page;
         }
+        let is_purge = !intakes.is_empty() && policy::is_purge_method(request.method());
+        self.copy_of_purge = is_purge.then(|| OpenCopy::of(&mut request, is_internal)).flatten();
         let (method, has_demand) = (request.method(), request.get(DEMAND).is_some());
         if let Some(answer) = self.names.lend(|asked| policy::own_answer(gate, method, asked, has_demand)) {
             return self.answer(transaction, answer.status, answer.body);
         }
-        if intakes.is_empty() || !policy::is_purge_method(method) {
+        if !is_purge || self.copy_of_purge.is_some() {
             let changes_lookup = self.relay.is_some()
                 || request.get("Surrogate-Capability").is_some() && !self.visit.is_stock();
             return changes_lookup.then_some(NextHook::ComeLast(TS_HTTP_POST_REMAP_HOOK));
+        }
+        if !is_internal && gate.observes_any() {
+            self.own_purge = OwnPurge::plan(transaction, method, self.names.as_sent()).map(Box::new);
         }
         // Without its body, a request that an intake would refuse could purge more than it meant.
         let length =
