@@ -3,6 +3,7 @@
 #define LARKSPUR_READER_H
 
 #include "cache_file.h"
+#include "headers.h"
 
 typedef struct {
     ngx_http_upstream_t *upstream;
@@ -75,7 +76,8 @@ static inline bool is_stock(ngx_http_request_t *r) {
         return larkspur_is_stock(&reader->visit);
     larkspur_visit visit = larkspur_arrive();
     larkspur_url url = {text(sent_host_of(r)), text(r->unparsed_uri)};
-    larkspur_name_host(&visit, gate_of(r), &(larkspur_request){.urls = &url, .url_count = 1});
+    larkspur_text front_host = value_of(first_line(&r->headers_in.headers, "X-Forwarded-Host"));
+    larkspur_name_host(&visit, gate_of(r), &(larkspur_request){.urls = &url, .url_count = 1, .front_host = front_host});
     return larkspur_is_stock(&visit);
 }
 

@@ -224,7 +224,7 @@ bool larkspur_is_purge(larkspur_text method);
 // For the header Larkspur-Sender, on such a request.
 larkspur_text larkspur_sender(const larkspur_gate *gate, larkspur_text host, larkspur_text ip_address, larkspur_pool pool);
 
-// Whether a header lists tags. No reader may get it. In its place send `Larkspur-Tags: hidden`.
+// Whether a header lists tags. No reader may get it. In its place send `Larkspur-Tags`.
 bool larkspur_is_tag_header(larkspur_text name);
 
 // Whether a reader's If-Modified-Since shows that it has this very copy, and not one that was rolled back.

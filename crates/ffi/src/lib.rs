@@ -123,7 +123,7 @@ pub unsafe extern "C" fn larkspur_sender(
     pool.keep(unsafe { policy::sender(gate, host.bytes(), ip_address.bytes()) }.as_bytes())
 }
 
-/// Whether a header lists tags. No reader may get it. In its place send `Larkspur-Tags: hidden`.
+/// Whether a header lists tags. No reader may get it. In its place send `Larkspur-Tags`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_tag_header(name: Text) -> bool {
     // SAFETY: C keeps `name` valid until this call returns.
