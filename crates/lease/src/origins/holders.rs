@@ -12,6 +12,15 @@ use larkspur_wire::{ANY_TABLE, Departure, LeaseholderId, OriginLeaseholder, Serv
 /// A goodbye is kept for so long even if its process is unknown, since it may have overtaken the note.
 const GOODBYE_STEPS: u32 = 3;
 
+/// Another intake's word that a process was retired, which no date can settle since either side lacks one.
+#[derive(Clone, Copy, PartialEq)]
+enum UndatedWord {
+    Unheard,
+    Heard,
+    /// Only once, since each copy can add a step to every lease.
+    Reviewed,
+}
+
 struct NotedLease {
     address: SocketAddr,
     table: u64,
@@ -31,6 +40,8 @@ struct NotedLease {
     is_retired: bool,
     /// The date of its process's latest ask. A copy or a file has none, and then only the next note gives one.
     last_ask: Option<Time>,
+    /// Since its process was last heard.
+    undated_word: UndatedWord,
 }
 
 #[derive(Default)]
@@ -68,6 +79,18 @@ impl Holders {
         entry.ends_by_others = 0;
     }
 
+    /// Treats as the file's the leases that others have called retired with no date. Those that it has noted in the last
+    /// `recent` steps wait, since a grant may yet rest on that. Returns whether there were any.
+    pub fn doubt_retired(&mut self, recent: u64) -> bool {
+        let mut has_doubts = false;
+        for entry in self.entries.values_mut().filter(|entry| entry.undated_word == UndatedWord::Heard) {
+            if entry.departure().is_none() && entry.noted.is_none_or(|noted| self.step - noted > recent) {
+                (entry.ends_by_others, entry.undated_word, has_doubts) = (0, UndatedWord::Reviewed, true);
+            }
+        }
+        has_doubts
+    }
+
     /// Stops waiting on the file's word. Call it only once the copies would do for an intake with no file.
     pub fn drop_recalled(&mut self) {
         let awaited = self.entries.values_mut().filter(|entry| entry.departure().is_none());
@@ -91,6 +114,7 @@ impl Holders {
             applied: Progress::default(),
             is_retired: false,
             last_ask: None,
+            undated_word: UndatedWord::Unheard,
         };
         let entry = self.entries.entry(id).or_insert(new);
         entry.raised = self.step;
@@ -104,6 +128,7 @@ impl Holders {
         let step = self.step;
         let entry = self.raise(holder);
         (entry.noted, entry.is_retired, entry.last_ask) = (Some(step), false, entry.last_ask.max(Some(date)));
+        entry.undated_word = UndatedWord::Unheard;
         entry.stored >= holder.steps
     }
 
@@ -114,6 +139,7 @@ impl Holders {
             entry.table = entry.table.max(table);
             entry.applied.raise_to(applied);
             entry.last_ask = entry.last_ask.map(|last| last.max(sent));
+            entry.undated_word = UndatedWord::Unheard;
             std::mem::take(&mut entry.is_retired)
         })
     }
@@ -144,9 +170,15 @@ impl Holders {
 
     /// Takes word that the process was off `after` its ask of that date. Returns whether that ends a wait.
     pub fn retire(&mut self, id: LeaseholderId, after: Time) -> bool {
-        let is_covered = |entry: &NotedLease| entry.last_ask.unwrap_or(Time::NEVER) <= after;
-        let entry = self.entries.get_mut(&id).filter(|it| it.departure().is_none() && is_covered(it));
-        entry.map(|entry| entry.is_retired = true).is_some()
+        let Some(entry) = self.entries.get_mut(&id).filter(|it| it.departure().is_none()) else {
+            return false;
+        };
+        entry.is_retired = entry.last_ask.unwrap_or(Time::NEVER) <= after;
+        let is_undated = entry.last_ask.is_none() || after == Time::ZERO;
+        if is_undated && !entry.is_retired && entry.undated_word == UndatedWord::Unheard {
+            entry.undated_word = UndatedWord::Heard;
+        }
+        entry.is_retired
     }
 
     pub fn departure(&self, id: LeaseholderId) -> Option<Departure> {

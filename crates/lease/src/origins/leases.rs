@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use larkspur_base::timing::{INTAKE_DOWN_AFTER, ORIGIN_PROGRESS_INTERVAL, ORIGIN_STEP, ORIGIN_WRITE_SPACING};
+use larkspur_base::timing::{
+    INTAKE_DOWN_AFTER, ORIGIN_PROGRESS_INTERVAL, ORIGIN_ROUND_TIMEOUT, ORIGIN_STEP, ORIGIN_WRITE_SPACING,
+};
 use larkspur_base::{NetworkId, Voters};
 use larkspur_types::position::{MAX_INTAKES, Progress};
 use larkspur_types::{Time, grace_wait, least_by_another_clock, most_by_another_clock};
@@ -74,7 +76,8 @@ pub struct OriginLeases {
     /// present voters, earlier ones may still grant such leases.
     unknown_since: Option<u64>,
     copying: Option<Copying>,
-    /// A copy that nothing waits for. It shows which of the file's leases ended while this intake was off.
+    /// A copy that nothing waits for. It shows which of the file's leases ended while this intake was off, and which
+    /// were retired while it was cut off.
     review: Option<Copying>,
     /// What an operator has vouched for since it began to copy.
     trusts_files: bool,
@@ -405,6 +408,9 @@ impl OriginLeases {
             self.step_began = now;
             self.holders.end_step();
             self.has_news_for_disk |= self.holders.step.is_multiple_of(STEPS_BETWEEN_WRITES);
+            if self.review.is_none() && self.holders.doubt_retired(steps_in(ORIGIN_ROUND_TIMEOUT).into()) {
+                self.review = Some(Copying::default());
+            }
         }
         if outlook.confirmed_as_of.is_some() {
             self.unknown_since.get_or_insert(self.holders.step);

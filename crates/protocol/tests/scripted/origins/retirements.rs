@@ -58,6 +58,45 @@ fn an_intake_that_was_cut_off_learns_of_a_retirement() {
 }
 
 #[test]
+fn it_does_so_though_restarts_have_cost_the_lease_its_date() {
+    for restarted in [&[0, 1, 2][..], &[0, 1], &[2]] {
+        let (mut net, [server, _]) = network(3);
+        net.run(secs(1));
+        net.crash(server);
+        for &intake in restarted {
+            net.restart(intake);
+            net.run(secs(5));
+        }
+        net.isolate(&[2]);
+        net.run(secs(10));
+        retire(&mut net, edge_keys(server).id);
+        net.run(secs(10));
+        net.heal();
+        net.run(secs(20));
+        net.crash(1);
+        assert_change_is_done_within(&mut net, 0, secs(12));
+    }
+}
+
+#[test]
+fn an_undated_word_does_not_retire_a_server_that_a_majority_has_heard_again() {
+    let (mut net, [server, _]) = network(3);
+    net.isolate(&[server]);
+    net.run(secs(10));
+    net.excused.push(server);
+    retire(&mut net, edge_keys(server).id);
+    net.run(secs(6));
+    net.crash(2);
+    net.heal();
+    net.run(secs(5));
+    net.excused.clear();
+    net.isolate(&[server]);
+    net.restart(2);
+    net.run(secs(30));
+    assert_change_waits_for(&mut net, 0, server);
+}
+
+#[test]
 fn an_intake_that_missed_a_servers_return_does_not_retire_it_again() {
     for renews in [false, true] {
         let (mut net, [server, _]) = network(3);
