@@ -57,6 +57,11 @@ impl Publishers {
         self.awaits_approval() && self.provenance.ancestry.point.is_some()
     }
 
+    /// Whether no copy could be adopted after this change, though one can now. A revocation or a first file never does that.
+    pub fn would_end_adoption(&self, change: &Change) -> bool {
+        self.may_adopt() && self.after(self.version + 1, change).is_ok_and(|next| !next.may_adopt())
+    }
+
     /// Whether it may be adopting, and stands in for a table that is known to have run.
     pub fn expects_copies(&self) -> bool {
         let is_backup = self
@@ -65,7 +70,7 @@ impl Publishers {
             .point
             .and_then(|point| point.ancestor)
             .is_some_and(|id| self.provenance.last_file.is_none_or(|(fingerprint, _)| fingerprint != id));
-        self.may_adopt() && (is_backup || self.provenance.has_met_earlier_table())
+        self.may_adopt() && (is_backup || self.lost_after().is_some())
     }
 
     /// The change that takes what this table lacks of `copy`, which that network's intakes made. It may be empty.

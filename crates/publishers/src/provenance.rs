@@ -94,11 +94,6 @@ impl TableProvenance {
         }
     }
 
-    /// Whether the loss that awaits approval was last reported for a table that this one replaced.
-    pub fn has_met_earlier_table(&self) -> bool {
-        self.lost_after.is_some_and(|after| !reports_own_loss(after, self.resumed_at))
-    }
-
     /// A first file is a backup unless the change says that it is new. An approval that nothing asked for declares a restore.
     pub fn approving(&self, change: Change) -> Change {
         let is_loss = self.lost_after.is_some();

@@ -53,7 +53,7 @@ impl Adopter {
             let began = self.editor.clock.now();
             let table = self.editor.table();
             // A server sets its copy aside only once it has fetched the new table, which takes long if that is large.
-            let version = table.resumed_at();
+            let (version, may_adopt) = (table.resumed_at(), table.may_adopt());
             let has_spread = table.expects_copies()
                 && self.peers.protocol.call(move |it, now| it.core().has_spread(now, version)).await
                     == Some(true);
@@ -65,6 +65,7 @@ impl Adopter {
                     None => !self.editor.table().expects_copies(),
                 };
                 if has_heard_all {
+                    *self.editor.copies_taken_for.lock() = may_adopt.then_some(version);
                     self.editor.copies_taken_as_of.send_replace(began);
                 }
                 self.release(holders).await;

@@ -62,6 +62,8 @@ pub struct TableEditor {
     pub clock: Clock,
     /// The table has what it can take of the copies that servers had shown by then.
     pub(super) copies_taken_as_of: watch::Sender<Time>,
+    /// The table's [`Publishers::resumed_at`] when servers were last asked for copies that it could adopt.
+    pub(super) copies_taken_for: parking_lot::Mutex<Option<u64>>,
     pub(super) awaits_copies: Notify,
     protocol: Protocol<IntakeMachine>,
     /// The protocol takes one proposal at a time.
@@ -82,6 +84,7 @@ impl TableEditor {
             confirmation,
             clock,
             copies_taken_as_of: Default::default(),
+            copies_taken_for: Default::default(),
             awaits_copies: Notify::new(),
             protocol,
             turn: ().into(),
@@ -111,16 +114,21 @@ impl TableEditor {
     pub async fn make(&self, request: Arc<ChangeRequest>, came: Time) -> Edited {
         // An edit or an approval ends adoption, and so must not overtake it.
         if self.table().may_adopt() && request.operations.iter().any(Operation::is_reversible) {
-            // A check since the request came may have been of a table that had yet to be restored.
-            let asked = self.clock.now();
-            self.awaits_copies.notify_one();
-            let mut taken = self.copies_taken_as_of.subscribe();
-            let has_passed = taken.wait_for(|&as_of| as_of >= asked);
-            timeout(ADOPTION_PATIENCE, has_passed).await.map(drop).map_err(|_| EditError::Adopting)?;
+            self.await_copies().await?;
         }
         let (outcome, settled) = oneshot::channel();
         _ = self.queue.send(QueuedChange { request, came, came_at: self.table().version(), outcome });
         settled.await.unwrap_or(Err(EditError::Unavailable))
+    }
+
+    /// Has the servers asked for their copies, and waits until the table has what it can take of them.
+    pub async fn await_copies(&self) -> Result<(), EditError> {
+        // A check since the request came may have been of a table that had yet to be restored.
+        let asked = self.clock.now();
+        self.awaits_copies.notify_one();
+        let mut taken = self.copies_taken_as_of.subscribe();
+        let has_passed = taken.wait_for(|&as_of| as_of >= asked);
+        timeout(ADOPTION_PATIENCE, has_passed).await.map(drop).map_err(|_| EditError::Adopting)
     }
 
     /// Offers the requests to every intake and proposes them too, and ends with the next version, whoever made it.
@@ -182,6 +190,8 @@ impl TableEditor {
     }
 
     /// Saves the change that `plan` gives for the latest table. Whenever another change comes first, it plans again.
+    /// One that would end adoption before the servers have been asked gets [`EditError::Adopting`] at once, since its
+    /// caller may hold up revocations.
     pub async fn commit(
         &self,
         author: Author,
@@ -192,8 +202,9 @@ impl TableEditor {
         let _turn = self.turn.lock().await;
         let encode = Arc::new(move |base: &Publishers| {
             let change = base.audited(base.dated(plan(base)?, wall_ms()), &author)?;
+            let encode = || anyhow::Ok((base.encode_checked(&change)?, base.would_end_adoption(&change)));
             // The first change is made even if it is empty, since nodes wait for a first version.
-            (!change.is_empty() || base.version() == 0).then(|| base.encode_checked(&change)).transpose()
+            (!change.is_empty() || base.version() == 0).then(encode).transpose()
         });
         let (came_at, mut is_latest) = (self.table().version(), false);
         loop {
@@ -205,7 +216,11 @@ impl TableEditor {
                 return Err(EditError::Unavailable);
             }
             let outcome = match on(&table, move |table| encode(table)).await? {
-                Ok(Some(change)) => match self.propose(table.version(), change).await? {
+                Ok(Some((_, true))) if *self.copies_taken_for.lock() != Some(table.resumed_at()) => {
+                    self.awaits_copies.notify_one();
+                    return Err(EditError::Adopting);
+                }
+                Ok(Some((change, _))) => match self.propose(table.version(), change).await? {
                     true => return Ok(self.table()),
                     false => continue,
                 },

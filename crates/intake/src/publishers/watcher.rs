@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use larkspur_history::wall_ms;
 use larkspur_publishers::{Author, Credential, Publishers, PublishersFile};
 use larkspur_service::files::FileWatch;
@@ -31,6 +31,8 @@ const WAIT_IF_EMPTY: Duration = Duration::from_secs(1);
 const NOTE_PATIENCE: Duration = Duration::from_secs(2);
 const ADVICE: &str = "`larkspur publisher pull` replaces the file with the table, and `larkspur publisher push --force` \
     does the reverse";
+const OLD_EDIT: &str =
+    "its edits may be older than changes that servers can still give back, so it waits for the approval";
 
 pub struct Watcher {
     editor: Arc<TableEditor>,
@@ -57,7 +59,7 @@ struct WatcherState {
 struct FoundFile {
     file: PublishersFile,
     stamp: FileStamp,
-    /// The table had this version a moment before the file was written.
+    /// The table had this version a moment before the file was written. It is `u64::MAX` if that was before the start.
     written_after: u64,
 }
 
@@ -152,7 +154,7 @@ impl Watcher {
             Err(EditError::Refused(cause)) => {
                 Some(format!("{} is not in force: {cause:#}. {ADVICE}", path.display()))
             }
-            Err(error @ EditError::Frozen) => {
+            Err(error @ (EditError::Frozen | EditError::Adopting)) => {
                 self.report(Some(format!("{} is not in force yet: {error}", path.display())));
                 return Ok(());
             }
@@ -254,7 +256,14 @@ impl Watcher {
         intakes_ahead: u8,
     ) -> Result<u64, EditError> {
         let (request, found) = (random_u64(), Arc::clone(found));
-        let plan = move |table: &Publishers| table.plan_file(request, &found.file, false);
+        let plan = move |table: &Publishers| {
+            let change = table.plan_file(request, &found.file, false)?;
+            // Nobody has chosen to make it now, and a server that has yet to return may hold it and later changes.
+            let is_old_edit =
+                table.expects_copies() && !(table.resumed_at()..u64::MAX).contains(&found.written_after);
+            ensure!(!(is_old_edit && table.would_end_adoption(&change)), OLD_EDIT);
+            Ok(change)
+        };
         let (trial, base) = (plan.clone(), Arc::clone(&table));
         match spawn_blocking(move || trial(&base)).await.map_err(|_| EditError::Unavailable)? {
             Ok(change) if change.is_empty() && table.version() > 0 => return Ok(table.version()),

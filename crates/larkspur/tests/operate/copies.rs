@@ -216,3 +216,52 @@ fn an_operators_word_ends_the_wait_for_servers() {
     (0..EDGE)
         .for_each(|it| eventually("it takes tokens", || machines.site.purge(it, &machines.tokens[1]) == 200));
 }
+
+/// Intake 0 misses two changes, the first of which is an edit of intake 1's file. The other two then lose their disks,
+/// and all three start. Returns that file.
+fn lose_an_edit_of_a_file_and_a_later_change(machines: &mut Machines) -> String {
+    machines.run(1, "publisher pull");
+    machines.daemons[0] = None;
+    let line = serde_json::json!({"id": "blog", "hosts": ["blog.example"], "origin": machines.origin});
+    let edited = format!("{}{line}\n", machines.file(1));
+    machines.put_file(1, &edited);
+    eventually("the edit is taken", || machines.read("blog.example").is_ok());
+    machines.run(2, &format!("publisher set a --origin {NEW_ORIGIN} --no-wait"));
+    eventually("the edge has kept it", || copies(machines).iter().any(|it| holds(it, NEW_ORIGIN.as_bytes())));
+    machines.daemons.fill_with(|| None);
+    for name in &NODES[1..EDGE] {
+        fs::remove_dir_all(machines.site.path().join(name).join("data")).unwrap();
+    }
+    machines.start_intakes();
+    edited
+}
+
+#[test]
+fn an_old_edit_of_an_intakes_file_does_not_keep_a_late_edge_from_giving_changes_back() {
+    let mut machines = Machines::start();
+    let edited = lose_an_edit_of_a_file_and_a_later_change(&mut machines);
+    assert_eq!(machines.file(1), edited);
+    machines.await_file_error(1, "waits for the approval");
+    start_edge(&mut machines);
+    await_origin(&machines, NEW_ORIGIN);
+    assert!(machines.file(0).contains("blog.example"));
+}
+
+/// Intakes give servers 3 s to be heard.
+#[test]
+fn a_file_that_is_pushed_right_after_a_restore_waits_until_servers_have_been_asked() {
+    let mut machines = Machines::start();
+    let backup = pull(&machines);
+    machines.daemons[EDGE] = None;
+    lose_the_intakes(&mut machines, &backup);
+    let line = serde_json::json!({"id": "blog", "hosts": ["blog.example"], "origin": machines.origin});
+    fs::write(machines.site.path().join("edited.jsonl"), format!("{backup}{line}\n")).unwrap();
+    let began = std::time::Instant::now();
+    machines.start_intakes();
+    machines.site.await_status(0, |status| status["intake"]["awaits_approval"] == true);
+    await_origin(&machines, &machines.origin);
+    let push =
+        format!("publisher push --force --no-wait --file edited.jsonl --admin {}", machines.site.admin(0));
+    eventually("the file is saved", || machines.site.run(&push).status.success());
+    assert!(began.elapsed().as_secs() >= 3 && pull(&machines).contains("blog.example"));
+}

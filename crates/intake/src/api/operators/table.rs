@@ -18,7 +18,7 @@ use crate::api::common::{ApiReply, json_bytes_reply};
 use crate::body::RequestBody;
 use crate::failure::ApiError;
 use crate::publishers::messages::{CHOSEN_TOKEN, FileQuery, ListQuery, Operations};
-use crate::publishers::on;
+use crate::publishers::{EditError, on};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const UNTAKEN_EDITS: &str = "it has edits that are not in force. `larkspur publisher push --dry-run` shows them, and `pull` drops them";
@@ -110,7 +110,16 @@ pub async fn push(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Result
     };
     // A task of its own, so that a client which hangs up does not abandon a proposal halfway.
     let (editor, author) = (Arc::clone(&desk.editor), visit.author());
-    let work = tokio::spawn(async move { editor.commit(author, came, request, plan).await });
+    let work = tokio::spawn(async move {
+        let plan = Arc::new(plan);
+        loop {
+            let plan = Arc::clone(&plan);
+            match editor.commit(author.clone(), came, request, move |table| plan(table)).await {
+                Err(EditError::Adopting) => editor.await_copies().await?,
+                outcome => return outcome,
+            }
+        }
+    });
     let table = work.await.map_err(|_| ApiError::ShuttingDown)?.map_err(unsaved)?;
     let awaited = move |table: &Publishers| Awaited::of_file(table, request);
     Ok(changed_reply(&visit.follow(&table, awaited, patience).await?, json!({})))
