@@ -299,8 +299,8 @@ impl Agent {
         }
         self.ended.into_iter().for_each(|ended| core.succeed(ended));
         core.outlive(&self.extend_predecessors());
-        if let Some(claim) = self.node.remembered_table {
-            core.recall_table(claim);
+        if self.node.remembered_table.is_some() || self.node.remembered_roster.is_some() {
+            core.recall_table(self.node.remembered_table);
         }
         if let Some((network, roster)) = self.node.remembered_roster.clone() {
             core.recall_roster(self.node.clock.now(), network, roster);

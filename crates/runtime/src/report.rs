@@ -44,8 +44,8 @@ impl CoreReport {
             },
             Self::Intake(intake) => match intake.state {
                 IntakeState::Accepting if intake.awaits_servers => Some(
-                    "every intake has rebooted, and tokens wait for half the servers. If those are gone and no \
-                     intake's disk is an old copy, run `larkspur intakes give-up`",
+                    "every intake has rebooted, and tokens wait for half the servers. If those are gone or have \
+                     restarted with no data folder, and no intake's disk is an old copy, run `larkspur intakes give-up`",
                 ),
                 IntakeState::Accepting if intake.awaits_approval => {
                     Some("the publishers await `larkspur publisher approve`")

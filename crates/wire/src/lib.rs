@@ -68,7 +68,7 @@ pub use lease::{
     GrantBatch, LeaseAsk, Poll, RollCall, SignedAsk, SignedGrant, Trail, Wants, in_datagrams,
 };
 pub use message::{Body, Message, Pull, RepeatInquiry, message_kind};
-pub use network::{Blank, FormerTable, HAS_COPIES, Introduction};
+pub use network::{BEGAN_BLANK, Blank, FormerTable, HAS_COPIES, Introduction};
 pub use origins::{
     ANY_TABLE, BUCKETS_S, Buckets, GraceReport, HOLDERS_IN_A_MESSAGE, Knowledge, LeaseholderId, OriginGrant,
     OriginLeaseholder, OriginMessage, OriginTopic, Recall,

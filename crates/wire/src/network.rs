@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// A bit beside those of a server's symptoms: it has set aside copies of the table, which no intake has released.
 pub const HAS_COPIES: u16 = 1 << 15;
+/// Another: its process started with no memory of the network, so it cannot show a table from before that.
+pub const BEGAN_BLANK: u16 = 1 << 14;
 
 /// Answers any message from another network.
 #[derive(Debug, Serialize, Deserialize)]

@@ -77,8 +77,11 @@ impl FleetFile {
     /// Writes the file if the list has changed. Returns how many servers it wrote.
     async fn save(&self) -> Result<u32> {
         let mut saved = self.saved.lock().await;
-        let changes = self.protocol.call(|machine, _| machine.core().changes_to_servers()).await;
-        let Some(changes) = changes.filter(|&changes| changes != *saved) else { return Ok(0) };
+        let changes = self
+            .protocol
+            .call(|it, _| (!it.core().lacks_servers()).then(|| it.core().changes_to_servers()))
+            .await;
+        let Some(changes) = changes.flatten().filter(|&changes| changes != *saved) else { return Ok(0) };
         let (mut servers, mut city) = (Vec::new(), None::<String>);
         loop {
             let next = self.protocol.call(move |it, now| it.core().kept_servers_after(now, city.as_deref()));

@@ -3,24 +3,30 @@
 use std::net::SocketAddr;
 
 use larkspur_base::timing::SERVER_FORGOTTEN_AFTER;
-use larkspur_credentials::ServerId;
 use larkspur_types::Time;
-use larkspur_wire::HAS_COPIES;
+use larkspur_wire::{BEGAN_BLANK, HAS_COPIES, LeaseholderId};
 
 use super::{Fleet, KeptServer, KnownServer};
 
 impl KeptServer {
-    /// Its ID, unless it had stopped or long been silent when it was kept.
-    pub(crate) fn if_listed(&self) -> Option<ServerId> {
+    /// Its process, unless it had stopped or long been silent when it was kept.
+    pub(crate) fn if_listed(&self) -> Option<LeaseholderId> {
         let word = &self.last_word;
-        (!self.has_agent_stopped && word.silence <= SERVER_FORGOTTEN_AFTER).then_some(word.server)
+        (!self.has_agent_stopped && word.silence <= SERVER_FORGOTTEN_AFTER)
+            .then_some((word.server, word.nonce.incarnation))
     }
 }
 
 impl Fleet {
-    /// Those that have since said goodbye, or been revoked or given up, do not count.
-    pub fn count_unheard(&self, now: Time, servers: &[ServerId]) -> usize {
-        servers.iter().filter_map(|&server| self.last_process(server)).filter(|it| !it.is_live(now)).count()
+    /// A later process that began with no memory has nothing to show, so it is as good as unheard. Those that have since
+    /// said goodbye, or been revoked or given up, do not count.
+    pub fn count_unheard(&self, now: Time, listed: &[LeaseholderId]) -> usize {
+        let is_unheard = |&&(server, incarnation): &&LeaseholderId| {
+            self.last_process(server).is_some_and(|it| {
+                !it.is_live(now) || it.about.health & BEGAN_BLANK != 0 && it.nonce.incarnation != incarnation
+            })
+        };
+        listed.iter().filter(is_unheard).count()
     }
 
     pub fn has_spread(&self, now: Time, version: u64) -> bool {

@@ -1,5 +1,6 @@
 //! If every intake has rebooted, only a server can show that their disks are old copies. So tokens wait until half of
-//! the servers that the disks list have been heard, and have had time to show a later table.
+//! the servers that the disks list have been heard, and have had time to show a later table. Only a server that remembers
+//! a table from before the reboot counts.
 
 use larkspur_base::timing::{SERVER_SILENT_AFTER, SERVERS_HEARD_WITHIN};
 use larkspur_types::Time;
@@ -33,8 +34,9 @@ impl Intake {
         self.replication.has_heard_servers = true;
     }
 
-    /// Whether tokens wait for servers that have yet to be heard.
-    pub(super) fn lacks_servers(&self) -> bool {
+    /// Whether tokens wait for servers that have yet to be heard. The host must leave its list of servers as it is meanwhile,
+    /// or the next process would take those that began blank for ones that ran before the reboot.
+    pub fn lacks_servers(&self) -> bool {
         let ServerWait { listed, heard, .. } = &self.server_wait;
         !self.replication.has_heard_servers
             && *heard == Time::NEVER

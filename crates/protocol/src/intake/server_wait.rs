@@ -1,11 +1,11 @@
 //! How far an intake has come in waiting for its servers after a reboot.
 
-use larkspur_credentials::ServerId;
 use larkspur_types::Time;
+use larkspur_wire::LeaseholderId;
 
 pub(super) struct ServerWait {
     /// `None` if the disk had no table, and so cannot say which servers to wait for.
-    pub listed: Option<Vec<ServerId>>,
+    pub listed: Option<Vec<LeaseholderId>>,
     pub is_waived: bool,
     /// When it recovered, and when it had heard enough servers.
     pub began: Time,

@@ -12,9 +12,9 @@ use larkspur_streams::Start;
 use larkspur_types::Time;
 use larkspur_types::position::{Position, Progress};
 use larkspur_wire::{
-    About, Alias, AskBatch, Body, CarriedAsk, CarriedGrant, Confirmation, CourierReply, CourierRequest,
-    GrantBatch, LeaseAsk, OriginGrant, PURGES_LATE, PackedAsks, RollCall, ShortAsk, SignedAsk, Symptom,
-    Trail, Wants,
+    About, Alias, AskBatch, BEGAN_BLANK, Body, CarriedAsk, CarriedGrant, Confirmation, CourierReply,
+    CourierRequest, GrantBatch, LeaseAsk, OriginGrant, PURGES_LATE, PackedAsks, RollCall, ShortAsk,
+    SignedAsk, Symptom, Trail, Wants,
 };
 
 use super::Server;
@@ -235,7 +235,7 @@ impl Server {
             aged_table: self.remarks.aged_table,
             loss_percent: self.city.overlay().map(Overlay::loss_percent),
             repaired_frames_per_s: ((repaired - before) as f64 / (now - since).as_secs_f64()) as u32,
-            health: self.remarks.health,
+            health: self.remarks.health | if self.past.is_recalled { 0 } else { BEGAN_BLANK },
             name: self.keys().name.clone(),
             release: RELEASE.map(|number| number.parse().unwrap_or(u16::MAX)),
             wants_origin_lease: self.wants_origin_lease(now),

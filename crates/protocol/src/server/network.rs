@@ -121,9 +121,9 @@ impl Server {
         }
     }
 
-    /// Takes the claim from an earlier process's status.
-    pub fn recall_table(&mut self, claim: FormerTable) {
-        self.past.table = Some(claim);
+    /// Takes the claim from an earlier process's status. Call it only if there was such a process.
+    pub fn recall_table(&mut self, claim: Option<FormerTable>) {
+        (self.past.table, self.past.is_recalled) = (claim, true);
     }
 
     /// What brings the host's copy of the table up to date, if it ends there, and the version in force.

@@ -12,6 +12,8 @@ pub(super) struct Past {
     /// It tells the intakes until their table has come as far, so that they wait for lost changes or report them.
     /// If a restore has replaced that table, it goes on until they have reported it.
     pub table: Option<FormerTable>,
+    /// An earlier process has left it whatever it knew of the table.
+    pub is_recalled: bool,
     pub next_telling: Time,
     /// The intakes are told in turn, so each has heard before a bare majority goes on.
     pub tellings: usize,

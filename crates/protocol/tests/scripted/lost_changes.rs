@@ -65,7 +65,7 @@ fn a_server_that_has_had_a_lost_change_holds_up_a_bare_majority_through_any_inta
             if is_restarted {
                 let claim = net.status(server).table_claim.unwrap();
                 net.restart(server);
-                net[server].server_mut().unwrap().recall_table(claim);
+                net[server].server_mut().unwrap().recall_table(Some(claim));
             }
         });
         net.run_while(secs(15), |net| !net.takes_tokens(0) && !net.takes_tokens(2));
@@ -446,14 +446,46 @@ fn after_a_power_cut_half_the_servers_or_an_operators_word_will_do_and_one_reboo
     }
 }
 
-/// The intakes hear and hold just what they would after a power cut.
 #[test]
-#[should_panic(expected = "the revoked token works")]
-fn known_issue_servers_that_have_no_memory_of_a_change_cannot_show_that_the_disks_are_copies() {
+fn servers_that_have_no_memory_of_a_table_do_not_count_as_heard() {
     let (mut net, servers, list) = put_back_every_disk(1);
     servers.into_iter().for_each(|server| net.crash(server));
     net.run(secs(1));
     servers.into_iter().for_each(|server| net.restart(server));
+    reboot(&mut net, 0..3, &list);
+    net.run_while(secs(30), takes_no_token_on_the_copies);
+    assert!((0..3).all(|intake| net.intake_status(intake).awaits_servers));
+}
+
+#[test]
+fn after_a_total_power_cut_servers_that_remember_need_no_operator_and_others_do() {
+    for (remembering, waits) in [(2, false), (1, true)] {
+        let mut net = Net::new(3);
+        let servers: [_; 4] = net.add_city("north");
+        net.acknowledged_change(0, b"a");
+        net.run(secs(2));
+        let (list, claims) = (list_of_servers(&mut net, 0), servers.map(|it| net.status(it).table_claim));
+        servers.into_iter().for_each(|server| net.restart(server));
+        for (&server, claim) in servers.iter().zip(claims).take(remembering) {
+            net[server].server_mut().unwrap().recall_table(claim);
+        }
+        reboot(&mut net, 0..3, &list);
+        net.run(secs(8));
+        assert_eq!([0, 1, 2].map(|intake| net.takes_tokens(intake)), [!waits; 3], "{remembering} remember");
+        net.with_intake(1, |intake, _, _| intake.trust_disks());
+        net.run_until(secs(2), |net| (0..3).all(|intake| net.takes_tokens(intake)));
+    }
+}
+
+/// The intakes hear and hold just what they would after a power cut.
+#[test]
+#[should_panic(expected = "the revoked token works")]
+fn known_issue_servers_that_never_had_a_change_cannot_show_that_the_disks_are_copies() {
+    let (mut net, servers, list) = put_back_every_disk(1);
+    for server in servers {
+        net.restart(server);
+        net[server].server_mut().unwrap().recall_table(None);
+    }
     reboot(&mut net, 0..3, &list);
     net.run_until(secs(10), |net| (0..3).any(|intake| net.takes_tokens(intake)));
     assert!(takes_no_token_on_the_copies(&net), "the revoked token works");

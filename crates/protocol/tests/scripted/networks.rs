@@ -154,7 +154,7 @@ fn lost_changes_are_reported_once_however_far_the_restored_table_has_come() {
         net.crash(later);
         if is_restarted {
             net.restart(server);
-            net[server].server_mut().unwrap().recall_table(claim);
+            net[server].server_mut().unwrap().recall_table(Some(claim));
         }
         net.heal();
         net.run(secs(30));
@@ -164,7 +164,7 @@ fn lost_changes_are_reported_once_however_far_the_restored_table_has_come() {
         assert!(!reports_own_loss(restored, reported), "an old edge stops the purges");
 
         (0..3).chain([later]).for_each(|node| net.restart(node));
-        net[later].server_mut().unwrap().recall_table(claim);
+        net[later].server_mut().unwrap().recall_table(Some(claim));
         net.run(secs(30));
         assert!(net.ids().all(|node| net.table(node).version == reported));
         assert!([server, later].iter().all(|&server| net.status(server).table_claim != Some(claim)));

@@ -1,6 +1,7 @@
 //! Two ways in which intakes might take tokens again after reboots, while another intake is missing. The product has
-//! neither, and `journal/purges-after-reboots.md` says why.
+//! neither, and `journal/purges-after-reboots.md` says why. `memory` has the product's own wait for servers after every intake's reboot.
 
+mod memory;
 mod servers;
 mod vouching;
 
@@ -147,4 +148,14 @@ fn keepers_are_safe_only_while_servers_are_trusted_and_can_block_a_revocation() 
         let found = [TOKEN_STAYS_REVOKED, servers::CAN_REVOKE].map(|it| holds(it, bounds.clone()));
         assert_eq!(found, [is_safe, can_revoke], "{bounds:?}");
     }
+}
+
+#[test]
+fn only_servers_that_remember_may_count_after_every_intake_has_rebooted() {
+    let is_safe =
+        |needs_memory, may_relearn| holds(TOKEN_STAYS_REVOKED, memory::Bounds { needs_memory, may_relearn });
+    assert!(is_safe(true, false));
+    assert!(!is_safe(false, false));
+    // This is the known issue of servers that never had the change.
+    assert!(!is_safe(true, true));
 }
