@@ -12,9 +12,9 @@ use larkspur_types::Time;
 use larkspur_wire::EndingsPart;
 
 /// A peer, and the process that it runs if that is known.
-pub(super) type Source = (u8, Option<u64>);
+pub(super) type EndingsSource = (u8, Option<u64>);
 
-struct Copying {
+struct PeerEndings {
     began: Time,
     seen: Time,
     /// Each with when it was first wanted, and when to ask next.
@@ -22,7 +22,7 @@ struct Copying {
 }
 
 pub struct EndingsCopier {
-    sources: BTreeMap<Source, Copying>,
+    sources: BTreeMap<EndingsSource, PeerEndings>,
     /// How much longer old state may wait. Only time in touch counts.
     patience: Duration,
 }
@@ -43,17 +43,17 @@ impl EndingsCopier {
     pub(super) fn tick(
         &mut self,
         now: Time,
-        (sources, suffice): (Vec<Source>, bool),
+        (sources, suffice): (Vec<EndingsSource>, bool),
         streams: u8,
     ) -> Vec<(u8, EndingsPart)> {
-        self.sources.retain(|_, copying| now - copying.seen < INTAKE_DOWN_AFTER);
+        self.sources.retain(|_, peer| now - peer.seen < INTAKE_DOWN_AFTER);
         let (mut asks, mut lacks_streams) = (Vec::new(), false);
         for source @ (index, _) in sources {
-            let Copying { seen, wanted, .. } = self.sources.entry(source).or_insert_with(|| {
+            let PeerEndings { seen, wanted, .. } = self.sources.entry(source).or_insert_with(|| {
                 let from = ServerId(0);
                 let of_servers = [EndingsPart::Holds { from }, EndingsPart::Retirements { from }];
                 let parts = (0..streams).map(EndingsPart::Stream).chain(of_servers);
-                Copying { began: now, seen: now, wanted: parts.map(|part| (part, (now, now))).collect() }
+                PeerEndings { began: now, seen: now, wanted: parts.map(|part| (part, (now, now))).collect() }
             });
             *seen = now;
             lacks_streams |= wanted.keys().any(|part| matches!(part, EndingsPart::Stream(_)));
@@ -77,7 +77,8 @@ impl EndingsCopier {
 
     /// That part has been taken, and the `rest` is wanted next.
     pub fn advance(&mut self, now: Time, index: u8, part: EndingsPart, rest: Option<EndingsPart>) {
-        for (_, Copying { wanted, .. }) in self.sources.iter_mut().filter(|(source, _)| source.0 == index) {
+        for (_, PeerEndings { wanted, .. }) in self.sources.iter_mut().filter(|(source, _)| source.0 == index)
+        {
             if wanted.remove(&part).is_some() {
                 wanted.extend(rest.map(|rest| (rest, (now, now))));
             }
