@@ -9,11 +9,11 @@
 **Fix.** In every mode, the agent sweeps on either of two signs, at each look and once more before receipts resume.
 
 - A module has reported a fault. Its time stays in the gate, so the next agent acts on it too. nginx reports one after each reload that brings the module back.
-- Ten looks in a row have found a socket unguarded.
+- A socket has been suspect for a second, and three looks in a row have found it unguarded. One that a new agent suspects from the first gets five seconds.
 
-One answered probe was meant to be enough. But Traffic Server and Varnish may accept a connection before they attend, so a restart on a busy machine would then have emptied a sound cache.
+One answered probe was meant to be enough. But Traffic Server and Varnish may accept a connection before they attend, so a restart on a busy machine could then have emptied a sound cache. Ten looks with no clock were tried next, and on an overloaded machine a test showed them missing a cache that had served for three seconds.
 
-**Cost.** All of that agent's caches give no guarded hits while one is unguarded, and then fetch their copies again. So does a sound cache that serves for over a second without being able to open a new gate.
+**Cost.** All of that agent's caches give no guarded hits while one is unguarded, and then fetch their copies again. So does a sound cache that serves for five seconds without being able to open a new gate.
 
 **Left.** Nothing shows a cache that is restarted without its module and again with it, if that takes about a second or no agent runs meanwhile.
 

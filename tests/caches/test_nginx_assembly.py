@@ -6,7 +6,7 @@ import threading
 import sites
 from gateways import GATEWAYS
 from nginx_case import LONG_AGO, PLAIN, ConfigTest, start_cluster, without_module
-from rig import PAGES, Page, free_port
+from rig import PAGES, Page, eventually, free_port
 
 setUpModule = start_cluster
 
@@ -66,6 +66,8 @@ class Errors(ConfigTest):
         self.assertEqual(site.get("/before/error").status, 504)
         sites.reload_nginx(site, guarded)
         self.assertEqual([site.get(f"/before/{name}").body for name in ("error", "page")], [b"1", b"2"])
+        # Until then the agent sweeps, and other tests share it.
+        eventually("the fault has ended", lambda: site.get("/readyz", "balancer").status == 200)
 
     def test_a_store_that_no_purge_can_reach_is_refused(self) -> None:
         for protocol in "proxy", *GATEWAYS:

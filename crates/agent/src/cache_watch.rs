@@ -37,9 +37,11 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const GUARDED_INTERVAL: Duration = Duration::from_secs(1);
 /// After a longer gap between looks, the agent was paused, and cannot say what a socket has served.
 const LONGEST_GAP: Duration = Duration::from_secs(5);
-/// After so many looks in a row that find a socket unguarded, its cache has had time to attend. They are counted and not
-/// timed, since a busy machine delays the cache as it does the agent.
-const LOOKS_BEFORE_SWEEP: u32 = 10;
+/// A sound cache has had time to attend once its socket has been suspect for a second, and found unguarded by so many looks
+/// in a row. The time alone may have passed while the whole machine stood still.
+const LOOKS_BEFORE_SWEEP: u32 = 3;
+/// It gets longer if a new agent's first look suspects it, since it may have yet to be let into a new gate.
+const FIRST_GRACE: Duration = Duration::from_secs(5);
 
 pub struct CacheWatch {
     gate: Arc<SharedGateOwner>,
@@ -62,6 +64,10 @@ pub struct CacheWatch {
     suspected_since: Option<Instant>,
     /// How many of the latest looks have found it unguarded.
     unguarded_looks: u32,
+    /// While the first look's suspicion lasts, when its grace ends.
+    grace_ends: Option<Instant>,
+    /// The latest look has found it unguarded for too long for a sound cache.
+    is_sweeping: bool,
 }
 
 impl CacheWatch {
@@ -84,6 +90,8 @@ impl CacheWatch {
             last_look: None,
             suspected_since: None,
             unguarded_looks: 0,
+            grace_ends: Some(Instant::now() + FIRST_GRACE),
+            is_sweeping: false,
         };
         watch.update();
         let run = move || {
@@ -96,13 +104,13 @@ impl CacheWatch {
     }
 
     fn update(&mut self) {
-        let was_unguarded = self.unguarded_looks >= LOOKS_BEFORE_SWEEP;
+        let was_sweeping = self.is_sweeping;
         let state = self.look().unwrap_or_else(|error| {
             CacheState::Unguarded(format!("the agent cannot see who listens: {error}"))
         });
         // After the look, so that the last sweep follows the mend, and before the state lets receipts resume.
         let mut writer = self.gate.writer.lock();
-        if was_unguarded {
+        if was_sweeping || self.is_sweeping {
             writer.apply([Purge::SWEEP], boot_time());
         }
         writer.sweep_unattended();
@@ -147,7 +155,10 @@ impl CacheWatch {
         self.suspected_since = impostor.as_ref().map(|_| self.suspected_since.unwrap_or_else(Instant::now));
         let is_unguarded = impostor.is_some() && (has_served || is_overdue);
         self.unguarded_looks = if is_unguarded { self.unguarded_looks.saturating_add(1) } else { 0 };
-        if self.unguarded_looks == LOOKS_BEFORE_SWEEP {
+        self.grace_ends.take_if(|ends| impostor.is_none() || *ends < Instant::now());
+        let is_sweeping =
+            is_overdue && self.grace_ends.is_none() && self.unguarded_looks >= LOOKS_BEFORE_SWEEP;
+        if !std::mem::replace(&mut self.is_sweeping, is_sweeping) && is_sweeping {
             tracing::warn!("a cache runs without the gate, so every copy here will be fetched again");
         }
         self.save_sources();
