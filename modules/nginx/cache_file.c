@@ -29,6 +29,15 @@ ngx_buf_t *ngx_larkspur_add_note(ngx_http_request_t *r, const ngx_buf_t *head, l
     return longer;
 }
 
+bool ngx_larkspur_read_header(const ngx_http_cache_t *c, ngx_http_file_cache_header_t *header) {
+    ngx_fd_t file = ngx_open_file(c->file.name.data, NGX_FILE_RDONLY, NGX_FILE_OPEN, 0);
+    if (file == NGX_INVALID_FILE)
+        return false;
+    bool is_whole = ngx_read_fd(file, header, sizeof *header) == sizeof *header;
+    ngx_close_file(file);
+    return is_whole && header->version == NGX_HTTP_CACHE_VERSION && header->vary_len <= NGX_HTTP_CACHE_VARY_LEN;
+}
+
 void ngx_larkspur_delete_copy(ngx_http_cache_t *c) {
     /* The request has let go of its node. */
     if (c->updated || !c->node)

@@ -30,6 +30,9 @@ static inline larkspur_file file_of(const ngx_http_cache_t *c) {
     return (larkspur_file){text(c->file.name), offsetof(ngx_http_file_cache_header_t, body_start)};
 }
 
+/* Reads the start of that file. Returns false if there is none. */
+bool ngx_larkspur_read_header(const ngx_http_cache_t *c, ngx_http_file_cache_header_t *header);
+
 static inline bool is_condemned(larkspur_note note) {
     return note.room && !note.stamp.length;
 }

@@ -242,6 +242,17 @@ static ngx_int_t filter_chunks(ngx_event_pipe_t *pipe, ngx_buf_t *buffer) {
     return reader->fetch->filter_chunks(pipe, buffer);
 }
 
+/* A reply takes the main key unjudged after a miss or a bypass, or if a variant's reader gets another Vary. */
+static void replace_unjudged_copy(const reader_t *reader) {
+    const ngx_http_cache_t *c = reader->cache;
+    if (!c->vary.len || (c->secondary ? !c->update_variant : reader->is_judged))
+        return;
+    ngx_http_file_cache_header_t old = {0};
+    bool has_old = ngx_larkspur_read_header(c, &old);
+    larkspur_text old_vary = text((ngx_str_t){old.vary_len, old.vary});
+    larkspur_uncover_unjudged(reader->fetch->refill, has_old ? &old_vary : NULL, text(c->vary), c->exists || c->node->uses > 1);
+}
+
 /* nginx calls this when it has prepared the head of the cache file, and before it writes any of it. */
 ngx_int_t ngx_larkspur_input_filter_init(void *request) {
     ngx_http_request_t *r = request;
@@ -265,6 +276,7 @@ ngx_int_t ngx_larkspur_input_filter_init(void *request) {
         c->updated = reader->fetch->is_storing = true;
         return reader->input_filter_init(r);
     }
+    replace_unjudged_copy(reader);
     c->body_start = head->last - head->pos;
     ngx_http_file_cache_header_t *header = (ngx_http_file_cache_header_t *)head->pos;
     header->valid_sec = c->valid_sec = ngx_larkspur_backdate(r, reader->fetch, c->valid_sec);

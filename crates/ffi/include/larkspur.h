@@ -272,6 +272,10 @@ void larkspur_be_variant(larkspur_refill *refill);
 // Or else it replaces that copy, and the variants which that has hidden must not come back.
 void larkspur_uncover_variants(const larkspur_refill *refill, larkspur_text old_vary, larkspur_text new_vary);
 
+// The same, for a reply that is stored under that key although no copy there was judged. `old_vary` is NULL if that copy
+// has gone. `is_page_known` if the cache remembers an earlier request for the page.
+void larkspur_uncover_unjudged(const larkspur_refill *refill, const larkspur_text *old_vary, larkspur_text new_vary, bool is_page_known);
+
 // Call it for each reply whose fate is to replace the page, with a hash of that one's cache key.
 void larkspur_note_keeping(uint64_t hash, bool may_store);
 

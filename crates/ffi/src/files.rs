@@ -158,6 +158,19 @@ pub unsafe extern "C" fn larkspur_uncover_variants(refill: &Refill, old_vary: Te
     unsafe { refill.uncover_variants(old_vary.bytes(), new_vary.bytes()) }
 }
 
+/// The same, for a reply that is stored under that key although no copy there was judged. `old_vary` is NULL if that copy
+/// has gone. `is_page_known` if the cache remembers an earlier request for the page.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn larkspur_uncover_unjudged(
+    refill: &Refill,
+    old_vary: Option<&Text>,
+    new_vary: Text,
+    is_page_known: bool,
+) {
+    // SAFETY: C keeps both texts valid until this call returns.
+    unsafe { refill.uncover_unjudged(old_vary.map(|it| it.bytes()), new_vary.bytes(), is_page_known) }
+}
+
 /// Call it for each reply whose fate is to replace the page, with a hash of that one's cache key.
 #[unsafe(no_mangle)]
 pub extern "C" fn larkspur_note_keeping(hash: u64, may_store: bool) {

@@ -263,6 +263,15 @@ impl Refill {
         }
     }
 
+    /// The same, for a reply that takes the shared key although no copy there was judged, as after a miss or a bypass. `old`
+    /// is `None` if that copy has gone. `is_page_known` if the cache remembers an earlier request for the page.
+    pub fn uncover_unjudged(&self, old: Option<&[u8]>, new: &[u8], is_page_known: bool) {
+        // A copy with no `Vary` leads to no variant.
+        if !new.is_empty() && old.is_none_or(|old| vary::may_hide(old, new)) {
+            self.fetch.drop_older_variants(is_page_known || old.is_some());
+        }
+    }
+
     /// The stamp to store with the reply, in hexadecimal. It already shows any purge that overtook the fetch. To make
     /// another, as after a retry, give all the headers again.
     pub fn stamp(&mut self) -> &str {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use larkspur_clock::boot_time;
 use larkspur_gate::Verdict;
@@ -181,6 +181,17 @@ impl SharedFetch {
         let old = self.replaced.as_ref().filter(|old| old.epoch == self.epoch);
         if let (Some(region), Some(key), Some(old)) = (&self.region, self.variant_key, old) {
             region.inbox().post(InboxRequest::Purge(Purge::new(key, false), old.body_began));
+        }
+    }
+
+    /// The same where that copy is unknown, so every variant from before this fetch goes. Each such purge takes room in the
+    /// gate, so none is made for a page that is new both to the cache and to the index.
+    pub fn drop_older_variants(&self, is_page_known: bool) {
+        let (Some(region), Some(key)) = (&self.region, self.variant_key) else { return };
+        if is_page_known || region.tables.is_crowded() || region.tables.indexed(key, None).is_some() {
+            // The reply may have the key too.
+            let date = region.epochs().time(self.began) - Duration::from_millis(1);
+            region.inbox().post(InboxRequest::Purge(Purge::new(key, false), date));
         }
     }
 
