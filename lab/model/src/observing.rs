@@ -190,7 +190,6 @@ impl Model for Bounds {
             }
             Action::ShortAsk => next.is_silent &= self.has(Rule::GapNeedsFullAsk),
             Action::LeaveAndReturn => {
-                (world.spell == Spell::FromTheFirst).then_some(())?;
                 let stamp = world.copy.is_dated_before_purge.filter(|_| !self.has(Rule::AbsenceEndsStamps));
                 (next.copy.is_dated_before_purge, next.fetch) = (stamp.map(|_| false), None);
             }
