@@ -74,7 +74,9 @@ class Restarts(Mending):
         path = self.page_that_expires()
         self.restart(has_module=False)
         self.gain_tag(path)
-        eventually("the agent sweeps", lambda: "runs without the gate" in (self.folder / "agent.log").read_text())
+        eventually(
+            "the agent sweeps", lambda: "runs without the gate" in (self.folder / "agent.log").read_text()
+        )
         self.restart(has_module=True)
         self.assert_tag_is_obeyed(path)
 
