@@ -62,7 +62,10 @@ impl SearchSubject {
             keys.push_path(url.host(), url.segments().take(depth));
         }
         keys.push_everything();
-        url.with_bare_question_marks().inspect(|bare| keys.push_url(bare));
+        if let Some(bare) = url.with_bare_question_marks() {
+            keys.push_url(&bare);
+            keys.push_queries(&bare);
+        }
         Self { keys, wants_near_misses: false }
     }
 
