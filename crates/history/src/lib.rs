@@ -36,7 +36,7 @@ pub use clock::{TOKENS_TOLERANCE_MS, agreed_ms, time_bounds_ms};
 pub use doubt::Incompleteness;
 pub use eviction::HistoryReach;
 pub use inventory::HistoryInventory;
-pub use keys::{BRIEF_KEY_BYTES, KeyKind, KeyList, Understood};
+pub use keys::{BRIEF_KEY_BYTES, KeyKind, KeyList, MAX_LIST_BYTES, Understood};
 pub use ledger::Claim;
 pub use marks::Exceptions;
 pub use merge::MergedResults;

@@ -52,6 +52,7 @@ pub use api::request::{MAX_AGAIN_AFTER_S, MAX_REASON_BYTES};
 pub use daemon::{Daemon, IntakeExit, run};
 pub use feed::HeartbeatLine;
 pub use id::parse_id;
+pub use larkspur_history::MAX_LIST_BYTES;
 pub use meaning::{LiteralKind, without_comment};
 pub use order::count_readings;
 pub use roster::check_company;

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use flate2::read::MultiGzDecoder;
-use larkspur_intake::{MAX_BODY_BYTES, without_comment};
+use larkspur_intake::{MAX_BODY_BYTES, MAX_LIST_BYTES, without_comment};
 use larkspur_protocol::MAX_REQUEST_PURGES;
 use larkspur_service::files;
 use serde_json::Value;
@@ -91,7 +91,7 @@ pub fn body(keys: &[GivenKey], manner: &Value) -> Value {
     body
 }
 
-/// Request bodies within the intake's limits, each with its number of keys.
+/// Request bodies within the intake's limits, which its history and its feed keep whole, each with its number of keys.
 pub fn batches(
     mut keys: &[GivenKey],
     mut all: bool,
@@ -101,10 +101,11 @@ pub fn batches(
     // With a repeat the limit also counts each key's `www` alias.
     let most = MAX_REQUEST_PURGES / if manner["again_after_s"].is_null() { 1 } else { 2 };
     std::iter::from_fn(move || {
-        let (mut readings, mut bytes) = (usize::from(all), 0);
+        let (mut readings, mut bytes, mut record_bytes) = (usize::from(all), 0, 0);
         // Escaping can double a key's length, and the last key may run over.
         let fitting = keys.iter().take_while(|key| {
-            let fits = (readings == 0 || readings + key.readings <= most)
+            record_bytes += key.record_bytes;
+            let fits = (readings == 0 || readings + key.readings <= most && record_bytes <= MAX_LIST_BYTES)
                 && bytes < most_bytes.min(MAX_BODY_BYTES / 4);
             (readings, bytes) = (readings + key.readings, bytes + key.text.len());
             fits
@@ -306,6 +307,16 @@ mod tests {
             batches(&keys, false, &json!({}), usize::MAX).map(|(_, size)| size).collect::<Vec<_>>(),
             [5_000, 1_000]
         );
+    }
+
+    #[test]
+    fn a_batch_fits_its_record_with_each_spelling_and_alias() {
+        let url = |page| format!("https://shop.example/list/category?size=m&colour=red&page={page:05}");
+        let keys =
+            Vec::from_iter((0..10_000).map(|page| GivenKey::checked(GivenKind::Url, &url(page)).unwrap()));
+        let sizes = Vec::from_iter(batches(&keys, false, &json!({}), usize::MAX).map(|(_, size)| size));
+        let each = 4 * (url(0).len() - "https://".len() + 2);
+        assert!(sizes.len() == 3 && sizes.iter().all(|size| size * each <= MAX_LIST_BYTES), "{sizes:?}");
     }
 
     #[test]
