@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use parking_lot::RwLock;
 
 use crate::record::wall_ms;
+use crate::row::Range;
 
-/// Readings arrive late, so a wall clock that is nearer than this to the others' stands.
+/// For expiry, to which smaller leaps of the clocks do no harm.
 pub(crate) const TOLERANCE_MS: u64 = 3_600_000;
 /// How long a reading counts, and how long a start waits for the first.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-/// For tokens. It is more than a reading can be late.
+/// For tokens and dates. A wall clock that is this near the others' stands, since a reading can be so late.
 pub const TOKENS_TOLERANCE_MS: u64 = 5000;
 
 /// The [`AgreedClock::bounds`] at a majority's last answer. Like the wall clock, they are the whole process's.
@@ -54,11 +55,19 @@ pub(crate) struct AgreedClock {
     intakes: usize,
     /// The latest date in the other intakes' rows, as the file was found.
     pub copied_ms: Option<u64>,
+    /// From the dates that purges got to the latest that the time may have been, until the file has that.
+    pub disputed_ms: Option<Range>,
 }
 
 impl Default for AgreedClock {
     fn default() -> Self {
-        Self { started: Moment::now(), others: BTreeMap::new(), intakes: 1, copied_ms: None }
+        Self {
+            started: Moment::now(),
+            others: BTreeMap::new(),
+            intakes: 1,
+            copied_ms: None,
+            disputed_ms: None,
+        }
     }
 }
 
@@ -86,9 +95,24 @@ impl AgreedClock {
     pub fn date_ms(&self, now: Moment) -> u64 {
         let (low, high) = self.medians(now);
         let is_behind =
-            self.copied_ms.is_some_and(|copied_ms| copied_ms.saturating_sub(now.1) > TOLERANCE_MS);
+            self.copied_ms.is_some_and(|copied_ms| copied_ms.saturating_sub(now.1) > TOKENS_TOLERANCE_MS);
         let agreed = if is_behind { high } else { now.1.max(self.started.advanced_to(now)).clamp(low, high) };
-        if agreed.abs_diff(now.1) > TOLERANCE_MS { agreed } else { now.1 }
+        if agreed.abs_diff(now.1) > TOKENS_TOLERANCE_MS { agreed } else { now.1 }
+    }
+
+    /// As [`Self::date_ms`]. It notes if the clocks in reach leave a later time open, since a search would then miss the purge.
+    pub fn date_purge_ms(&mut self, now: Moment) -> u64 {
+        let date_ms = self.date_ms(now);
+        if let Some(latest) = self.latest_ms(now).filter(|&latest| latest > date_ms + TOKENS_TOLERANCE_MS) {
+            self.disputed_ms =
+                Some(self.disputed_ms.unwrap_or(Range::at(date_ms)).including(date_ms).including(latest));
+        }
+        date_ms
+    }
+
+    /// The latest that the time can be, if a majority's clocks have been read.
+    pub fn latest_ms(&self, now: Moment) -> Option<u64> {
+        Some(self.bounds(now)[1]).filter(|&latest| latest < u64::MAX)
     }
 
     /// A time that has surely come, since what expires does not come back.
@@ -131,7 +155,7 @@ mod tests {
 
     #[test]
     fn one_wrong_wall_clock_neither_dates_a_record_nor_expires_any() {
-        for wrong in [TRUE_MS - MONTH_MS, TRUE_MS + MONTH_MS] {
+        for wrong in [MONTH_MS, 1_800_000, 6000].into_iter().flat_map(|by| [TRUE_MS - by, TRUE_MS + by]) {
             for (own, others) in [(wrong, [TRUE_MS; 2]), (TRUE_MS, [TRUE_MS, wrong])] {
                 let (clock, now) = started(own, &others);
                 assert_eq!(clock.date_ms(now), TRUE_MS);

@@ -15,6 +15,8 @@ pub enum Incompleteness {
     Restored { began: u64 },
     /// Records were evicted, or could not be written.
     Dropped { first: u64, last: u64 },
+    /// The intakes' wall clocks disagreed, so purges of this time may have earlier dates.
+    Misdated { first: u64, last: u64 },
     /// Some requests were too long to keep whole.
     Abridged { first: u64, last: u64 },
 }

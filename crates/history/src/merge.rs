@@ -9,7 +9,7 @@ use crate::audit::Audit;
 use crate::doubt::Incompleteness;
 use crate::ledger::RunLedger;
 use crate::record::Spot;
-use crate::row::{Range, RowSource, SourceCursor};
+use crate::row::{Range, RowSource, SourceCursor, owner};
 use crate::search::{Findings, FoundRecord, Query};
 
 #[derive(Debug)]
@@ -71,7 +71,12 @@ impl MergedResults {
         }
         // A restored history can hold the streams of a network that had more intakes.
         doubts.extend((answers.len() as u8..MAX_INTAKES as u8).flat_map(|stream| audit.doubts(stream, None)));
-        let gaps = all().flat_map(|findings| &findings.gaps).map(|gap| gap.times_ms);
+        let gaps_if = |is_of_clocks: bool| {
+            let gaps = all().flat_map(|findings| &findings.gaps);
+            gaps.filter(move |gap| (gap.owner == owner::CLOCKS) == is_of_clocks).map(|gap| gap.times_ms)
+        };
+        let (gaps, disputed) = (gaps_if(false), covered.span_of(gaps_if(true)));
+        doubts.extend(disputed.map(|Range { first, last }| Incompleteness::Misdated { first, last }));
         kept_since_ms = gaps.clone().map(|gap| gap.last + 1).fold(kept_since_ms, u64::max);
         doubts.extend(
             covered.span_of(gaps).map(|Range { first, last }| Incompleteness::Dropped { first, last }),

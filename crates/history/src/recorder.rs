@@ -76,9 +76,14 @@ impl Recorder {
         self.shared.now_ms()
     }
 
+    /// As [`Self::now_ms`], for a purge's own record. Searches will say so if that date is in doubt.
+    pub fn date_purge_ms(&self) -> u64 {
+        self.shared.clock.lock().date_purge_ms(Moment::now())
+    }
+
     /// Where a request that gets its ID now belongs in the history.
     pub fn spot(&self, id: PurgeId) -> Spot {
-        Spot::new(self.now_ms(), id).within(self.network())
+        Spot::new(self.date_purge_ms(), id).within(self.network())
     }
 
     /// Takes requests that have just been saved or refused. It never waits for the disk.

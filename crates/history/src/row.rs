@@ -22,6 +22,8 @@ pub(crate) mod owner {
     pub const END: &str = "/end";
     /// Stands in a copy for a source's last row, which has expired or was evicted.
     pub const GONE: &str = "/gone";
+    /// Has only a gap: the time in which the intakes' wall clocks left the dates of purges in doubt.
+    pub const CLOCKS: &str = "/clocks";
 
     /// Of one network's [`crate::marks`], since the next uses the same positions.
     pub fn done(network: NetworkId) -> String {

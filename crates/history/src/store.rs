@@ -146,6 +146,13 @@ impl HistoryStore {
         Ok(statement.execute(params![owner, times_ms.first, times_ms.last]).map(drop)?)
     }
 
+    /// No purge so far was made after `latest_ms`, whatever a fast clock had said.
+    pub fn end_dispute_by(&self, latest_ms: u64) -> Result<()> {
+        let update =
+            "UPDATE gaps SET first_ms = min(first_ms, ?2), last_ms = ?2 WHERE owner = ?1 AND last_ms > ?2";
+        Ok(self.0.prepare_cached(update)?.execute(params![owner::CLOCKS, latest_ms]).map(drop)?)
+    }
+
     pub fn cursors(&self) -> Result<Vec<SourceCursor>> {
         let mut statement = self
             .0
@@ -160,8 +167,8 @@ impl HistoryStore {
     /// Those that bear on one publisher, or on any.
     pub fn gaps(&self, publisher: Option<&str>) -> Result<Vec<Gap>> {
         self.gaps_where(
-            "owner IN (?1, ?2) OR ?1 IS NULL AND owner NOT LIKE '/%'",
-            params![publisher, owner::TAIL],
+            "owner IN (?1, ?2, ?3) OR ?1 IS NULL AND owner NOT LIKE '/%'",
+            params![publisher, owner::TAIL, owner::CLOCKS],
         )
     }
 
@@ -208,7 +215,10 @@ impl HistoryStore {
             }
         }
         // Records that never reached a row leave no number out.
-        Ok(Rows { rows, gaps: self.gaps_where("?1 OR owner = ?2", params![skips, owner::TAIL])? })
+        Ok(Rows {
+            rows,
+            gaps: self.gaps_where("?1 OR owner IN (?2, ?3)", params![skips, owner::TAIL, owner::CLOCKS])?,
+        })
     }
 }
 

@@ -278,6 +278,7 @@ impl HistoryWriter {
                 none.insert(store)
             }
         };
+        save_dispute(store, &self.shared.clock)?;
         let is_upkeep_due = Instant::now() >= self.next_upkeep;
         let (shown_ms, retention_ms) =
             (self.shared.clock.lock().passed_ms(Moment::now()), retention.as_millis() as u64);
@@ -351,6 +352,16 @@ impl HistoryWriter {
         readers.clear();
         self.shared.begin(self.packer.run());
     }
+}
+
+fn save_dispute(store: &HistoryStore, clock: &Mutex<AgreedClock>) -> Result<()> {
+    let disputed_ms = clock.lock().disputed_ms;
+    if let Some(times_ms) = disputed_ms {
+        store.add_gap(&Gap { owner: owner::CLOCKS.into(), times_ms })?;
+        clock.lock().disputed_ms.take_if(|it| *it == times_ms);
+    }
+    let latest_ms = clock.lock().latest_ms(Moment::now());
+    latest_ms.map_or(Ok(()), |latest_ms| store.end_dispute_by(latest_ms))
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -115,7 +115,7 @@ impl Unsettled {
         let (is_alone, mut now_ms) = (intake.is_only_voter(), None);
         for (number, id) in intake.take_placed() {
             let Some(Request { ticket, is_witnessed, .. }) = self.requests.get_mut(&number) else { continue };
-            let at_ms = *now_ms.get_or_insert_with(|| self.recorder.now_ms());
+            let at_ms = *now_ms.get_or_insert_with(|| self.recorder.date_purge_ms());
             let spot = Spot::new(at_ms, id).within(self.recorder.network());
             ticket.place(spot, (!is_alone).then(|| self.sender.add(number, spot, ticket.request())));
             *is_witnessed = is_alone;

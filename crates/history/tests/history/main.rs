@@ -1,6 +1,7 @@
 //! Real recorders on real files, joined by hand as two intakes join them.
 
 mod accounting;
+mod dates;
 mod gaps;
 mod links;
 mod witnesses;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use http::header::{CONTENT_TYPE, LOCATION};
 use http::{HeaderValue, Method, StatusCode};
 use jiff::Timestamp;
-use larkspur_history::{Api, wall_ms};
+use larkspur_history::Api;
 use larkspur_keys::Tag;
 use larkspur_protocol::{MAX_REQUEST_PURGES, Refusal};
 use serde::{Deserialize, Serialize};
@@ -129,7 +129,7 @@ async fn create(
         return if is_same { Ok(created(earlier)) } else { Err(clash) };
     }
     let saved = service.purge(caller, Api::CloudFront, body, |_| translate(caller, &batch)).await?;
-    let mut invalidation = summary(&saved.text, false, Some(timestamp(wall_ms())));
+    let mut invalidation = summary(&saved.text, false, Some(timestamp(service.history.recorder.now_ms())));
     invalidation["InvalidationBatch"] = json!(batch);
     Ok(with_purge_headers(&saved, created(invalidation)))
 }

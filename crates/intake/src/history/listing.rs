@@ -278,6 +278,11 @@ fn word(roster: &Roster, doubt: Incompleteness, city_at: impl Fn(u8, u64) -> Str
             timestamp(first),
             timestamp(last)
         ),
+        Incompleteness::Misdated { first, last } => format!(
+            "the intakes' wall clocks disagreed, so some purges from {} to {} may have earlier dates",
+            timestamp(first),
+            timestamp(last)
+        ),
         Incompleteness::Abridged { first, last } => format!(
             "some requests from {} to {} were too long to keep whole, and may match",
             timestamp(first),
