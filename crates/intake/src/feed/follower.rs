@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::lines::{FeedAudience, FeedBatch, HeartbeatLine};
 use super::live::{LiveFeed, TooFarBehind};
-use super::reader::FeedReader;
+use super::reader::{FeedReader, FetchTries};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Followers that are far behind take turns to read the log, since each reader takes much memory.
@@ -30,6 +30,7 @@ pub struct FeedRequest {
 pub struct Follower<'a> {
     pub live: &'a LiveFeed,
     pub request: FeedRequest,
+    pub queue: Arc<tokio::sync::Mutex<()>>,
     pub turns: &'a Semaphore,
     pub reply: mpsc::Sender<Bytes>,
     /// Every line up to here is in the reply.
@@ -66,6 +67,7 @@ impl Follower<'_> {
 
     async fn send_lines(&self) -> Option<()> {
         let (mut recent, mut flushed) = (self.live.recent.clone(), Positions::default());
+        let tries = FetchTries::default();
         loop {
             let next = recent.borrow_and_update().after(&self.sent.lock().positions());
             match next {
@@ -74,15 +76,15 @@ impl Follower<'_> {
                 Err(TooFarBehind) => {
                     // One that takes nothing does not get a turn.
                     drop(self.reply.reserve().await.ok()?);
-                    let _turn = self.turns.acquire().await.ok()?;
-                    timeout(TURN, self.catch_up(&mut flushed)).await.unwrap_or(Some(()))?;
+                    let _turn = (self.queue.lock().await, self.turns.acquire().await.ok()?);
+                    timeout(TURN, self.catch_up(&mut flushed, &tries)).await.unwrap_or(Some(()))?;
                 }
             }
         }
     }
 
-    async fn catch_up(&self, flushed: &mut Positions) -> Option<()> {
-        let mut reader = FeedReader::start(&Arc::clone(&self.live.sources), self.sent.lock().clone());
+    async fn catch_up(&self, flushed: &mut Positions, tries: &FetchTries) -> Option<()> {
+        let mut reader = FeedReader::start(&self.live.sources, self.sent.lock().clone(), tries);
         while self.live.recent.borrow().after(&self.sent.lock().positions()).is_err() {
             self.send(&reader.next().await.ok()?, flushed).await?;
         }

@@ -9,7 +9,7 @@ use larkspur_service::CancellationToken;
 use tokio::sync::watch;
 
 use super::lines::FeedBatch;
-use super::reader::FeedReader;
+use super::reader::{FeedReader, FetchTries};
 use super::sources::FeedSources;
 
 const KEPT_BYTES: usize = 96 << 20;
@@ -53,7 +53,7 @@ impl LiveFeed {
     pub fn start(sources: FeedSources, cursor: FeedCursor) -> Self {
         let (sources, ended) = (Arc::new(sources), CancellationToken::new());
         let start = cursor.positions();
-        let mut reader = FeedReader::start(&sources, cursor);
+        let mut reader = FeedReader::start(&sources, cursor, &FetchTries::default());
         let (batches, recent) = watch::channel(RecentBatches { batches: VecDeque::new(), bytes: 0, start });
         let (kept, guard) = (Arc::clone(&sources), ended.clone().drop_guard());
         tokio::spawn(ended.clone().run_until_cancelled_owned(async move {

@@ -31,6 +31,7 @@ use self::live::LiveFeed;
 pub use self::sources::FeedParts;
 use self::sources::FeedSources;
 use crate::failure::ApiError;
+use crate::history::Turns;
 
 const MAX_FOLLOWERS: usize = 256;
 const QUEUED_BATCHES: usize = 2;
@@ -48,6 +49,8 @@ pub struct PurgeFeed {
     places: FairPool<Option<String>>,
     /// For followers of everything, and for the rest.
     turns: [Semaphore; 2],
+    /// A publisher's followers first wait for each other, and so have one place in the queue for a turn.
+    queues: Turns,
 }
 
 impl PurgeFeed {
@@ -60,7 +63,8 @@ impl PurgeFeed {
             runtime.block_on(stopped.cancelled());
         })?;
         let (places, turns) = (FairPool::new(MAX_FOLLOWERS), [2, 2].map(Semaphore::new));
-        Ok(Arc::new(Self { parts: parts.into(), thread, shutdown, live: Mutex::default(), places, turns }))
+        let (live, queues) = Default::default();
+        Ok(Arc::new(Self { parts: parts.into(), thread, shutdown, live, places, turns, queues }))
     }
 
     /// The reply's body.
@@ -71,6 +75,7 @@ impl PurgeFeed {
 
     async fn open_here(self: Arc<Self>, request: FeedRequest) -> Result<mpsc::Receiver<Bytes>, ApiError> {
         let publisher = request.audience.publisher.as_ref().map(|(id, _)| id.clone());
+        let queue = publisher.as_ref().map_or_else(Arc::default, |id| self.queues.queue(id));
         let (turns, place) = (usize::from(publisher.is_some()), self.places.lease(publisher, 1));
         let message = "this intake has no room for another of your followers";
         let place =
@@ -85,8 +90,14 @@ impl PurgeFeed {
         }
         let (reply, body) = mpsc::channel(QUEUED_BATCHES);
         tokio::spawn(async move {
-            let follower =
-                Follower { live: &live, request, turns: &self.turns[turns], reply, sent: start.into() };
+            let follower = Follower {
+                live: &live,
+                request,
+                queue,
+                turns: &self.turns[turns],
+                reply,
+                sent: start.into(),
+            };
             self.shutdown.run_until_cancelled(follower.run()).await;
             drop(place);
             sleep(LINGER).await;

@@ -1,6 +1,7 @@
 //! Goes through the log from a cursor on. Each stream has its own task, so one that waits for a record delays no other.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::{Fuse, FusedFuture};
@@ -51,6 +52,9 @@ fn weight(logged: &LoggedFrame) -> usize {
     16 + logged.frame.words().len()
 }
 
+/// For each stream, the fetches since it last advanced. They outlast a reader, whose turn may be too short to give up in.
+pub type FetchTries = [Arc<AtomicU32>; MAX_INTAKES];
+
 /// Dropping it ends its tasks.
 pub struct FeedReader {
     sources: Arc<FeedSources>,
@@ -60,7 +64,7 @@ pub struct FeedReader {
 }
 
 impl FeedReader {
-    pub fn start(sources: &Arc<FeedSources>, cursor: FeedCursor) -> Self {
+    pub fn start(sources: &Arc<FeedSources>, cursor: FeedCursor, tries: &FetchTries) -> Self {
         let ((sender, runs), mut streams) = (mpsc::channel(MAX_INTAKES), JoinSet::new());
         for stream in 0..MAX_INTAKES as u8 {
             let reader = StreamReader {
@@ -70,6 +74,7 @@ impl FeedReader {
                 window: Vec::new(),
                 fetched: RecordSet::new(usize::MAX),
                 lost_through: Position(0),
+                tries: Arc::clone(&tries[usize::from(stream)]),
             };
             streams.spawn(reader.run(sender.clone()));
         }
@@ -101,12 +106,12 @@ struct StreamReader {
     fetched: RecordSet,
     /// What these frames still lack will not be found.
     lost_through: Position,
+    tries: Arc<AtomicU32>,
 }
 
 impl StreamReader {
     async fn run(mut self, runs: mpsc::Sender<StreamRun>) -> FramesGone {
-        let (mut progress, mut tries) = (self.sources.progress.subscribe(), 0);
-        let mut fetch = Fuse::terminated();
+        let (mut progress, mut fetch) = (self.sources.progress.subscribe(), Fuse::terminated());
         loop {
             let read_at = self.sources.parts.clock.now();
             let is_full = match self.fill_window().await {
@@ -121,11 +126,12 @@ impl StreamReader {
             let is_late = |first: &LoggedFrame| read_at - self.saved_by(first) >= FETCH_AFTER;
             if ready > 0 {
                 self.send(accounts.into_iter().take(ready), &runs).await;
-                (tries, fetch) = (0, Fuse::terminated());
+                self.tries.store(0, Relaxed);
+                fetch = Fuse::terminated();
                 continue;
             }
             if fetch.is_terminated() && self.window.first().is_some_and(is_late) {
-                let mut reads = self.lacking(&accounts);
+                let (mut reads, tries) = (self.lacking(&accounts), self.tries.fetch_add(1, Relaxed));
                 reads.truncate(if tries == 0 && self.fetched.bytes() > FETCHED_BYTES {
                     1
                 } else {
@@ -133,13 +139,12 @@ impl StreamReader {
                 });
                 let fetched = fetch_all(Arc::clone(&self.sources), reads, tries);
                 fetch = fetched.map(move |fetched| (fetched, read_at)).boxed().fuse();
-                tries += 1;
             }
             // What is being fetched may yet be pushed. A full window is too far behind for that, and costs much to match.
             tokio::select! {
                 ((records, turnout), read_at) = &mut fetch => {
                     records.into_iter().for_each(|record| self.fetched.insert(record));
-                    if tries > if turnout == Turnout::Fewer { TRIES_FOR_THE_SILENT } else { 1 } {
+                    if self.tries.load(Relaxed) > if turnout == Turnout::Fewer { TRIES_FOR_THE_SILENT } else { 1 } {
                         self.give_up(read_at - patience(turnout), is_full);
                     }
                 }

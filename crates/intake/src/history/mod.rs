@@ -15,6 +15,7 @@ mod witnessing;
 
 pub(crate) use asking::History;
 pub(crate) use listing::timestamp;
+pub(crate) use turns::Turns;
 pub(crate) use witnessing::{RECORDS_PURPOSE, Witnessing};
 
 impl History {

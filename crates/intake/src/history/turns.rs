@@ -20,7 +20,7 @@ impl Turns {
         timeout(PATIENCE, self.queue(publisher).lock_owned()).await.map_err(|_| ApiError::TooManyQuestions)
     }
 
-    fn queue(&self, publisher: &str) -> Arc<Mutex<()>> {
+    pub fn queue(&self, publisher: &str) -> Arc<Mutex<()>> {
         let mut queues = self.0.lock();
         queues.get(publisher).and_then(Weak::upgrade).unwrap_or_else(|| {
             let queue = Arc::default();

@@ -178,3 +178,19 @@ fn a_publisher_that_is_added_again_gets_a_flush_for_its_former_purges_and_an_ope
     assert!(field(&lines, "flush").contains(&&json!(true)), "{lines:?}");
     assert!(!json!(lines).to_string().contains("secret"), "{lines:?}");
 }
+
+/// If each had its own place in the queue, the last follower would wait for minutes.
+#[test]
+fn one_publishers_stuck_followers_do_not_hold_up_anothers() {
+    let network = Network::start(&THREE);
+    let start = network.cursor("paris");
+    let urls = Vec::from_iter((0..900).map(|page| format!("https://p0.example/{page:0>1000}")));
+    (0..12).for_each(|_| _ = network.purge("london", 0, json!({"urls": urls})));
+    let id = network.purge("london", 1, json!({"tags": ["other"]}));
+
+    // Washington has had no follower, so each must read the log.
+    let _stuck = Vec::from_iter(
+        (0..40).map(|_| network.feed("washington", network.token(0), &format!("after={start}"))),
+    );
+    assert!(field(&network.lines_after("washington", network.token(1), &start), "id").contains(&&id));
+}

@@ -7,6 +7,7 @@ mod common;
 mod configs;
 mod copies;
 mod departures;
+mod followers;
 mod history;
 mod intake_key;
 mod intakes;
