@@ -95,8 +95,8 @@ class Followed(unittest.TestCase):
     def start(self, *command: str) -> subprocess.Popen[bytes]:
         process = subprocess.Popen(command, env=os.environ | {"LARKSPUR_TOKEN": self.cluster.token})
         self.addCleanup(process.wait)
-        # Squid removes its shared memory only if it is asked to stop.
-        self.addCleanup(process.send_signal, signal.SIGINT)
+        # Squid removes its shared memory only if it is asked to stop, and SIGTERM makes it wait for its readers.
+        self.addCleanup(process.send_signal, signal.SIGINT if "squid" in command[0] else signal.SIGTERM)
         return process
 
     def follow(self, cache: str, *options: str) -> subprocess.Popen[bytes]:
@@ -191,7 +191,7 @@ class TheManualsVarnish(Followed):
         self.purge(too_long)
         self.assertEqual(self.missed(), {too_long})
 
-        self.varnish.send_signal(signal.SIGINT)
+        self.varnish.terminate()
         self.varnish.wait()
         self.purge("/plain")
         eventually("it is unready", lambda: status(self.admin, "/readyz") == 503)
@@ -227,7 +227,7 @@ class OtherCaches(Followed):
     def test_only_a_plain_200_or_204_from_a_cache_that_passes_the_probe_counts(self) -> None:
         misses: dict[str, Answer] = {f"/{code}": (code, {}) for code in (202, 301, 403, 404, 412, 503)}
         misses["/page"] = (200, {"ETag": '"a"'})
-        answers = misses | {"/204": (204, {}), "/200": (200, {})}
+        answers: dict[str, Answer] = misses | {"/204": (204, {}), "/200": (200, {})}
         flush = ("--flush-with", f"cat >>{self.given}")
         caches = [
             (self.mock(lambda path: answers.get(path, (200, {}))), set(misses)),
