@@ -184,8 +184,14 @@ fn a_publisher_that_is_added_again_gets_a_flush_for_its_former_purges_and_an_ope
 fn one_publishers_stuck_followers_do_not_hold_up_anothers() {
     let network = Network::start(&THREE);
     let start = network.cursor("paris");
-    let urls = Vec::from_iter((0..900).map(|page| format!("https://p0.example/{page:0>1000}")));
-    (0..12).for_each(|_| _ = network.purge("london", 0, json!({"urls": urls})));
+    // Far more batches of lines than a reply and its socket hold, at the pace of the publisher's rate limit.
+    let body =
+        json!({"urls": Vec::from_iter((0..9000).map(|page| format!("https://p0.example/{page:0>20}")))});
+    let purge =
+        || client().post(format!("{}/v1/purges", network.url("london"))).bearer_auth(network.token(0));
+    for _ in 0..60 {
+        eventually("it is saved", || purge().json(&body).send().unwrap().status() == 200);
+    }
     let id = network.purge("london", 1, json!({"tags": ["other"]}));
 
     // Washington has had no follower, so each must read the log.
