@@ -86,11 +86,11 @@ struct FeedClient {
     saved: Option<Instant>,
     /// Whether this run has printed a line that the program behind it could lose.
     has_lines_at_risk: bool,
-    outlet: Outlet,
+    outlet: FeedOutlet,
     readiness: FollowerReadiness,
 }
 
-enum Outlet {
+enum FeedOutlet {
     Caches(StockCaches),
     Printer(FeedPrinter),
 }
@@ -109,8 +109,10 @@ pub fn run(args: FollowArgs) -> Result<ExitCode> {
     let (_lock, state) = args.cursor_file.as_deref().map(load).transpose()?.unzip();
     let readiness = FollowerReadiness::start(args.admin, Duration::from_secs(args.max_lag.into()))?;
     let outlet = match &args.purge_to[..] {
-        [] => Outlet::Printer(FeedPrinter::new()?),
-        caches => Outlet::Caches(StockCaches::new(caches, tls::client_config(args.access.ca.as_deref())?)),
+        [] => FeedOutlet::Printer(FeedPrinter::new()?),
+        caches => {
+            FeedOutlet::Caches(StockCaches::new(caches, tls::client_config(args.access.ca.as_deref())?))
+        }
     };
     let (is_lasting, state) = (state.is_some(), state.unwrap_or_default());
     match (FeedClient {
@@ -220,8 +222,8 @@ impl FeedClient {
             }
             if is_heartbeat || reply.buffer().is_empty() || lines.len() >= BUFFER_BYTES {
                 match &mut self.outlet {
-                    Outlet::Caches(caches) => caches.purge(&lines)?,
-                    Outlet::Printer(printer) => printer.print(&lines)?,
+                    FeedOutlet::Caches(caches) => caches.purge(&lines)?,
+                    FeedOutlet::Printer(printer) => printer.print(&lines)?,
                 }
                 lines.clear();
             }
@@ -237,7 +239,7 @@ impl FeedClient {
     fn note_line(&mut self) {
         self.saved = None;
         self.has_lines_at_risk |=
-            matches!(&self.outlet, Outlet::Printer(printer) if printer.can_lose_lines());
+            matches!(&self.outlet, FeedOutlet::Printer(printer) if printer.can_lose_lines());
     }
 
     /// A flush that is owed comes only now, so that the feed has every purge after it.
@@ -251,7 +253,7 @@ impl FeedClient {
             earlier => asked.checked_sub(earlier),
         });
         let (complete, debt) = match &mut self.outlet {
-            Outlet::Caches(caches) => {
+            FeedOutlet::Caches(caches) => {
                 let is_flushed = caches.flush(self.args.flush_with.as_deref(), owed.as_bytes());
                 let cause = caches.doubt.as_deref().unwrap_or(NEEDS_FLUSH);
                 (
@@ -259,7 +261,7 @@ impl FeedClient {
                     (!is_flushed).then(|| format!("{cause}. Start again with a --flush-with that works")),
                 )
             }
-            Outlet::Printer(printer) => {
+            FeedOutlet::Printer(printer) => {
                 printer.print(owed.as_bytes())?;
                 (printer.taken_until(complete)?, None)
             }
@@ -278,7 +280,7 @@ impl FeedClient {
 
     fn save(&mut self) -> Result<()> {
         let Some(path) = &self.args.cursor_file else { return Ok(()) };
-        if let Outlet::Printer(printer) = &self.outlet {
+        if let FeedOutlet::Printer(printer) = &self.outlet {
             printer.sync()?;
         }
         let owes_flush = self.state.owes_flush || self.has_lines_at_risk;

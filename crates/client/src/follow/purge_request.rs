@@ -21,13 +21,13 @@ pub enum PurgeAnswer {
     Failed(String),
 }
 
-trait Stream: Read + Write + Send {}
-impl<T: Read + Write + Send> Stream for T {}
+trait CacheStream: Read + Write + Send {}
+impl<T: Read + Write + Send> CacheStream for T {}
 
 pub struct CacheConnection {
     cache: Url,
     tls: Arc<ClientConfig>,
-    idle: Option<BufReader<Box<dyn Stream>>>,
+    idle: Option<BufReader<Box<dyn CacheStream>>>,
 }
 
 impl CacheConnection {
@@ -48,7 +48,7 @@ impl CacheConnection {
             .unwrap_or_else(|error| PurgeAnswer::Failed(format!("{error:#}")))
     }
 
-    fn connect(&self) -> Result<BufReader<Box<dyn Stream>>> {
+    fn connect(&self) -> Result<BufReader<Box<dyn CacheStream>>> {
         let addresses = self.cache.socket_addrs(|| None)?;
         let attempts = addresses.iter().map(|address| TcpStream::connect_timeout(address, TIMEOUT));
         let mut failure = None;
@@ -67,7 +67,11 @@ impl CacheConnection {
         Ok(BufReader::new(Box::new(StreamOwned::new(session, socket))))
     }
 
-    fn exchange(&mut self, mut stream: BufReader<Box<dyn Stream>>, request: &str) -> Result<PurgeAnswer> {
+    fn exchange(
+        &mut self,
+        mut stream: BufReader<Box<dyn CacheStream>>,
+        request: &str,
+    ) -> Result<PurgeAnswer> {
         stream.get_mut().write_all(request.as_bytes())?;
         stream.get_mut().flush()?;
         let (mut head, mut rest) = (Vec::new(), stream.by_ref().take(MAX_REPLY_BYTES));
