@@ -44,4 +44,7 @@ The wait is at most 3 s, because 0.6.0 never answers. What is then still in doub
   that stream can be made again.
 - A request above a dead intake's gap is in no span. It was never acknowledged. From reading, a restart can make its repeat again.
 
-The models are `lab/model/src/repeats/endings.rs` and `handoffs.rs`. A quarter of `chaos`'s seeds now outlive their logs.
+The models are `lab/model/src/repeats/endings.rs` and `handoffs.rs`.
+`lab/sim/tests/simulated/aged-chaos.toml` draws networks that outlive their logs. It is not yet part of `chaos`. With a quarter of that scenario's
+seeds aged, seed 13 of the first 16 failed `no-over-purge`. An intake was cut off and removed, and purges from the first 0.2 s of the cut took effect again
+later, most likely by its handoff at the heal. It also missed `catch-up`, whose check does not know that a server can outlast the logs.

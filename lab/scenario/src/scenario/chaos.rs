@@ -14,6 +14,12 @@ use crate::{Args, Schedule, ScheduledFault};
 
 /// An episode stops many processes, so it often clashes with a fault that is already drawn.
 const EPISODE_TRIES: usize = 4;
+/// An aged run is long, so its world and its load are small.
+const MOST_AGED_FAULTS: usize = 4;
+const MOST_AGED_SERVERS: usize = 10;
+const MOST_AGED_PURGES_PER_S: f64 = 100.0;
+/// After this, an aged run's publishers are all in one city, so most streams fall quiet.
+const BUSY_FOR_S: u32 = 15;
 
 /// Each list holds equally likely choices.
 #[derive(Clone, Debug, Deserialize)]
@@ -45,6 +51,9 @@ pub(super) struct Chaos {
     publishers: Vec<u32>,
     #[serde(default)]
     changes: Vec<u8>,
+    /// Unless it is 0, the run takes this long, and outlives its logs and the nodes' memory several times.
+    #[serde(default)]
+    aged_seconds: Vec<u32>,
 }
 
 impl Chaos {
@@ -59,13 +68,18 @@ impl Chaos {
         check("`intakes`", intakes.iter().map(|&count| count as f64).collect(), 1.0, MAX_INTAKES as f64)?;
         check("`batch`", batch.iter().map(|&batch| batch.into()).collect(), 1.0, 5000.0)?;
         check("`seconds`", seconds.clone(), 1.0, MAX_SECONDS)?;
+        check("`aged_seconds`", self.aged_seconds.iter().map(|&it| it.into()).collect(), 0.0, MAX_SECONDS)?;
         check("`purges_per_s`", purges_per_s.clone(), 0.1, MAX_PURGES_PER_S)
     }
 
     /// Whatever the command line fixes is drawn all the same, so that the other draws do not move.
     pub fn draw(&self, scenario: &mut Scenario, args: &Args) -> Result<World> {
         let mut random = Rng::with_seed(mix(args.seed, 0xc4a05));
+        let mut ageing = Rng::with_seed(mix(args.seed, 0xa6ed));
+        let aged_seconds =
+            ageing.choice(&self.aged_seconds).filter(|&&it| it > BUSY_FOR_S && args.seconds.is_none());
         let servers = *pick(&mut random, &self.servers);
+        let servers = if aged_seconds.is_some() { servers.min(MOST_AGED_SERVERS) } else { servers };
         let world = World::open(args.world.as_deref(), Some(args.servers.unwrap_or(servers)))?;
         let mut cities: Vec<_> = world.cities().iter().collect();
         random.shuffle(&mut cities);
@@ -75,12 +89,23 @@ impl Chaos {
         let world = place_intakes(world, if args.intakes.is_empty() { &drawn } else { &args.intakes })?;
 
         scenario.seconds = args.seconds.unwrap_or(*pick(&mut random, &self.seconds));
-        let purges_per_s = *pick(&mut random, &self.purges_per_s);
+        let mut purges_per_s = *pick(&mut random, &self.purges_per_s);
+        if let Some(&seconds) = aged_seconds {
+            (scenario.seconds, scenario.retention_s) = (seconds.into(), Some(ageing.u8(15..=45).into()));
+            purges_per_s = purges_per_s.min(MOST_AGED_PURGES_PER_S);
+        }
         // However large the batches, there are requests enough to watch.
         let batch = (*pick(&mut random, &self.batch)).min((purges_per_s / 10.0) as u32).max(1);
-        scenario.loads.push(Load { purges_per_s, batch, distinct: random.bool(), ..Load::default() });
+        let load = Load { purges_per_s, batch, distinct: random.bool(), ..Load::default() };
+        scenario.loads.push(Load { to_s: aged_seconds.and(Some(BUSY_FOR_S)), ..load.clone() });
+        if aged_seconds.is_some() {
+            let from = Some(pick(&mut ageing, world.cities()).id.clone());
+            scenario.loads.push(Load { from, from_s: BUSY_FOR_S, ..load });
+        }
 
         let wanted = usize::from(*pick(&mut random, &self.faults));
+        // Long faults in great number would leave no room for its own episodes, and logs age only in a working majority.
+        let wanted = if aged_seconds.is_some() { wanted.min(MOST_AGED_FAULTS) } else { wanted };
         let mut draw = Draw { random, world: &world, load_ms: scenario.seconds * 1e3 };
         let mut faults = Vec::new();
         for _ in 0..wanted * 4 {
@@ -108,6 +133,12 @@ impl Chaos {
         draw.random = Rng::with_seed(mix(args.seed, 0x2057e2));
         if draw.random.choice(&self.changes_intakes) == Some(&true) {
             add_episode(Episode::ChangeOfIntakes, &mut draw, &mut faults, args.seed)?;
+        }
+        draw.random = ageing;
+        for episode in
+            [Episode::LongAbsence, Episode::NewDisks].into_iter().filter(|_| aged_seconds.is_some())
+        {
+            add_episode(episode, &mut draw, &mut faults, args.seed)?;
         }
         let mut random = Rng::with_seed(mix(args.seed, 0x7ab1e));
         scenario.publishers = random.choice(&self.publishers).copied().unwrap_or(0);

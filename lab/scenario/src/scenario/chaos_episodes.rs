@@ -23,6 +23,10 @@ pub(super) enum Episode {
     StartInSplit,
     /// Some intakes are removed and added again. The last may be new to the network.
     ChangeOfIntakes,
+    /// An intake stays away for longer than logs and memory reach. It may be removed meanwhile.
+    LongAbsence,
+    /// Late in the run, intakes get new disks in turn, and then servers restart.
+    NewDisks,
 }
 
 impl Episode {
@@ -42,6 +46,8 @@ impl Episode {
             }
             Self::StartInSplit => start_in_split(draw, at_ms),
             Self::ChangeOfIntakes => change_of_intakes(draw, at_ms),
+            Self::LongAbsence => long_absence(draw, at_ms / 4.0),
+            Self::NewDisks => new_disks(draw, at_ms / 2.0 + draw.load_ms * 0.4),
         };
         faults.iter().map(|fields| Ok(fields.to_string().parse()?)).collect()
     }
@@ -88,6 +94,36 @@ fn change_of_intakes(draw: &mut Draw, at_ms: f64) -> Vec<Value> {
         timed(fields, at_ms, draw.between(1e3, (draw.load_ms - at_ms).max(1e3)))
     };
     intakes.into_iter().map(remove).collect()
+}
+
+fn long_absence(draw: &mut Draw, at_ms: f64) -> Vec<Value> {
+    let intake = pick(&mut draw.random, &draw.world.nodes()[..draw.world.intakes().len()]);
+    let (city, at_ms) = (&draw.world.cities()[intake.city].id, at_ms.round());
+    let for_ms = draw.between(draw.load_ms * 0.4, draw.load_ms * 0.7);
+    let split = timed(json!({"fault": "partition", "sides": [[city], ["rest"]]}), at_ms, for_ms);
+    let stop =
+        |kind, at_ms| timed(json!({"fault": kind, "where": intake.name, "role": "intake"}), at_ms, for_ms);
+    match *pick(&mut draw.random, &["kill", "crash", "pause", "remove", "split", "split and remove"]) {
+        "split" => vec![split],
+        "split and remove" => vec![split, stop("remove", at_ms + 5e3)],
+        kind => vec![stop(kind, at_ms)],
+    }
+}
+
+fn new_disks(draw: &mut Draw, at_ms: f64) -> Vec<Value> {
+    let mut intakes = Vec::from_iter(&draw.world.nodes()[..draw.world.intakes().len()]);
+    draw.random.shuffle(&mut intakes);
+    intakes.truncate(draw.random.usize(1..=intakes.len().min(3)));
+    let (mut at_ms, mut faults) = (at_ms.round(), Vec::new());
+    for intake in intakes {
+        let kind = pick(&mut draw.random, &["wipe", "wipe", "replace"]);
+        faults.push(timed(json!({"fault": kind, "where": intake.name}), at_ms, draw.between(300.0, 4e3)));
+        at_ms += (draw.load_ms * 0.08).round();
+    }
+    let servers =
+        json!({"fault": "kill", "where": "all", "role": "edge", "percent": draw.between(20.0, 100.0)});
+    faults.push(timed(servers, at_ms, draw.between(300.0, 4e3)));
+    faults
 }
 
 fn rolling_restart(draw: &mut Draw, at_ms: f64) -> Vec<Value> {
