@@ -30,6 +30,8 @@ SERVERS = 500
 STAYING = 10
 LIVE_AT_ONCE = 40
 STARTING_AT_ONCE = 5
+# In a city. It is under a quarter of those that the kills leave there.
+MOST_UNCONFIRMED = 4
 CITIES = ["paris", "lima"]
 INTAKES = {"london": "127.70.0.1", "tokyo": "127.70.0.2", "chicago": "127.70.0.3"}
 AT_ANY_INTAKE = [f"--intake=http://{ip}:7402" for ip in INTAKES.values()]
@@ -98,6 +100,47 @@ class Server:
     process: subprocess.Popen[bytes]
 
 
+class Surge:
+    """Keeps the servers that await their first lease to a quarter of their city, since they rightly count as barred."""
+
+    def __init__(self, token: str) -> None:
+        self.token = token
+        self.cities: dict[str, str] = {}
+        self.unconfirmed: set[str] = set()
+        self.lock = threading.Lock()
+
+    def refresh(self) -> None:
+        """An intake that is restarting will hear only later news."""
+        replies = [call(ip, self.token, "GET", "servers?state=serving") for ip in INTAKES.values()]
+        lists = [{it["name"] for it in page["servers"]} for status, page in replies if status == 200]
+        if len(lists) > len(INTAKES) // 2:
+            self.unconfirmed -= set.intersection(*lists)
+
+    def has_room(self, city: str) -> bool:
+        names = {name for name, home in self.cities.items() if home == city}
+        waiting = len(names & self.unconfirmed)
+        return waiting < min((len(names) - waiting) // 3, MOST_UNCONFIRMED) or not waiting
+
+    def admits(self, name: str, city: str) -> bool:
+        with self.lock:
+            if not self.has_room(city):
+                self.refresh()
+            if has_room := self.has_room(city):
+                self.cities[name] = city
+                self.unconfirmed.add(name)
+            return has_room
+
+    def is_confirmed(self, name: str) -> bool:
+        with self.lock:
+            if name in self.unconfirmed:
+                self.refresh()
+            return name not in self.unconfirmed
+
+    def forget(self, name: str) -> None:
+        with self.lock:
+            del self.cities[name]
+
+
 class Load:
     """Readers at every live server, and a publisher who waits for each receipt."""
 
@@ -127,12 +170,17 @@ class Load:
         while not self.is_over:
             time.sleep(0.005)
             server, path = random.choice(self.live[:]), f"/{random.randrange(PAGES)}"
-            least = self.done[path]
-            status, text, cache = send(f"{server.ip}:8080", "GET", path, {"Host": "shop.example"})
-            if status == 200:
-                self.counts["hits" if "hit" in cache else "misses"] += 1
-                if int(text) < least:
-                    self.old_copies.append(f"{server.name} gave {path} at {text} after {least} was done")
+            # On a busy machine nearly every copy would be purged before chance brought a reader back to it.
+            for _ in range(2):
+                self.check(server, path)
+
+    def check(self, server: Server, path: str) -> None:
+        least = self.done[path]
+        status, text, cache = send(f"{server.ip}:8080", "GET", path, {"Host": "shop.example"})
+        if status == 200:
+            self.counts["hits" if "hit" in cache else "misses"] += 1
+            if int(text) < least:
+                self.old_copies.append(f"{server.name} gave {path} at {text} after {least} was done")
 
     def stop(self) -> None:
         self.is_over = True
@@ -209,21 +257,29 @@ class Autoscaling(unittest.TestCase):
         said = self.larkspur(
             "node", "join", f"--city={city}", f"--dir={folder}", token=join_tokens[number % len(join_tokens)]
         )
+        name = said.split()[2].removesuffix(".")
+        eventually(f"{city} has room for {name}", self.surge.admits, name, city)
         process = self.spawn(os.environ["LARKSPUR"], "edge", f"--config={folder}/edge.toml")
         eventually(
             f"{ip} serves", lambda: send(f"{ip}:8080", "GET", "/0", {"Host": "shop.example"})[0] == 200
         )
-        self.live.append(Server(said.split()[2].removesuffix("."), ip, folder, process))
+        self.live.append(Server(name, ip, folder, process))
 
     def kill_until(self, left: int) -> None:
         """The oldest lose their power, but for those that stay."""
         with self.lock:
             while len(self.live) > left:
+                eventually("the next to die is confirmed", self.surge.is_confirmed, self.live[STAYING].name)
                 server = self.live.pop(STAYING)
+                self.surge.forget(server.name)
                 server.process.kill()
                 server.process.wait()
                 shutil.rmtree(server.folder)
                 self.dead.append(server.name)
+
+    def await_confirmations(self) -> None:
+        for server in self.live:
+            eventually(f"{server.name} is confirmed", self.surge.is_confirmed, server.name)
 
     def churn(self, count: int, join_tokens: list[str], meanwhile: Callable[[], None]) -> None:
         def replace(_: int) -> None:
@@ -234,6 +290,7 @@ class Autoscaling(unittest.TestCase):
             replacements = pool.map(replace, range(count))
             meanwhile()
             list(replacements)
+        self.await_confirmations()
         self.kill_until(STAYING)
 
     def take_step_of_keys(self) -> None:
@@ -260,8 +317,10 @@ class Autoscaling(unittest.TestCase):
         )
         add_join_token = ("operator", "add", "--role=join", "--file=none")
         join_tokens = [self.larkspur(*add_join_token, token=autoscaler) for _ in range(2)]
+        self.surge = Surge(autoscaler)
         for _ in range(STAYING):
             self.join(join_tokens)
+        self.await_confirmations()
         self.start_prometheus()
         load = Load(publisher, self.live, versions)
         self.addCleanup(load.stop)
