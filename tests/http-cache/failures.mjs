@@ -1,10 +1,9 @@
 // Lists the tests that did not pass, with their kinds, and prints the totals on standard error.
 import { readFileSync } from 'node:fs'
+import { testsOf } from './tests.mjs'
 
 const [suite, resultsFile] = process.argv.slice(2)
-const load = async name => (await import(`${suite}/tests/${name}.mjs`)).default
-const groups = [...await load('index'), await load('surrogate-control')]
-const tests = groups.flatMap(group => group.tests).filter(test => !test.browser_only)
+const tests = await testsOf(suite)
 const results = JSON.parse(readFileSync(resultsFile, 'utf8'))
 const passed = test => results[test.id] === true
 
