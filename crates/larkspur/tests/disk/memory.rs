@@ -85,6 +85,13 @@ fn an_edge_keeps_to_its_memory_with_12_000_publishers_large_downloads_and_40_000
 }
 
 #[test]
+fn the_threads_of_a_small_edge_take_no_huge_pages() {
+    let rig = Rig::new(4);
+    // The allocator takes some before any of the edge's code runs. The threads would bring that to 14 MiB or more.
+    assert!(rig.huge_pages_mib() < 8, "{} MiB", rig.huge_pages_mib());
+}
+
+#[test]
 fn copies_that_are_evicted_as_soon_as_they_are_read_from_the_disk_are_still_revalidated() {
     let paths = Vec::from_iter((0..600).map(|page| format!("/60000/{page}")));
     let lapses = |details: &Value| {
@@ -93,14 +100,15 @@ fn copies_that_are_evicted_as_soon_as_they_are_read_from_the_disk_are_still_reva
     // A stalled pass can lose copies, so each has its own disk.
     let is_whole = (0..5).any(|_| {
         let mut rig = Rig::new(200);
-        rig.configure("memory_mib = 1\ndisk = \"disk\"\ndisk_mib = 200");
-        rig.crash_and_start();
         for (path, count) in paths.iter().zip(1..) {
             rig.set_cache_control(path, "max-age=0");
             rig.read(path);
             rig.until_written(count);
         }
-        rig.until_ready(true);
+        // Not sooner, since with so little it stores no such page once the program alone nears the least limit.
+        rig.configure("memory_mib = 1\ndisk = \"disk\"\ndisk_mib = 200");
+        rig.stop(Signal::TERM);
+        rig.start();
         let before = lapses(&rig.details());
         rig.origin.lock().conditional_requests = 0;
         scope(|scope| {

@@ -174,12 +174,19 @@ impl Rig {
         status
     }
 
-    /// The kernel's record of the most that the shield has had resident.
+    /// A size from one of the kernel's files on the shield.
+    fn size_mib(&self, file: &str, field: &str) -> Option<usize> {
+        let text = fs::read_to_string(format!("/proc/{}/{file}", self.process.as_ref()?.id())).ok()?;
+        Some(text.split_once(field)?.1.split_whitespace().next()?.parse::<usize>().ok()? >> 10)
+    }
+
+    /// The most that the shield has had resident.
     pub fn peak_mib(&self) -> usize {
-        let status =
-            fs::read_to_string(format!("/proc/{}/status", self.process.as_ref().unwrap().id())).unwrap();
-        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse::<usize>().unwrap()
-            >> 10
+        self.size_mib("status", "VmHWM:").unwrap()
+    }
+
+    pub fn huge_pages_mib(&self) -> usize {
+        self.size_mib("smaps_rollup", "AnonHugePages:").unwrap()
     }
 
     pub fn fetches(&self, reads: impl FnOnce()) -> usize {
@@ -268,8 +275,11 @@ impl Rig {
 
 impl Drop for Rig {
     fn drop(&mut self) {
+        // An edge that is near its limit stores less, and logs nothing of that.
+        let sizes = ["VmRSS:", "RssFile:", "VmHWM:"].map(|field| (field, self.size_mib("status", field)));
         self.stop(Signal::KILL);
         if thread::panicking() {
+            eprintln!("The shield's sizes in MiB: {sizes:?}");
             eprintln!("{}", fs::read_to_string(self.file("output.log")).unwrap_or_default());
         }
     }
