@@ -163,7 +163,7 @@ mod tests {
             Ok::<_, Infallible>(http::Response::new(String::new()))
         };
         let serving = hyper::server::conn::http1::Builder::new();
-        serving.serve_connection(TokioIo::new(server), service_fn(|request| skip(request))).await.unwrap();
+        serving.serve_connection(TokioIo::new(server), service_fn(skip)).await.unwrap();
         assert_eq!(seen.get(), Some((true, 0)));
     }
 }
