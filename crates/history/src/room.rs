@@ -36,7 +36,7 @@ struct DiskUse {
     file: u64,
 }
 
-pub(crate) struct Room {
+pub(crate) struct DiskRoom {
     max_bytes: u64,
     /// The history's shares of the disk within [`PATIENCE`], each larger than all later ones.
     shares: VecDeque<(Instant, u64)>,
@@ -45,7 +45,7 @@ pub(crate) struct Room {
     has_stayed_full: bool,
 }
 
-impl Room {
+impl DiskRoom {
     pub fn new(max_bytes: u64) -> Self {
         Self { max_bytes, shares: VecDeque::new(), tight_since: None, has_stayed_full: false }
     }
@@ -123,7 +123,7 @@ mod tests {
 
     #[test]
     fn a_history_that_has_long_been_at_its_cap_waits_too() {
-        let (began, mut room, free, file) = (Instant::now(), Room::new(u64::MAX), 1 << 30, 1 << 30);
+        let (began, mut room, free, file) = (Instant::now(), DiskRoom::new(u64::MAX), 1 << 30, 1 << 30);
         (0..1000)
             .for_each(|seconds| _ = room.judge(began + Duration::from_secs(seconds), DiskUse { free, file }));
         room.judge(began + Duration::from_secs(1000), DiskUse { free: 0, file });
@@ -135,7 +135,7 @@ mod tests {
         let (began, file) = (Instant::now(), 1 << 30);
         // The second starts on the full disk.
         for first_free in [10 << 30, 0] {
-            let mut room = Room::new(u64::MAX);
+            let mut room = DiskRoom::new(u64::MAX);
             let mut look = |seconds, free| {
                 let reserve = room.judge(began + Duration::from_secs(seconds), DiskUse { free, file });
                 (reserve, room.must_wait(), room.cap() / 8 * 7 < file)

@@ -22,7 +22,7 @@ use crate::marks::Mark;
 use crate::packer::Packer;
 use crate::record::wall_ms;
 use crate::records::Records;
-use crate::room::Room;
+use crate::room::DiskRoom;
 use crate::row::{CopyLane, Gap, Range, Row, RowSource, Rows, SourceCursor, owner};
 use crate::store::{FILE_NAME, HistoryStore, WrongChecksum};
 
@@ -77,7 +77,7 @@ pub(crate) struct WriterShared {
     /// How often records of its own have been dropped before they had a copy.
     pub losses: AtomicU64,
     pub is_failing: AtomicBool,
-    /// See [`Room::must_wait`].
+    /// See [`DiskRoom::must_wait`].
     pub awaits_room: AtomicBool,
 }
 
@@ -131,7 +131,7 @@ struct HistoryWriter {
     store: Option<HistoryStore>,
     saved_ledger: RunLedger,
     eviction: Eviction,
-    room: Room,
+    room: DiskRoom,
     next_look: Instant,
     /// With the last time that it was advanced.
     expiry: (ExpiryClock, Instant),
@@ -170,7 +170,7 @@ pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Threa
         store: None,
         saved_ledger: RunLedger::default(),
         eviction: Eviction::default(),
-        room: Room::new(shared.options.max_disk_bytes),
+        room: DiskRoom::new(shared.options.max_disk_bytes),
         next_look: Instant::now(),
         expiry: (ExpiryClock::at(u64::MAX), Instant::now()),
         next_upkeep: Instant::now(),
@@ -337,7 +337,7 @@ impl HistoryWriter {
         let folder = &self.shared.options.folder;
         tracing::error!(folder = %folder.display(), "the history of purges {cause}, so it is deleted and copied afresh");
         self.store = None;
-        self.room = Room::new(self.shared.options.max_disk_bytes);
+        self.room = DiskRoom::new(self.shared.options.max_disk_bytes);
         self.shared.losses.fetch_add(1, Relaxed);
         self.shared.disk_bytes.store(0, Relaxed);
         self.shared.reach.lock().reach_s = 0;
