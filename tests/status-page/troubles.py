@@ -16,6 +16,8 @@ from playwright.sync_api import Page, expect
 
 ALL_WELL = "Every server is serving from cache"
 WATCHER = "washington-intake"
+# A frozen cache counts as down after 3 s.
+CACHE_DOWN_WITHIN_S = 12
 
 
 def fetch(request: str | Request) -> tuple[int, str]:
@@ -73,9 +75,23 @@ def check_all_well(page: Page, cluster: Cluster) -> None:
     assert fetch(f"{cluster.admin(WATCHER)}/readyz") == (200, "ready\n")
 
 
+def await_cache_down(cluster: Cluster, city: str) -> None:
+    """A slow browser could hide how late it shows."""
+    deadline = time.monotonic() + CACHE_DOWN_WITHIN_S
+    while True:
+        is_overdue = time.monotonic() > deadline
+        cities = json.loads(fetch(f"{cluster.admin(WATCHER)}/status")[1])["intake"]["cities"]
+        shown = next(it for it in cities if it["name"] == city)
+        if "cache_down" in shown["symptoms"]:
+            return
+        assert not is_overdue, shown
+        time.sleep(0.1)
+
+
 def check_dead_cache(page: Page, cluster: Cluster, kind: str, fault: str) -> None:
     edge = cluster.edge_with(kind)
     cluster.fault(fault, FOR_GOOD, strike="cache", where=edge["name"])
+    await_cache_down(cluster, edge["city"])
     check_shown(page, cluster, edge["city"], "cache_down", "cache down", 2)
     check_shown_on_edge(page, edge["admin"], "cache_down", "Cache down", 503)
     receipt = json.loads(purge(cluster, WATCHER)[1])
