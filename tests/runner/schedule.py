@@ -40,7 +40,8 @@ class Queue:
         return time.monotonic() - self.began
 
     def time_of(self, job: Job) -> times.Time:
-        return self.known.get(job.name, times.DEFAULT)
+        """A job that has just been pinned to a seed weighs what it does with the tree's."""
+        return self.known.get(job.name, self.known.get(job.name.partition("@")[0], times.DEFAULT))
 
     def weight(self, job: Job) -> float:
         wall_s, cpu_s = self.time_of(job)

@@ -49,6 +49,10 @@ class Limits(Case):
         jobs = {Job("a/heavy", ""): Time(20, 200), Job("a/light", ""): Time(10, 0)}
         self.assertEqual(self.rounds(2, jobs), [["a/heavy"], ["a/light"]])
 
+    def test_a_newly_pinned_job_weighs_as_much_as_its_original(self) -> None:
+        queue = Queue([0], {"a/b": Time(10, 70)}, self.folder)
+        self.assertEqual(queue.weight(seeds.pinned(Job("a/b", ""), 7)), 7)
+
     def test_a_timed_job_shares_its_cores_with_no_other(self) -> None:
         kinds = Kind.TIMED, Kind.TIMED, Kind.LIVE, Kind.BATCH
         jobs = {Job(f"a/{number}", "", kind): Time(10, 0) for number, kind in enumerate(kinds)}
