@@ -52,7 +52,7 @@ pub use pool::PayloadPool;
 pub use quarantine::{Quarantine, Suspect};
 pub use runs::{AppliedRun, Dater};
 pub use start::{Bookmark, HeldPrefixes, Landmark, Resumption, Start};
-pub use stream::{Arrival, Check, StoredStream, Stream, Via};
+pub use stream::{Arrival, Check, MAX_UNSAVED_KEPT, StoredStream, Stream, Via};
 
 const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A liar can put thousands of frames at one position, and then have every packet look through them. A true frame that
@@ -305,7 +305,7 @@ impl Streams {
     pub fn digest(&self, now: Time) -> Digest {
         self.streams
             .iter()
-            .map(|stream| StreamDigest::new(stream.offered(now), stream.buffer.floor()))
+            .map(|stream| StreamDigest::new(&stream.offered(now), stream.buffer.floor()))
             .collect()
     }
 

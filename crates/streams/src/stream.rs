@@ -5,7 +5,9 @@ mod fork_check;
 use std::borrow::Cow;
 use std::time::Duration;
 
-use larkspur_base::timing::{CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR, FRAMES_KEPT_LONG};
+use larkspur_base::timing::{
+    CLOCK_TRUSTED_FOR, DATING_MARGIN, FRAME_FRESH_FOR, FRAMES_KEPT_LONG, UNVOUCHED_PASSED_ON_FOR,
+};
 use larkspur_credentials::MacKey;
 use larkspur_frame::trailer::{HashedFrame, Link, Tip};
 use larkspur_frame::{Frame, FrameRef};
@@ -25,6 +27,9 @@ use crate::witness::Witness;
 
 /// A quiet stream's last chunk stays however old it is, because it may be on no intake's disk yet.
 const ALWAYS_KEPT_FRAMES: usize = CHUNK_FRAMES as usize;
+
+/// Nobody pulls a longer gap. A server that has proven more unsaved frames reads on from its landmark instead.
+pub const MAX_UNSAVED_KEPT: u64 = 1024;
 
 /// Past this many holes a frame that would make another is ignored, to be fetched again later.
 pub(super) const MAX_HOLES: usize = 1 << 16;
@@ -56,6 +61,8 @@ pub struct Stream {
     pub fence: Fence,
     mentions: Mentions,
     last_vouched: Time,
+    /// When this process last took a frame.
+    last_taken: Option<Time>,
     /// The frame that the last vouch named. It may lie below an earlier vouch's.
     pub(super) last_named: Option<Tip>,
     /// How far a majority had saved the stream, by the last vouch.
@@ -127,6 +134,7 @@ impl Stream {
             fence,
             mentions: Mentions::default(),
             last_vouched: now,
+            last_taken: None,
             last_named: None,
             saved: Position(0),
             noted_end: None,
@@ -145,15 +153,27 @@ impl Stream {
         }
     }
 
+    /// Whether it holds frames above a gap that nothing is filling, as a dead intake leaves. It then hands none of those
+    /// out, or servers that have forgotten them, or have restarted, would apply them again for ever. That loses no purge:
+    /// the lowest gap can be filled from a peer's prefix, unless no majority has ever saved what lies above it.
+    fn is_stalled(&self, now: Time) -> bool {
+        !self.held.above().is_empty() && self.last_taken.is_none_or(|at| now - at > UNVOUCHED_PASSED_ON_FOR)
+    }
+
     /// What it tells its peers that it has.
-    pub(super) fn offered(&self, now: Time) -> &SpanSet {
-        if self.proof.is_wary(now) || self.proof.has_strays() { self.proof.proven() } else { &self.held }
+    pub(super) fn offered(&self, now: Time) -> Cow<'_, SpanSet> {
+        let is_guarded = self.proof.is_wary(now) || self.proof.has_strays();
+        let all = if is_guarded { self.proof.proven() } else { &self.held };
+        if self.is_stalled(now) { Cow::Owned(SpanSet::through(all.prefix())) } else { Cow::Borrowed(all) }
     }
 
     /// What it gives a peer that asks for this span.
-    pub fn repairs(&self, span: Span) -> impl DoubleEndedIterator<Item = &Frame> {
-        let is_given = |frame: &&Frame| !self.proof.has_strays() || frame.position <= self.proof.vouched();
-        self.buffer.overlapping(span).filter(is_given)
+    pub fn repairs(&self, now: Time, span: Span) -> impl DoubleEndedIterator<Item = &Frame> {
+        let is_stalled = self.is_stalled(now);
+        self.buffer.overlapping(span).filter(move |frame| {
+            (!self.proof.has_strays() || frame.position <= self.proof.vouched())
+                && (!is_stalled || frame.position <= self.held.prefix())
+        })
     }
 
     pub(super) fn note_end(&mut self) {
@@ -226,6 +246,7 @@ impl Stream {
         };
         if reception != Reception::Refused {
             self.held.insert(span);
+            self.last_taken = Some(now);
         }
         self.follow_proof();
         if reception == Reception::Refused {
@@ -253,6 +274,7 @@ impl Stream {
         let is_taken = is_new && self.proof.receive_run(now, run) == Reception::New;
         if is_taken {
             self.held.insert(run.span());
+            self.last_taken = Some(now);
             self.buffer.raise_floor(run.tip.position);
         }
         self.follow_proof();
@@ -324,15 +346,24 @@ impl Stream {
         self.mentions.forget_through(self.proof.proven().prefix());
     }
 
+    /// On a server. An intake may die with frames that it has vouched for and no majority has. The other intakes then pull
+    /// them all from here, and vouch meanwhile for the last saved frame or a later one, whose link must be at hand.
+    fn keeps_unsaved(&self) -> bool {
+        self.last_named.is_some()
+            && self.saved < self.proof.proven().prefix()
+            && self.held.highest().0 - self.saved.0 <= MAX_UNSAVED_KEPT
+    }
+
     pub(super) fn trim_buffer(&mut self, now: Time, keep: Duration) {
         let newest_us = self.buffer.newest().map_or(0, |frame| frame.stamp_us);
         let clock_us = if self.clock.is_known() { self.clock.estimate(now).micros } else { newest_us };
         let expired_us = clock_us.saturating_sub(keep.as_micros() as u64);
+        let kept_above = if self.keeps_unsaved() { self.saved.previous() } else { self.kept_above };
         while self.buffer.len() > ALWAYS_KEPT_FRAMES
             && self
                 .buffer
                 .oldest()
-                .is_some_and(|frame| frame.stamp_us < expired_us && frame.position <= self.kept_above)
+                .is_some_and(|frame| frame.stamp_us < expired_us && frame.position <= kept_above)
         {
             self.buffer.drop_oldest();
         }

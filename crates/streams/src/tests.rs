@@ -432,3 +432,25 @@ fn a_pile_of_false_frames_is_not_searched_and_hides_no_accepted_frame() {
     let found = Vec::from_iter(streams.find(0, real.position).map(|(frame, _)| frame));
     assert!(found.len() < 10 && *found[0] == real, "{} frames", found.len());
 }
+
+#[test]
+fn a_vouch_that_cannot_be_checked_for_long_costs_the_cache_only_if_it_lies_before_the_landmark() {
+    let (mut server, frames) = (new_node(), run(None, 700, 2 * FRAME_FRESH_FOR, 1));
+    for frame in frames.iter().rev() {
+        server.accept(NOW, frame.borrowed(), Via::Chunk, Check::Links);
+    }
+    vouch(&mut server, &frames[699]);
+    // These take the places of its recent links.
+    for frame in run(frames.last(), 600, 2 * FRAME_FRESH_FOR, 1) {
+        server.accept(NOW, frame.borrowed(), Via::Chunk, Check::Links);
+        vouch(&mut server, &frame);
+    }
+    for second in 0..10 {
+        assert!(!server.may_have_forked());
+        vouch_at(NOW + Duration::from_secs(second), &mut server, &frames[99]);
+        assert!(!server.is_on_one_timeline());
+    }
+    assert!(server.may_have_forked());
+    let reads_on = |landmark| server.may_read_on_from(&Positions::from_iter([Position(landmark)]));
+    assert_eq!([99, 100, 101].map(reads_on), [true, true, false]);
+}

@@ -64,7 +64,7 @@ impl Responder {
             let earlier = self.answered.iter().filter(|it| (it.asker, it.stream) == (asker, stream));
             earlier.for_each(|it| repeated.insert(it.span));
             let gaps = Vec::from_iter(repeated.gaps(wanted));
-            let frames = gaps.iter().rev().flat_map(|&gap| streams.get(stream).repairs(gap).rev());
+            let frames = gaps.iter().rev().flat_map(|&gap| streams.get(stream).repairs(now, gap).rev());
             for (count, frame) in (0..).zip(frames) {
                 let priority =
                     if count < SHORT_GAP_FRAMES { Precedence::Repair } else { Precedence::Backlog };

@@ -3,7 +3,7 @@
 use larkspur_base::{Event, Skip};
 use larkspur_frame::FrameRef;
 use larkspur_push::LONG_GAP_FRAMES;
-use larkspur_streams::{AppliedRuns, Bookmark, HeldPrefixes, Resumption, Start, Stream};
+use larkspur_streams::{AppliedRuns, Bookmark, HeldPrefixes, MAX_UNSAVED_KEPT, Resumption, Start, Stream};
 use larkspur_table::Replica;
 use larkspur_types::Time;
 use larkspur_types::position::{Position, Positions};
@@ -11,6 +11,9 @@ use larkspur_wire::{Digest, OverlayRole, Profile, StreamDigest};
 
 use super::Server;
 use crate::host::ServerHost;
+
+const _: () =
+    assert!(MAX_UNSAVED_KEPT <= LONG_GAP_FRAMES, "no intake would pull the frames that servers keep");
 
 impl Server {
     pub(super) fn review_bookmark(

@@ -388,10 +388,19 @@ fn a_frame_above_a_dead_intakes_hole_keeps_its_first_dates_however_often_it_come
     net.run(ms(400));
     net.heal();
     net.drop_if(|packet| packet.from == 0 && !matches!(packet.kind(), kind::PUSH));
-    let stray = net.submit(0, 1);
-    net.run(ms(2));
+    let mut stray = 0;
+    let mut pushes = net.record(|net| {
+        stray = net.submit(0, 1);
+        net.run(ms(2));
+    });
+    pushes.retain(|packet| (packet.to, packet.kind()) == (server, kind::PUSH));
     net.crash(0);
-    net.run(secs(130));
+    // An earlier release hands it out for ever, so it comes again whenever the server has forgotten it.
+    for _ in 0..2 {
+        net.run(secs(65));
+        pushes.iter().for_each(|push| net.inject(server, &push.bytes));
+        net.run(ms(10));
+    }
     let dates = Vec::from_iter(net[server].host.told.iter().filter_map(|(_, told)| match told {
         Told::Apply { frame, dates } if frame.purges().any(|it| it.to_bytes() == stray.to_le_bytes()) => {
             Some(dates.heard_by)

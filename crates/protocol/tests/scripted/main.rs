@@ -13,6 +13,7 @@ mod copies;
 mod counts;
 mod couriers;
 mod damaged_logs;
+mod dead_intakes;
 mod events;
 mod forgotten_epochs;
 mod framing;

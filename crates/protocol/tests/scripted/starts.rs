@@ -148,7 +148,7 @@ fn so_it_is_if_that_intake_has_vouched_for_them_and_the_server_has_served_since(
     net.crash(0);
     net.run(secs(10));
     net.heal();
-    // After a longer split the server would have forgotten them.
+    // The other intakes would pull them from the server.
     net.drop_if(move |packet| packet.from == server && packet.carries_frames());
     net.run_until(secs(3), |net| net.is_serving(server));
     net.run(secs(1));

@@ -10,10 +10,16 @@ use larkspur_types::span::Span;
 use larkspur_types::{STALENESS_BOUND, Time, lease_wait};
 use larkspur_wire::Fence;
 
-use super::Stream;
+use super::{ForkCheck, Stream};
 use crate::Streams;
 use crate::proof::Junction;
 use crate::witness::Witness;
+
+impl ForkCheck {
+    fn leave_unchecked(&mut self, junction: Position) {
+        self.unchecked = Some(self.unchecked.map_or(junction, |it| it.min(junction)));
+    }
+}
 
 impl Stream {
     pub(super) fn check_junctions(&mut self) {
@@ -31,8 +37,7 @@ impl Stream {
                     // Intakes have then made two frames for one position, and the logs may give the other for good.
                     fork_check.has_forked |= is_covered && kept.is_some();
                     if is_covered {
-                        fork_check.unchecked =
-                            Some(fork_check.unchecked.map_or(tip.position, |it| it.min(tip.position)));
+                        fork_check.leave_unchecked(tip.position);
                     }
                 }
                 _ => fork_check.is_in_doubt = false,
@@ -45,13 +50,18 @@ impl Stream {
         let fork_check = &mut self.fork_check;
         // Logs that have discarded the frame can name no link, and are too old to have begun again.
         fork_check.is_in_doubt &= position != self.proof.proven().prefix();
-        let stays = fork_check.is_in_doubt && self.proof.proven().contains(Span::at(position))
-            || self.proof.is_contested();
+        let is_contested = self.proof.is_contested();
+        let stays =
+            fork_check.is_in_doubt && self.proof.proven().contains(Span::at(position)) || is_contested;
         let series = fork_check.doubts.filter(|&(_, last)| now - last < WORD_TRUSTED_FOR);
         let since = series.map_or(now, |(first, _)| first);
         fork_check.doubts = stays.then_some((since, now));
         // An intake that is cut off repeats its last vouch for as long as a lease lasts.
-        fork_check.has_forked |= stays && now - since > lease_wait(STALENESS_BOUND);
+        if stays && now - since > lease_wait(STALENESS_BOUND) {
+            // A rival is a sign of a fork. A link that the server has let go is none, and its landmark can be checked.
+            fork_check.has_forked |= is_contested;
+            fork_check.leave_unchecked(position);
+        }
     }
 
     fn resume(&mut self, position: Position, witness: Option<Witness>) {
