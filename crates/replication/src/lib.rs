@@ -554,6 +554,7 @@ impl Replication {
             "a fence fell"
         );
         self.reporter.synced(self.quorum.synced(), &synced);
+        self.repeats.notice_synced(&synced);
         self.quorum.handle_synced(marks, synced);
         if let Some(voters) =
             self.writer.roster().map(Roster::voters).filter(|&it| it != self.quorum.voters())

@@ -60,6 +60,10 @@ pub struct Repeats {
     later: VecDeque<Positions>,
     next_review: Time,
     waiting: WaitingRepeats,
+    /// Requests that the log held above a gap at the start, and how far it now reaches without one. `finished` cannot
+    /// pass a dead intake's gap, so each start would take those for news. Any that was acknowledged is soon reached.
+    stranded: Vec<(RequestId, RepeatRequest)>,
+    reached: Positions,
     /// The log has dropped these, or is soon to.
     expiring: Positions,
     /// Whether each request that is at risk has a later copy.
@@ -108,6 +112,7 @@ impl Repeats {
         let mut repeats = Self {
             recall: LogRecall::new(stored, finished),
             finished: finished.clone(),
+            reached: held.clone(),
             coverage: Coverage::new(&stored.marks),
             endings: KnownEndings(stored.marks.endings.clone()),
             has_lost_log: stored.marks.has_lost_log || !held.covers(&stored.once_held),
@@ -147,7 +152,22 @@ impl Repeats {
     /// Takes a frame from the log, or one that a peer has supplied in place of a damaged one.
     pub(super) fn notice_stored(&mut self, frame: &Frame) {
         self.recall.see(frame);
-        self.notice(frame);
+        let is_stranded = frame.position > self.reached[usize::from(frame.stream)];
+        self.read(frame, if is_stranded { Self::strand } else { Self::add });
+    }
+
+    fn strand(&mut self, id: RequestId, request: RepeatRequest) {
+        self.stranded.push((id, request));
+    }
+
+    /// Call it as soon as the log reaches further, so that no receipt passes over a stranded request.
+    pub(super) fn notice_synced(&mut self, synced: &Positions) {
+        self.reached.raise_to(synced);
+        for (id, request) in
+            Vec::from_iter(self.stranded.extract_if(.., |(_, it)| it.place.is_within(synced)))
+        {
+            self.add(id, request);
+        }
     }
 
     fn exclude_holes(&mut self) {
@@ -176,6 +196,10 @@ impl Repeats {
 
     /// Takes any stream's frames, in any order.
     pub(super) fn notice(&mut self, frame: &Frame) {
+        self.read(frame, Self::add);
+    }
+
+    fn read(&mut self, frame: &Frame, take: fn(&mut Self, RequestId, RepeatRequest)) {
         // If a request among the positions that it covers has an ID, the logs that had it are lost or away.
         if frame.skipped > 0 {
             self.coverage.exclude(frame.stream, Span { through: frame.position.previous(), ..frame.span() });
@@ -185,16 +209,19 @@ impl Repeats {
             return;
         }
         if frame.is_sweep() {
-            second_sweeps::requests(frame).for_each(|(id, request)| self.add(id, request));
+            second_sweeps::requests(frame).for_each(|(id, request)| take(self, id, request));
         }
         for (place, memo) in Memo::all_in(frame) {
             match memo {
                 Memo::Padding => {}
                 Memo::Again { branch, after_s, purges } => {
-                    self.read_request(RequestId { branch, memo: place }, place, after_s, purges)
+                    let id = RequestId { branch, memo: place };
+                    let request = self.request(id, place, after_s, purges);
+                    take(self, id, request)
                 }
-                Memo::Copied { request, after_s, purges } => {
-                    self.read_request(request, place, after_s, purges)
+                Memo::Copied { request: id, after_s, purges } => {
+                    let request = self.request(id, place, after_s, purges);
+                    take(self, id, request)
                 }
                 Memo::Repeated { request, at } => {
                     let repeat = MemoId { position: at, ..place };
@@ -211,10 +238,16 @@ impl Repeats {
         }
     }
 
-    fn read_request(&mut self, id: RequestId, place: MemoId, after_s: u16, purges: Vec<[u8; Purge::BYTES]>) {
+    fn request(
+        &mut self,
+        id: RequestId,
+        place: MemoId,
+        after_s: u16,
+        purges: Vec<[u8; Purge::BYTES]>,
+    ) -> RepeatRequest {
         // Only the process that took a request knows whose it is. At any other, small ones take turns with large ones.
         let account = self.accounts.remove(&id).unwrap_or(purges.len().next_power_of_two() as u64);
-        self.add(id, RepeatRequest { purges: purges.into(), after_s, account, place });
+        RepeatRequest { purges: purges.into(), after_s, account, place }
     }
 
     fn add(&mut self, id: RequestId, request: RepeatRequest) {

@@ -2,6 +2,7 @@
 
 mod aged;
 mod owed;
+mod stranded;
 
 use std::ops::Range;
 use std::time::Duration;
