@@ -1,5 +1,7 @@
 //! `/v1/servers` and `/v1/drains`.
 
+use std::collections::BTreeSet;
+
 use http::{Method, StatusCode};
 use larkspur_protocol::{ServerStatus, Standing};
 use larkspur_publishers::{AuditAction, Operation, OperatorRole, check_edge_name};
@@ -95,9 +97,10 @@ pub async fn drain(visit: &OperatorRequest<'_>, kind: DrainKind, name: &str) -> 
         let former = server.and_then(|it| it.drained_as.clone()).filter(|_| visit.head.method != Method::PUT);
         let listed = listed.into_iter().map(|it| if kind == DrainKind::Server { it.name } else { it.city });
         let drained = table.drains.iter().filter(|it| it.kind == kind).map(|it| it.name);
-        let known = drained.chain(listed).find(|name| name.to_lowercase() == wanted);
+        // Servers compare names exactly, and may spell one city in several ways.
+        let known = BTreeSet::from_iter(drained.chain(listed).filter(|name| name.to_lowercase() == wanted));
         // An intake that has just started or been cut off would take a server's name for a misspelling.
-        if known.is_some() || hears_all.ok_or(ApiError::BUSY)? {
+        if !known.is_empty() || hears_all.ok_or(ApiError::BUSY)? {
             break (known, former);
         }
         visit.require_majority()?;
@@ -107,13 +110,14 @@ pub async fn drain(visit: &OperatorRequest<'_>, kind: DrainKind, name: &str) -> 
         |name| vec![Operation::Drain(Drain { kind, name, draining: visit.head.method == Method::PUT })];
     let number = visit.request_number(&drain(name.into()));
     // The first try may have ended the last trace of a server that has stopped.
-    if known.is_none()
+    if known.is_empty()
         && (visit.idempotency_key().is_none()
             || visit.service.desk.editor.latest().await?.version_made_by(number).is_none())
     {
         return Err(ApiError::NotFound("no such server or city is known: see `larkspur status --servers`"));
     }
-    let names = [known.unwrap_or_else(|| name.into())].into_iter().chain(former);
+    let unknown = known.is_empty().then(|| name.into());
+    let names = known.into_iter().chain(unknown).chain(former);
     let (changed, _) = visit.change_as(number, names.flat_map(drain).collect()).await?;
     Ok(changed_reply(&changed, json!({})))
 }
