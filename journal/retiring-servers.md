@@ -40,7 +40,7 @@ Intakes told each other "given up" with no date. One that had missed the server'
 | Pass on nothing | Each intake that missed any retirement of the last 80 minutes would hold its vote, and short splits add up |
 | Believe only a majority | With one of three down there is none |
 | Say how long ago it was | Clocks may differ by a fifth, which is more than the 10 s of margin after 45 s |
-| **Name the last ask that it covers, on the server's own clock** | Exact. Notes now carry their lease's date. A restarted intake knows no date, so it neither gives nor takes such word, and reads the others' leases as before |
+| **Name the last ask that it covers, on the server's own clock** | Exact. Notes now carry their lease's date. A restarted intake knows no date, so it neither gives nor takes such word, and [reads the others' leases](bugs/a-retirement-that-one-intake-missed-came-undone.md) |
 
 Holds already ended in that way, so a retirement only had to name the hold's last word. `lab/model/src/retirements.rs` has 20,098 states, and breaks in five steps or fewer without any of its five rules.
 [A tester](testing-a-fleet-with-no-operator.md) later added a sixth.

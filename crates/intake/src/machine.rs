@@ -662,7 +662,8 @@ fn explain(status: &IntakeStatus) {
         ),
         IntakeState::Contested => tracing::error!(
             "refusing purges and leases: rival intakes have gone on apart from these, as after a false give-up. \
-             Compare `larkspur intakes list` on both sides, and run `larkspur intakes give-up` on the one to keep"
+             Compare `larkspur intakes list` on both sides, and run `larkspur intakes give-up` on the one to keep. \
+             If the others take purges, this one has only missed too many changes of intakes: empty its data folder"
         ),
         IntakeState::Unlisted => tracing::warn!(
             "refusing purges: the network has no intake with this `city` and `index`, or none has answered yet. \
