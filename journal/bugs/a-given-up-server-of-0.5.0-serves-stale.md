@@ -6,6 +6,8 @@
 
 **Cause.** `node give-up` is safe because a server that has long been off ends its own origin lease. That code is not in 0.5.0.
 
-**Not fixed.** Nothing can reach a server that starts in a split. The intakes could refuse to give up one of 0.5.0, but `--unlisted` covers servers whose release they do not know. No code was tried. The upgrade's steps now say to upgrade or reboot such a server first.
+**Fix.** Nothing can reach a server that starts in a split. So `node retire` refuses one whose last word names a release before 0.6.0, unless an administrator forces it. `--unlisted` does the same for the servers that are off the list but remembered.
 
-**Test.** None, since it needs the programs of 0.5.0.
+**Cost.** Release 0.5.1 reports 0.5.0, so it is refused too. A server that no intake remembers, as after a restore, cannot be checked.
+
+**Test.** `a_server_whose_release_keeps_its_origin_lease_is_retired_only_by_force`, with a stored list of servers. The stale page itself needs the programs of 0.5.0, and has no test.

@@ -103,7 +103,7 @@ class Reboots(Site):
             # The machine ran an earlier network, so purges wait for an operator.
             eventually("the intake listens", lambda: is_listening(7401))
             eventually("it asks for approval", lambda: b"approve" in send(7401, "GET", "/readyz", {}).body)
-            self.publisher("approve")
+            self.publisher("approve", "--force")
             self.change(changed)
             for number in range(later_purges):
                 self.purge([str(number)])

@@ -270,8 +270,12 @@ impl Daemon {
         let adopter =
             Adopter::new(Arc::clone(&desk.editor), peers, service.keys.clone(), config.city.clone());
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(adopter.run()));
-        let backups =
-            backups::keep(settings.data.join(BACKUPS_FOLDER), node.publishers.clone(), intake_config.index);
+        let backups = backups::keep(
+            settings.data.join(BACKUPS_FOLDER),
+            node.publishers.clone(),
+            protocol.clone(),
+            intake_config.index,
+        );
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(backups));
         let stop = index::stop_when_shown(protocol.clone(), shutdown.clone());
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(stop));

@@ -230,7 +230,7 @@ fn lose(intakes: &str, count: usize, place: Place, damage: fn(&Victim)) -> Site 
     site.reboot("all");
     // Intakes that have only their first file wait for an operator, and so do their receipts.
     if has_lost_tables {
-        site.operate(&["publisher", "approve", "--no-wait"]);
+        site.operate(&["publisher", "approve", "--force", "--no-wait"]);
     }
     site.await_intakes();
     if has_lost_tables {

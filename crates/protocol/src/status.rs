@@ -227,6 +227,10 @@ pub struct ServerTraces {
     pub silence: Option<Duration>,
     /// It has been retired or has stopped cleanly, and is neither listed nor waited for.
     pub is_gone: bool,
+    /// Its cache holds receipts, or was unguarded when it was last heard.
+    pub is_unguarded: bool,
+    /// The one that it last reported.
+    pub release: Option<[u16; 3]>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! What a table tells of its own past, and whether an operator must approve it.
 
+use larkspur_credentials::ServerId;
+
 use crate::Publishers;
 use crate::change::Descent;
 
@@ -44,6 +46,11 @@ impl Publishers {
             Descent::Backup | Descent::FirstFile => true,
             Descent::Restored => false,
         }
+    }
+
+    /// From a restore until its approval, the servers that the backup lists. They may hold later changes.
+    pub fn backup_servers(&self) -> Option<&[ServerId]> {
+        self.backup_servers.as_deref()
     }
 
     /// The version that a recent request made, if it made one.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ipnet::IpNet;
+use larkspur_credentials::ServerId;
 use larkspur_types::{Drain, DrainKind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::{Map, Value};
@@ -58,6 +59,8 @@ pub enum Operation {
     Drain(Drain),
     /// An operator's word that the table lacks no revocation. See [`crate::Publishers::awaits_approval`].
     Approve {},
+    /// The same, though servers that may hold lost changes have yet to be heard.
+    ApproveForced {},
     /// An operator's word that the network is new. It approves only a first file, and may be repeated.
     ApproveNew {},
     /// Puts on record what was done outside the table.
@@ -189,6 +192,8 @@ pub struct Change {
     pub(crate) rerouted: Vec<String>,
     pub(crate) former_graces: BTreeMap<String, Vec<FormerGrace>>,
     pub(crate) former_origin_lease_s: Option<u32>,
+    /// So do these. See [`crate::Publishers::backup_servers`].
+    pub(crate) backup_servers: Option<Arc<[ServerId]>>,
     /// The fingerprint of the file that it takes.
     pub(crate) file: Option<u64>,
     pub(crate) descent: Option<Descent>,

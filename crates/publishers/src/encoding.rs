@@ -48,6 +48,7 @@ impl Change {
             .chain(self.rerouted.iter().map(|id| SecretItem::Rerouted(id)))
             .chain(self.former_graces.iter().map(|(id, graces)| SecretItem::FormerGraces(id, graces.into())))
             .chain(self.former_origin_lease_s.map(SecretItem::FormerOriginLeaseS))
+            .chain(self.backup_servers.clone().map(SecretItem::BackupServers))
             .chain(self.operators.iter().map(operator_of))
             .chain(self.audit.iter().map(Cow::Borrowed).map(SecretItem::AuditEntry));
         let edges = self.revoked_edges.names().into_iter().map(PublicItem::RevokedEdge);
@@ -143,6 +144,7 @@ impl Publishers {
             .chain(self.audit().next().map(|_| SecretItem::Audit(Arc::clone(&self.audit))))
             .chain(self.former_origin_lease_s.map(SecretItem::FormerOriginLeaseS))
             .chain(provenance.ancestry.last_edit.map(|_| SecretItem::Ancestry(provenance.ancestry.clone())))
+            .chain(self.backup_servers.clone().map(SecretItem::BackupServers))
             .chain(provenance.lost_after.map(SecretItem::LostAfter))
             .chain(self.rerouted.iter().map(|(id, &version)| SecretItem::ReroutedAt(id, version)))
             .chain(self.former_graces.iter().map(|(id, graces)| SecretItem::FormerGraces(id, graces.into())));
@@ -192,6 +194,7 @@ fn read(public: &[u8], secret: &[u8], mut packing: Option<&mut Packing>) -> Resu
             SecretItem::File(fingerprint) => content.file = Some(fingerprint),
             SecretItem::Carryover(it) => content.carryover = Some(it.into_owned()),
             SecretItem::Ancestry(ancestry) => provenance.ancestry = ancestry,
+            SecretItem::BackupServers(servers) => content.backup_servers = Some(servers),
             SecretItem::Approval => content.is_approval = true,
             SecretItem::Rerouted(id) => content.rerouted.push(id.into()),
             SecretItem::Table { id, changed_at, is_edited } => {

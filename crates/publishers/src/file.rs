@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use larkspur_credentials::ServerId;
 use larkspur_types::last_before_jump;
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
@@ -20,7 +21,8 @@ use crate::{FileRevision, MAX_SERVE_STALE_S, Operation, OperatorToken, Publisher
 /// Follows the revision on the first line. A file that lacks the last line, which repeats it, is cut short.
 const CONTINUES: &str = "...";
 /// A line with none of these is a publisher's.
-const OTHER_KEYS: [&str; 8] = [
+const OTHER_KEYS: [&str; 9] = [
+    "\"known_servers\"",
     "\"request_keys\"",
     "\"last_edit\"",
     "\"operator_",
@@ -43,6 +45,8 @@ pub struct PublishersFile {
     pub requests: Vec<u64>,
     /// The revision ID of the table's last edit, which shows whether a server's copy descends from this backup.
     pub last_edit: Option<u64>,
+    /// Only an intake's own backup has them. See [`Publishers::backup_servers`].
+    pub servers: Vec<ServerId>,
 }
 
 /// See [`Publishers::ownership_began_ms`].
@@ -107,6 +111,7 @@ impl PublishersFile {
             publishers,
             requests: self.requests.clone(),
             last_edit: None,
+            servers: self.servers.clone(),
         })
     }
 
@@ -206,8 +211,8 @@ impl PublishersFile {
             table.former_origin_lease_s.map(|seconds| json!({"former_origin_lease_s": seconds})),
         );
         write(&mut text, self.rerouted.iter().map(|id| json!({"rerouted_publisher": id})));
-        let keys = hex::encode(Vec::from_iter(self.requests.iter().flat_map(|key| key.to_be_bytes())));
-        write(&mut text, (!keys.is_empty()).then(|| json!({"request_keys": keys})));
+        write_numbers(&mut text, "request_keys", self.requests.iter().copied());
+        write_numbers(&mut text, "known_servers", self.servers.iter().map(|server| server.0));
         write(&mut text, self.last_edit.map(|id| json!({"last_edit": format!("{id:016x}")})));
         let last_line = self.revision.map(|it| self.last_line(it, &text));
         write(&mut text, last_line);
@@ -235,6 +240,11 @@ fn write(text: &mut Vec<u8>, lines: impl IntoIterator<Item = impl Serialize>) {
         serde_json::to_writer(&mut *text, &line).expect("memory takes any value");
         text.push(b'\n');
     }
+}
+
+fn write_numbers(text: &mut Vec<u8>, key: &str, numbers: impl Iterator<Item = u64>) {
+    let digits = hex::encode(Vec::from_iter(numbers.flat_map(u64::to_be_bytes)));
+    write(text, (!digits.is_empty()).then(|| json!({key: digits})));
 }
 
 struct Parser {
@@ -308,12 +318,9 @@ impl Parser {
             Some(("last_edit", id)) => {
                 self.file.last_edit = Some(u64::from_str_radix(&read::<String>(id)?, 16)?)
             }
-            Some(("request_keys", keys)) => {
-                let bytes = hex::decode(read::<String>(keys)?).unwrap_or_default();
-                let (keys @ [_, ..], []) = bytes.as_chunks() else {
-                    bail!("`request_keys` is not as the commands wrote it: restore it")
-                };
-                self.file.requests.extend(keys.iter().copied().map(u64::from_be_bytes));
+            Some((key @ "request_keys", digits)) => self.file.requests.extend(read_numbers(key, digits)?),
+            Some((key @ "known_servers", digits)) => {
+                self.file.servers.extend(read_numbers(key, digits)?.into_iter().map(ServerId))
             }
             Some(("rerouted_publisher", id)) => self.file.rerouted.push(read(id)?),
             Some(("former_origin_lease_s", seconds)) => {
@@ -363,6 +370,14 @@ impl Parser {
 
 fn read<T: DeserializeOwned>(value: Value) -> Result<T> {
     serde_json::from_value(value).map_err(explain)
+}
+
+fn read_numbers(key: &str, digits: Value) -> Result<Vec<u64>> {
+    let bytes = hex::decode(read::<String>(digits)?).unwrap_or_default();
+    let (numbers @ [_, ..], []) = bytes.as_chunks() else {
+        bail!("`{key}` is not as the commands wrote it: restore it")
+    };
+    Ok(numbers.iter().copied().map(u64::from_be_bytes).collect())
 }
 
 fn explain(error: serde_json::Error) -> anyhow::Error {

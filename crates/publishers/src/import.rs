@@ -52,6 +52,7 @@ impl Publishers {
                     rerouted: file.rerouted_for_restore(),
                     former_graces: BTreeMap::clone(&wanted.former_graces),
                     former_origin_lease_s: wanted.former_origin_lease_s,
+                    backup_servers: (!file.servers.is_empty()).then(|| file.servers.as_slice().into()),
                     ..change
                 });
             }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ipnet::IpNet;
+use larkspur_credentials::ServerId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -108,6 +109,8 @@ pub enum SecretItem<'a> {
     Carryover(Cow<'a, Carryover>),
     // In snapshots.
     Ancestry(TableAncestry),
+    // In both.
+    BackupServers(Arc<[ServerId]>),
 }
 
 #[derive(Serialize, Deserialize)]

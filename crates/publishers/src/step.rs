@@ -156,7 +156,7 @@ impl Planner<'_> {
                 self.change.revoked_edges.extend(names);
             }
             Operation::Drain(drain) => self.drain(drain)?,
-            Operation::Approve {} => self.change.is_approval = true,
+            Operation::Approve {} | Operation::ApproveForced {} => self.change.is_approval = true,
             Operation::ApproveNew {} => {
                 let table = self.draft.table;
                 Conflict.unless(table.is_first_file() || !table.awaits_approval(), || {

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, bail, ensure};
+use larkspur_credentials::ServerId;
 use larkspur_keys::Host;
 
 use crate::audit::{AuditEntry, AuditLog};
@@ -53,6 +54,7 @@ pub struct Publishers {
     pub(crate) former_graces: Arc<BTreeMap<String, Vec<FormerGrace>>>,
     /// The `origin_lease_s` of the network that it was backed up from, if that was above the default.
     pub former_origin_lease_s: Option<u32>,
+    pub(crate) backup_servers: Option<Arc<[ServerId]>>,
     pub(crate) serving_stale: Shards<PublisherEntry>,
     /// See [`Site::generation_epoch`]. It is not stored.
     pub(crate) generation_epoch: u64,
@@ -273,6 +275,8 @@ impl Publishers {
         next.pack(self, packing)?;
         former_hosts.into_iter().try_for_each(|host| next.note_if_unlisted(host))?;
         next.former_origin_lease_s = self.former_origin_lease_s.max(change.former_origin_lease_s);
+        next.backup_servers =
+            change.backup_servers.clone().or(self.backup_servers.clone()).filter(|_| !change.is_approval);
         next.revoked_edges.extend(change.revoked_edges.names());
         change.drains.iter().for_each(|drain| Arc::make_mut(&mut next.drains).set(drain));
         change.revoked.iter().for_each(|&token| next.revoke(token));

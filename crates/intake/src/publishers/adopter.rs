@@ -24,7 +24,7 @@ use crate::peers::OtherIntakes;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Servers that are in reach have joined a restored network by then, or told of their copies once they have its table.
-const SERVERS_HEARD_WITHIN: Duration = Duration::from_secs(3);
+pub const SERVERS_HEARD_WITHIN: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A server whose copy has not come in this time, or is false, is asked nothing for as long again.
 const READ_WITHIN: Duration = Duration::from_secs(60);

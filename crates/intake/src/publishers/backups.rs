@@ -1,15 +1,20 @@
 //! Writes the table to numbered files, so that a recent backup needs no command.
 
+use std::collections::BTreeSet;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use larkspur_protocol::ServerId;
 use larkspur_publishers::{FileRevision, Publishers, PublishersFile};
+use larkspur_runtime::Protocol;
 use larkspur_service::{LivePublishers, publishers_file};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
+
+use crate::machine::IntakeMachine;
 
 const PREFIX: &str = "publishers.jsonl.";
 const KEPT: usize = 3;
@@ -17,14 +22,19 @@ const LEAST_PAUSE: Duration = Duration::from_secs(5);
 /// The pause after a write is this many times as long as the write, so any table takes at most 1% of a core.
 const PAUSE_PER_WRITE: u32 = 100;
 
-/// `index` is this intake's place in the roster.
-pub async fn keep(folder: PathBuf, publishers: LivePublishers, index: u8) {
-    let (mut written, mut took) = (0, Duration::ZERO);
+/// `index` is this intake's place in the roster. The latest backup is written again when servers come or go.
+pub async fn keep(folder: PathBuf, publishers: LivePublishers, protocol: Protocol<IntakeMachine>, index: u8) {
+    let (mut written, mut listed, mut took) = (0, BTreeSet::new(), Duration::ZERO);
     loop {
         sleep(LEAST_PAUSE).await;
+        let servers = protocol.call(|machine, _| machine.core().known_servers()).await;
+        let servers = servers.unwrap_or_else(|| listed.clone());
         // A table that awaits approval may lack changes, and must not pass for the latest.
-        let is_due =
-            |table: &Publishers| table.version() != written && !table.is_unused() && !table.awaits_approval();
+        let is_due = |table: &Publishers| {
+            (table.version() != written || servers != listed)
+                && !table.is_unused()
+                && !table.awaits_approval()
+        };
         if !is_due(&publishers.current()) {
             continue;
         }
@@ -32,8 +42,12 @@ pub async fn keep(folder: PathBuf, publishers: LivePublishers, index: u8) {
         sleep(took * index.into()).await;
         let (table, folder, began) = (publishers.current().clone(), folder.clone(), Instant::now());
         if is_due(&table) {
-            match spawn_blocking(move || write(&folder, &table).map(|()| table.version())).await {
-                Ok(Ok(version)) => written = version,
+            match spawn_blocking(move || {
+                write(&folder, &table, &servers).map(|()| (table.version(), servers))
+            })
+            .await
+            {
+                Ok(Ok(saved)) => (written, listed) = saved,
                 Ok(Err(error)) => {
                     tracing::warn!(error = format!("{error:#}"), "cannot back up the publishers")
                 }
@@ -46,13 +60,12 @@ pub async fn keep(folder: PathBuf, publishers: LivePublishers, index: u8) {
 }
 
 /// It removes only backups whose changes this table has had. Those from before a restore or a loss of changes stay.
-fn write(folder: &Path, table: &Publishers) -> Result<()> {
+fn write(folder: &Path, table: &Publishers, servers: &BTreeSet<ServerId>) -> Result<()> {
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
     made.with_context(|| format!("cannot make {}", folder.display()))?;
     let path = folder.join(format!("{PREFIX}{}", FileRevision::of(table)));
-    if !path.exists() {
-        publishers_file::write(&path, &PublishersFile::of(table))?;
-    }
+    let servers = servers.iter().copied().collect();
+    publishers_file::write(&path, &PublishersFile { servers, ..PublishersFile::of(table) })?;
     let (mut earlier, latest) = (Vec::new(), table.version());
     for entry in folder.read_dir()? {
         let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
@@ -90,7 +103,7 @@ mod tests {
                 let change = table.plan(request, &[Operation::Add(publisher)]).unwrap();
                 let encoded = table.encode_checked(&change).unwrap();
                 table.apply(table.version() + 1, &encoded.public, &encoded.secret).unwrap();
-                write(folder.path(), table).unwrap();
+                write(folder.path(), table, &BTreeSet::new()).unwrap();
             }
         };
         let versions = || {

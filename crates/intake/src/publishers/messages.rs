@@ -17,6 +17,8 @@ pub const LOCAL_TOKEN_FILE: &str = "local-token";
 pub const IN_DOUBT: &str = "in_doubt";
 /// The `code` of a 403 for a publisher that has chosen a token itself, instead of having the intake draw one.
 pub const CHOSEN_TOKEN: &str = "chosen_token";
+/// The code of a refusal that an administrator can overrule.
+pub const NEEDS_FORCE: &str = "needs_force";
 pub const MAX_TIMEOUT_S: u32 = 7200;
 const MAX_EXPIRES_IN_S: u32 = 10 * 366 * 86_400;
 const USUAL_JOIN_S: u32 = 3600;
@@ -81,6 +83,9 @@ pub struct Retirement {
     pub servers: Vec<String>,
     #[serde(default)]
     pub unlisted: bool,
+    /// Also those that could serve old pages when they start again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub force: bool,
 }
 
 /// Part of the reply to a [`NewToken`].

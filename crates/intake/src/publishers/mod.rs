@@ -18,7 +18,7 @@ use larkspur_types::{STALENESS_BOUND, Time, lease_term};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use adopter::Adopter;
+pub(crate) use adopter::{Adopter, SERVERS_HEARD_WITHIN};
 pub(crate) use editor::{EditError, TableEditor, on};
 pub(crate) use watcher::Watcher;
 

@@ -86,6 +86,53 @@ fn a_restore_that_is_approved_at_once_loses_no_change_that_an_edge_holds() {
     assert!(machines.run(0, "audit").contains("take_copy"));
 }
 
+#[track_caller]
+fn assert_approval_is_refused(machines: &Machines, cause: &str) {
+    machines.site.await_status(0, |status| status["intake"]["awaits_approval"] == true);
+    eventually("it is refused for want of servers", || {
+        let said = machines.site.refused(&machines.on(0, "publisher approve --no-wait"));
+        said.contains(cause) && said.contains("approve --force")
+    });
+}
+
+#[test]
+fn a_backup_that_lists_no_servers_is_not_approved_before_one_is_heard() {
+    let mut machines = Machines::start();
+    let backup = pull(&machines);
+    let token = make_changes(&machines);
+    machines.daemons[EDGE] = None;
+    lose_the_intakes(&mut machines, &backup);
+    machines.start_intakes();
+    assert_approval_is_refused(&machines, "no server has been heard");
+    start_edge(&mut machines);
+    machines.approve();
+    assert_nothing_is_lost(&machines, &token);
+}
+
+#[test]
+fn a_new_server_does_not_stand_in_for_those_that_the_backup_lists() {
+    let mut machines = Machines::start();
+    let folder = machines.site.path().join(format!("{0}/data/{0}/backups", NODES[0]));
+    let mut backup = None;
+    eventually("a backup lists the edge", || {
+        let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        backup = paths
+            .flat_map(fs::read_to_string)
+            .find(|it| it.contains("known_servers") && it.contains("checksum"));
+        backup.is_some()
+    });
+    let token = make_changes(&machines);
+    machines.daemons[EDGE] = None;
+    lose_the_intakes(&mut machines, &backup.unwrap());
+    machines.start_intakes();
+    let _new = machines.start_second_edge("lima");
+    machines.site.await_status(4, |status| status["ready"] == true);
+    assert_approval_is_refused(&machines, "0 of the 1 former servers");
+    start_edge(&mut machines);
+    machines.approve();
+    assert_nothing_is_lost(&machines, &token);
+}
+
 #[test]
 fn an_edges_disk_stands_in_for_a_first_file_or_for_none_and_the_approval_stays_due() {
     for has_file in [true, false] {

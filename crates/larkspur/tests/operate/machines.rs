@@ -86,11 +86,31 @@ impl Machines {
         });
     }
 
+    /// Does without the edge if that is off.
     pub fn approve_publishers(&self) {
-        eventually("it is approved", || {
-            self.site.run(&self.on(0, "publisher approve --no-wait")).status.success()
+        self.approve_by(if self.daemons[EDGE].is_some() {
+            "publisher approve"
+        } else {
+            "publisher approve --force"
         });
+    }
+
+    pub fn approve_by(&self, command: &str) {
+        let command = self.on(0, &format!("{command} --no-wait"));
+        eventually("it is approved", || self.site.run(&command).status.success());
         (0..EDGE).for_each(|intake| self.site.await_status(intake, |status| status["ready"] == true));
+    }
+
+    /// Starts lima-2 on the fifth machine, with no copy of the table.
+    pub fn start_second_edge(&self, city: &str) -> Daemon {
+        let (site, first) = (&self.site, NODES[EDGE]);
+        site.ok("node enrol lima-2");
+        let config = fs::read_to_string(site.path().join(format!("{first}/{first}.toml"))).unwrap();
+        let config = (config.replace("lima-1", "lima-2").replace("\"lima\"", &format!("{city:?}")))
+            .replace(&site.admin(EDGE), &site.admin(4))
+            .replace(&format!("{}:", site.ip(EDGE)), &format!("{}:", site.ip(4)));
+        fs::write(site.path().join("edge-lima-2.toml"), config).unwrap();
+        site.start("edge-lima-2")
     }
 
     pub fn signal(&self, machine: usize, signal: Signal) {

@@ -328,7 +328,7 @@ fn restore(machines: &mut Machines, backup: &str) {
         machines.put_file(intake, backup);
     }
     machines.start_intakes();
-    machines.approve_publishers();
+    machines.approve_by("publisher approve --force");
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Listing and draining servers, and timing their purges.
 
+use larkspur_protocol::Symptom;
 use serde_json::{Value, json};
 
 use crate::common::{client, eventually};
 use crate::machines::{EDGE, Machines};
+use crate::site::NODES;
 
 fn listed(machines: &Machines, intake: usize, filter: &str) -> Value {
     let text = machines.run(intake, format!("status --servers --json {filter}").trim());
@@ -143,4 +145,58 @@ fn an_intakes_admin_port_lists_the_servers_with_no_token() {
     assert!(list(&format!("--name {}", address.as_str().unwrap())).contains("lima-1"));
     assert!(!list("--city oslo").contains("lima-1"));
     assert!(site.refused(&format!("status --servers {}", site.admin(EDGE))).contains("only an intake"));
+}
+
+#[test]
+fn a_citys_drain_covers_every_spelling_of_it() {
+    let machines = Machines::start();
+    let _second = machines.start_second_edge("Lima");
+    eventually("both are listed", || listed(&machines, 0, "")[1].is_object());
+    for (command, is_draining) in [("drain --city lima", true), ("undrain --city LIMA", false)] {
+        machines.run(0, &format!("node {command}"));
+        let servers = listed(&machines, 0, "");
+        assert!([0, 1].iter().all(|&place| servers[place]["draining"] == is_draining), "{servers}");
+    }
+}
+
+/// The intakes remember lima-1 with this health and minor release. It has been off the list for two hours.
+fn remember_a_dead_server(health: u8, minor: u8) -> Machines {
+    let list = format!(
+        "01fbd4ddf1af340158de734f5b83675165a0a68cf813749cd2deb1cf9144a038a0c3c71e0180808080802001007f000003f239046c696d61\
+         01000040c100009ac20100010000000000{health:02x}066c696d612d3100{minor:02x}000001000000"
+    );
+    let mut machines = Machines::prepare();
+    machines.restart(&[0, 1, 2]);
+    machines.daemons.fill_with(|| None);
+    for name in &NODES[..EDGE] {
+        let path = machines.site.path().join(format!("{name}/data/{name}/history/fleet"));
+        std::fs::write(path, hex::decode(&list).unwrap()).unwrap();
+    }
+    machines.restart(&[0, 1, 2]);
+    machines.site.await_status(0, |status| status["intake"]["missing"][0]["name"] == "lima-1");
+    machines
+}
+
+fn assert_only_force_retires_it(machines: &Machines, cause: &str) {
+    for which in ["lima-1", "--unlisted"] {
+        let said = machines.site.refused(&machines.on(0, &format!("node retire {which}")));
+        assert!([cause, "--force", "lima-1"].iter().all(|part| said.contains(part)), "{said}");
+    }
+    let autoscaler = machines.site.remotely(0, &machines.run(0, "operator add --role autoscaler"));
+    assert!(
+        machines.site.refused(&format!("node retire lima-1 --force {autoscaler}")).contains("administrator")
+    );
+    assert_eq!(machines.site.status(0)["intake"]["missing"][0]["name"], "lima-1");
+    machines.run(0, "node retire lima-1 --force");
+    machines.site.await_status(0, |status| status["intake"]["missing"] == json!([]));
+}
+
+#[test]
+fn a_server_whose_cache_was_unguarded_is_retired_only_by_force() {
+    assert_only_force_retires_it(&remember_a_dead_server(Symptom::CacheUnguarded as u8, 6), "unguarded");
+}
+
+#[test]
+fn a_server_whose_release_keeps_its_origin_lease_is_retired_only_by_force() {
+    assert_only_force_retires_it(&remember_a_dead_server(0, 5), "before 0.6.0");
 }

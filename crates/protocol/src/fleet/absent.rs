@@ -8,7 +8,7 @@ use larkspur_credentials::ServerId;
 use larkspur_lease::Receipts;
 use larkspur_types::Time;
 use larkspur_types::position::Position;
-use larkspur_wire::{LeaseholderId, ServerName, Symptom};
+use larkspur_wire::{About, LeaseholderId, ServerName, Symptom};
 use rustc_hash::FxHashSet;
 
 use super::{Absence, Fleet, KeptServer, KnownServer, SilentServer};
@@ -119,6 +119,20 @@ impl Fleet {
         all.filter(|(server, it)| name.matches(**server, it.about.address))
             .map(|(&server, it)| process(server, it))
             .collect()
+    }
+
+    /// What it last said of itself, on the list or off it.
+    pub fn last_about(&self, server: ServerId) -> Option<&About> {
+        self.last_process(server).map(|known| &known.about)
+    }
+
+    /// On the list or off it, but for those that have stopped.
+    pub fn known(&self) -> impl Iterator<Item = ServerId> {
+        self.listed().chain(self.absent_for(|why| why != Absence::AgentStopped)).map(|(&server, _)| server)
+    }
+
+    pub fn absent_names(&self) -> impl Iterator<Item = String> {
+        self.absent.values().map(|(_, known)| known.name())
     }
 
     pub fn absent_servers(&self, now: Time, receipts: &Receipts) -> Option<Vec<ServerStatus>> {

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_base::timing::SERVER_FORGOTTEN_AFTER;
+use larkspur_credentials::ServerId;
 use larkspur_types::Time;
 use larkspur_wire::{BEGAN_BLANK, HAS_COPIES, LeaseholderId};
 
@@ -32,6 +33,11 @@ impl Fleet {
     pub fn has_spread(&self, now: Time, version: u64) -> bool {
         let live = || self.listed().filter(|(_, it)| it.is_live(now));
         2 * live().filter(|(_, it)| it.progress.table >= version).count() >= live().count()
+    }
+
+    pub fn with_version(&self, now: Time, version: u64) -> impl Iterator<Item = ServerId> {
+        let has_it = move |it: &KnownServer| it.is_live(now) && it.progress.table >= version;
+        self.listed().filter(move |(_, it)| has_it(it)).map(|(&server, _)| server)
     }
 
     pub fn with_copies(&self, now: Time) -> impl Iterator<Item = SocketAddr> {

@@ -43,9 +43,15 @@ impl Intake {
     /// `None` if it knows of no such server.
     pub fn traces_of(&self, now: Time, name: ServerName) -> Option<ServerTraces> {
         let (listed, silences): (Vec<_>, Vec<_>) = self.fleet.processes_of(now, name).into_iter().unzip();
-        let holds = self.unguarded.last_words().filter(|it| name.matches(it.server, it.about.address));
+        let holds = Vec::from_iter(
+            self.unguarded.last_words().filter(|it| name.matches(it.server, it.about.address)),
+        );
+        let last_words = || listed.iter().filter_map(|id| Some((id.0, self.fleet.last_about(id.0)?)));
+        let is_unguarded =
+            !holds.is_empty() || last_words().any(|(server, about)| about.is_unguarded(server));
+        let release = last_words().map(|(_, about)| about.release).min();
         let mut processes =
-            BTreeSet::from_iter(holds.map(|it| (it.server, it.nonce.incarnation)).chain(listed));
+            BTreeSet::from_iter(holds.iter().map(|it| (it.server, it.nonce.incarnation)).chain(listed));
         let leases = self.origins.processes_of(name);
         let is_gone = processes.is_empty() && leases.iter().all(|&id| self.origins.departure(id).is_some());
         processes.extend(leases);
@@ -54,7 +60,17 @@ impl Intake {
         let is_known =
             !processes.is_empty() || matches!(name, ServerName::Enrolled(server) if has_left(server));
         let silence = silences.into_iter().flatten().min();
-        is_known.then(|| ServerTraces { processes: Vec::from_iter(processes), silence, is_gone })
+        is_known.then(|| ServerTraces {
+            processes: Vec::from_iter(processes),
+            silence,
+            is_gone,
+            is_unguarded,
+            release,
+        })
+    }
+
+    pub fn names_off_the_list(&self) -> Vec<String> {
+        self.fleet.absent_names().collect()
     }
 
     /// The host keeps them for [`Self::recall_retirements`].

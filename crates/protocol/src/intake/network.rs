@@ -1,8 +1,10 @@
 //! An intake's dealings with other networks, and the bootstrap of its own.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use larkspur_base::{Network, NetworkId, RosterProof, SignedRoster};
+use larkspur_credentials::ServerId;
 use larkspur_types::Time;
 use larkspur_wire::{Body, Introduction, Message, Profile, Report};
 
@@ -22,6 +24,16 @@ impl Intake {
     /// The servers in touch that have set aside copies of the table, of this network or an earlier one.
     pub fn servers_with_copies(&self, now: Time) -> Vec<SocketAddr> {
         self.fleet.with_copies(now).collect()
+    }
+
+    /// Heard or not, unless they have stopped or been retired.
+    pub fn known_servers(&self) -> BTreeSet<ServerId> {
+        self.fleet.known().collect()
+    }
+
+    /// The servers in touch that have this version of the table in force.
+    pub fn servers_with_version(&self, now: Time, version: u64) -> BTreeSet<ServerId> {
+        self.fleet.with_version(now, version).collect()
     }
 
     /// Whether at least half of the servers in touch have this version of the table in force.

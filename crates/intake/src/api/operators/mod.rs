@@ -1,5 +1,6 @@
 //! The operators' API, and the part of it by which publishers look after their own tokens.
 
+mod approval;
 mod in_force;
 mod intakes;
 mod publishers;
@@ -97,7 +98,7 @@ pub async fn answer(
         ("POST", ["servers", "retire"]) => retire::retire(visit, visit.json(body).await?).await,
         ("DELETE", ["servers", names]) => {
             let servers = names.split(',').map(String::from).collect();
-            retire::retire(visit, Retirement { servers, unlisted: false }).await
+            retire::retire(visit, Retirement { servers, unlisted: false, force: false }).await
         }
         (_, ["servers", "retire"]) => only("POST, DELETE"),
         (_, ["servers", _]) => only("DELETE"),

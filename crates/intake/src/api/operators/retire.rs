@@ -19,7 +19,7 @@ use super::visit::{OperatorRequest, denied};
 use super::{intakes, servers};
 use crate::api::common::{ApiReply, json_reply};
 use crate::failure::ApiError;
-use crate::publishers::messages::Retirement;
+use crate::publishers::messages::{NEEDS_FORCE, Retirement};
 
 const MAX_RETIRED: usize = 1000;
 const NAMES_IN_AN_ERROR: usize = 10;
@@ -27,11 +27,13 @@ const NAMES_IN_AN_ERROR: usize = 10;
 const NAMES_IN_A_NOTE: usize = 6;
 /// The last ask of a server that was stopped just before the request may come this much later.
 const LAST_ASK_WITHIN: Duration = Duration::from_millis(1500);
+/// A server that reports this release ends its own origin lease when it has been off. So does 0.5.1, but that reports 0.5.0.
+const ENDS_OWN_LEASE: [u16; 3] = [0, 6, 0];
 
 pub async fn retire(visit: &OperatorRequest<'_>, retirement: Retirement) -> Result<ApiReply, ApiError> {
-    let Retirement { servers, unlisted } = retirement;
+    let Retirement { servers, unlisted, force } = retirement;
     visit.require_unless_autoscaler(OperatorRole::Administrator)?;
-    if unlisted {
+    if unlisted || force {
         visit.require(OperatorRole::Administrator)?;
     }
     if servers.is_empty() != unlisted || servers.len() > MAX_RETIRED {
@@ -47,16 +49,16 @@ pub async fn retire(visit: &OperatorRequest<'_>, retirement: Retirement) -> Resu
     }
     visit.require_majority()?;
     if unlisted {
-        retire_unlisted(visit, visit.came + patience).await?;
-        return Ok(json_reply(StatusCode::OK, &json!({"retired": [], "already_gone": []})));
+        return retire_unlisted(visit, force, visit.came + patience).await;
     }
     let names = BTreeSet::from_iter(servers.iter().map(|name| name.to_lowercase()));
-    retire_named(visit, Vec::from_iter(names), visit.came + patience).await
+    retire_named(visit, Vec::from_iter(names), force, visit.came + patience).await
 }
 
 async fn retire_named(
     visit: &OperatorRequest<'_>,
     names: Vec<String>,
+    is_forced: bool,
     deadline: Time,
 ) -> Result<ApiReply, ApiError> {
     let parsed = names.iter().map(|name| parse_name(name)).collect::<Result<Vec<_>, _>>()?;
@@ -100,6 +102,9 @@ async fn retire_named(
                 let text = "stop them first, since these servers have been heard in the last few seconds";
                 return Ok(refusal(StatusCode::CONFLICT, "conflict", text, heard));
             }
+            if let Some(reply) = refuse_unsafe(&names, &found).filter(|_| !is_forced) {
+                return Ok(reply);
+            }
         }
     }
     let is_news =
@@ -125,6 +130,28 @@ async fn retire_named(
     let ids = Vec::from_iter(found.iter().flatten().flat_map(|traces| traces.processes.iter().copied()));
     tell_intakes(visit, are_off(&ids), deadline).await?;
     Ok(json_reply(StatusCode::OK, &json!({"retired": retired, "already_gone": already_gone})))
+}
+
+/// Names those that could serve old pages when they start again, even though they were off while they were retired.
+fn refuse_unsafe(names: &[String], found: &[Option<ServerTraces>]) -> Option<ApiReply> {
+    let unguarded = those(names, found, |_, traces| traces.is_some_and(|it| it.is_unguarded));
+    let old = those(names, found, |_, traces| {
+        traces.and_then(|it| it.release).is_some_and(|it| it < ENDS_OWN_LEASE)
+    });
+    let (text, servers) = if unguarded.is_empty() {
+        (
+            "they have a release before 0.6.0, which can serve stale when it starts. Once each is gone for good, or \
+          is sure to reboot or be upgraded first, an administrator can give --force",
+            old,
+        )
+    } else {
+        (
+            "their caches were unguarded, and would serve old pages. Once each cache is emptied or gone for good, an \
+          administrator can give --force",
+            unguarded,
+        )
+    };
+    (!servers.is_empty()).then(|| refusal(StatusCode::CONFLICT, NEEDS_FORCE, text, servers))
 }
 
 fn parse_name(name: &str) -> Result<ServerName, ApiError> {
@@ -167,7 +194,11 @@ fn first_few<'a>(names: impl ExactSizeIterator<Item = &'a str>) -> String {
     Vec::from_iter(names.take(NAMES_IN_AN_ERROR)).join(", ") + &rest.unwrap_or_default()
 }
 
-async fn retire_unlisted(visit: &OperatorRequest<'_>, deadline: Time) -> Result<(), ApiError> {
+async fn retire_unlisted(
+    visit: &OperatorRequest<'_>,
+    is_forced: bool,
+    deadline: Time,
+) -> Result<ApiReply, ApiError> {
     // By then a server that was cut off as the operator read the list counts as silent.
     pause_until(visit, visit.came + RETIRE_WAIT / 2, deadline).await?;
     // Each intake goes by its own list, and the operator may have read any.
@@ -175,12 +206,18 @@ async fn retire_unlisted(visit: &OperatorRequest<'_>, deadline: Time) -> Result<
         intakes::pause(visit, deadline).await?;
     }
     pause_until(visit, visit.came + RETIRE_WAIT, deadline).await?;
+    let names = intakes::ask(visit, |machine, _| Some(Ok(machine.core().names_off_the_list()))).await?;
+    let parsed = names.iter().map(|name| parse_name(name)).collect::<Result<Vec<_>, _>>()?;
+    if let Some(reply) = refuse_unsafe(&names, &find(visit, &parsed).await?).filter(|_| !is_forced) {
+        return Ok(reply);
+    }
     visit.note(AuditAction::RetireEdges, "every unlisted server".into()).await?;
     tell_intakes(visit, vec![OperatorsWord::UnlistedAreOff], deadline).await?;
     // Only now has this intake read the others' leases.
     let ids = intakes::ask(visit, |machine, _| Some(Ok(machine.core().unlisted_holders()))).await?;
     tell_intakes(visit, are_off(&ids), deadline).await?;
-    refuse_if_listed_are_awaited(visit).await
+    refuse_if_listed_are_awaited(visit).await?;
+    Ok(json_reply(StatusCode::OK, &json!({"retired": [], "already_gone": []})))
 }
 
 async fn refuse_if_listed_are_awaited(visit: &OperatorRequest<'_>) -> Result<(), ApiError> {

@@ -12,6 +12,7 @@ use larkspur_service::files::MAX_INPUT_MIB;
 use serde::Deserialize;
 use serde_json::json;
 
+use super::approval;
 use super::in_force::Awaited;
 use super::visit::{OperatorRequest, changed_reply, denied, patience, unsaved};
 use crate::api::common::{ApiReply, json_bytes_reply};
@@ -39,6 +40,9 @@ pub async fn change(visit: &OperatorRequest<'_>, body: &mut RequestBody) -> Resu
     // Nothing here checks that the server exists, so an autoscaler could use up everyone's room for drains.
     if visit.autoscaler().is_some() && operations.iter().any(|it| matches!(it, Operation::Drain(_))) {
         return Err(ApiError::Forbidden("an autoscaler drains by /v1/drains/servers/NAME".into()));
+    }
+    if operations.iter().any(|it| matches!(it, Operation::Approve {})) {
+        approval::await_servers(visit).await?;
     }
     visit.answer(operations).await
 }

@@ -113,7 +113,8 @@ impl EditOptions {
 
     /// Once a network has a table, a file's edit may be refused. So it must not pass for a command's success.
     fn edit_file(&self, file: &PublishersFile, operation: Operation) -> Result<()> {
-        ensure!(!matches!(operation, Operation::Approve {} | Operation::ApproveNew {}), self.no_intake());
+        use Operation::{Approve, ApproveForced, ApproveNew};
+        ensure!(!matches!(operation, Approve {} | ApproveForced {} | ApproveNew {}), self.no_intake());
         let has_table = file.revision.is_some_and(|revision| revision.version > 0)
             || self.operator.watchers().any(|config| config.role.data.join("table").exists());
         ensure!(

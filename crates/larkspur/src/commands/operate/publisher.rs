@@ -47,6 +47,9 @@ pub enum PublisherAction {
         /// Approve only a new network's first file, and do nothing if no approval is due
         #[arg(long)]
         new: bool,
+        /// Even if under half of the servers have been heard. The changes that only the rest hold are lost, but for revocations
+        #[arg(long, conflicts_with = "new")]
+        force: bool,
     },
 }
 
@@ -97,8 +100,9 @@ impl PublisherAction {
             Self::Remove { id } => network.change(Operation::Remove { id }),
             Self::Push { dry_run: true, .. } => network.compare().map(|()| ExitCode::SUCCESS),
             Self::Push { force, .. } => network.push(force),
-            Self::Approve { new: true } => network.change(Operation::ApproveNew {}),
-            Self::Approve { new: false } => network.change(Operation::Approve {}),
+            Self::Approve { new: true, .. } => network.change(Operation::ApproveNew {}),
+            Self::Approve { force: true, .. } => network.change(Operation::ApproveForced {}),
+            Self::Approve { .. } => network.change(Operation::Approve {}),
             Self::Pull => network.pull().map(|()| ExitCode::SUCCESS),
             Self::List => list(network).map(|()| ExitCode::SUCCESS),
         }

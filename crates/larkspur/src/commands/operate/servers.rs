@@ -118,6 +118,9 @@ pub struct RetireArgs {
     /// Every server that `larkspur status --servers` does not list, as after a restore
     #[arg(long)]
     unlisted: bool,
+    /// Also servers whose caches were unguarded, or that have a release before 0.6.0. They can serve old pages when they start
+    #[arg(long)]
+    force: bool,
     /// How long to wait until the intakes have taken your word. After that, exit 1
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout_s: u32,
@@ -127,8 +130,8 @@ pub struct RetireArgs {
 
 impl RetireArgs {
     pub fn send(self) -> Result<ExitCode> {
-        let Self { servers, unlisted, timeout_s, operator } = self;
-        let body = serde_json::to_vec(&Retirement { servers, unlisted })?;
+        let Self { servers, unlisted, force, timeout_s, operator } = self;
+        let body = serde_json::to_vec(&Retirement { servers, unlisted, force })?;
         let reply = operator.intakes()?.ask(Method::POST, "/v1/servers/retire?", body, timeout_s)?;
         let reply: serde_json::Value = reply.with_context(|| operator.no_intake())?;
         operator.print_json(&reply)?;

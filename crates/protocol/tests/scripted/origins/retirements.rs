@@ -192,6 +192,7 @@ fn a_retirement_ends_the_hold_of_an_unguarded_cache_until_it_is_heard_again() {
     net.run(secs(1));
     net.isolate(&[server]);
     assert!(!is_purge_done_within(&mut net, secs(20)));
+    assert!(net[0].intake().unwrap().traces_of(net[0].now(), ServerName::Enrolled(id)).unwrap().is_unguarded);
     net.excused.push(server);
     net[2].is_paused = true;
     retire(&mut net, id);
