@@ -39,6 +39,7 @@ Each cell has the records that got through, of those admitted. The rest of those
 
 Counting attempts failed on real processes. On a starved machine, a stall passed for a narrow path, and 40,000 URLs a second got 429 with no fault. A thread that woke late also lost its turns of the pace, and now makes up 25 ms.
 Counting only passed-over batches failed too, with 3 of 885 where there are no small requests to be answered. That is why age counts.
+A split passed for a narrow path too, and the first retry after it then slowed everything. So a time with no peer in touch now ends the suspicion.
 
 The rule that counted attempts was sensitive to its numbers. At 1.25 times what gets through it carried 80, 95 and 122, with a doubling every 0.25, 0.3 and 0.4 s.
 

@@ -257,3 +257,56 @@ impl Framer {
         self.unsaved.into_iter().for_each(|request| settle(request.ticket, Err(refusal)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a request of 20,000 purges is acknowledged, and a small one just after it, if frames are saved as they leave.
+    fn on_thin_links() -> Vec<Option<Duration>> {
+        let opening = Position::new(1, 0);
+        let mut framer = Framer {
+            stream: 0,
+            opening,
+            branch: 0,
+            key: MacKey::new(&[0; _]),
+            links: [Link::default()].into(),
+            clock_start: (0, Time::ZERO),
+            next: opening.next(),
+            open: Vec::new(),
+            sealed: Vec::new(),
+            spacing: Duration::from_millis(2),
+            purges_per_s: Some(7_500),
+            next_seal: Time::ZERO,
+            last_sealed: Time::ZERO,
+            saved: opening,
+            written_off: opening,
+            unsaved: VecDeque::new(),
+            unsaved_purges: 0,
+            newly_placed: 0,
+        };
+        for (ticket, purges) in (0..).zip([10_000, 10_000, 1]) {
+            framer.add(Time::ZERO, ticket, &vec![Purge::SWEEP; purges]).unwrap();
+        }
+        let mut times = Vec::new();
+        for passed in (0..5000).map(Duration::from_millis) {
+            framer.poll(Time::ZERO + passed, Position(0));
+            let saved = Position(framer.next.0 - 1);
+            framer
+                .settle(Time::ZERO + passed, saved, &mut |_, result| times.push(result.ok().map(|_| passed)));
+        }
+        times
+    }
+
+    #[test]
+    fn a_request_that_thin_links_take_seconds_to_carry_gets_nobody_refused() {
+        assert_eq!(on_thin_links().iter().flatten().count(), 3);
+    }
+
+    #[test]
+    #[should_panic(expected = "the small request waits")]
+    fn known_issue_small_requests_wait_behind_a_large_one_on_thin_links() {
+        let waited = on_thin_links()[2].unwrap();
+        assert!(waited < Duration::from_secs(1), "the small request waits {waited:?}");
+    }
+}

@@ -96,6 +96,8 @@ struct BatchInFlight {
     attempts: u32,
     /// How often a witness that was sent it has answered a later batch instead.
     lost_copies: usize,
+    /// No peer was in touch at some time of its flight, so it shows nothing of the path.
+    was_cut_off: bool,
     /// Of the present attempt: its witnesses, how many pieces have yet to go, and when the last one went.
     witnesses: PerIntake<WitnessPeer>,
     unsent: usize,
@@ -301,11 +303,16 @@ impl WitnessSender {
     /// is narrower than the link's estimate. The pace then follows what gets through, and returns with time alone once no retry is in flight.
     fn choose_pace(&mut self, now: Time) -> u64 {
         self.overflowed.take_if(|overflowed| now - *overflowed >= RETURN_TIME);
+        if self.choice.ranked().is_empty() {
+            self.overflowed = None;
+            self.flights.values_mut().for_each(|flight| flight.was_cut_off = true);
+        }
         let is_lost = |flight: &BatchInFlight| {
             let is_suspect = self.overflowed.is_some() || now - flight.began > LOST_AFTER;
             flight.lost_copies > WITNESSES || flight.attempts > 1 && is_suspect
         };
-        let failing = self.flights.values().filter(|flight| flight.is_long() && is_lost(flight));
+        let failing =
+            self.flights.values().filter(|flight| flight.is_long() && !flight.was_cut_off && is_lost(flight));
         let failing: u64 = failing.map(|flight| flight.bytes(flight.pieces.len())).sum();
         let delivered = decayed(self.delivered, now) as u64;
         // Random loss fails far fewer.

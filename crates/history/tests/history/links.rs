@@ -20,6 +20,8 @@ pub struct Links {
     /// How long the first few take to sync, or `None` if they fail at once.
     pub disks_ms: Vec<Option<u32>>,
     pub silent: Vec<u8>,
+    /// Then none is in touch after all.
+    pub is_cut_off: bool,
     pub loss: f32,
     /// What the sender's link carries, behind a queue of 50 ms.
     pub pieces_per_s: u32,
@@ -47,6 +49,7 @@ impl Links {
             round_trips_ms: vec![150, 150, 160, 170],
             disks_ms: Vec::new(),
             silent: Vec::new(),
+            is_cut_off: false,
             loss: 0.1,
             pieces_per_s: 100_000,
             is_measured: false,
@@ -119,7 +122,10 @@ impl Links {
                 sender.handle_pieces(Pieces::cut(batch.name, batch.compressed()));
             }
             if sender.due() <= now {
-                let in_touch = (1..).zip(links.round_trips_ms.iter().map(|&it| it * MS)).collect();
+                let in_touch = (1..)
+                    .zip(links.round_trips_ms.iter().map(|&it| it * MS))
+                    .filter(|_| !links.is_cut_off)
+                    .collect();
                 sender.poll(now, in_touch, |witnesses, train| {
                     for (to, piece) in witnesses.iter().flat_map(|&to| train.iter().map(move |it| (to, it))) {
                         if link_free - now < 50 * MS {

@@ -174,6 +174,24 @@ fn a_stall_at_every_witness_gets_nobody_refused() {
 }
 
 #[test]
+fn a_split_slows_nothing_after_it_though_the_first_attempts_are_lost() {
+    let sound = Links::across_an_ocean();
+    let silent = Links { silent: vec![1, 2, 3, 4], ..sound.clone() };
+    let cut_off = Links { is_cut_off: true, ..silent.clone() };
+    // As on a path that has yet to be probed again, and so takes fragments.
+    let lossy = Links { loss: 0.25, ..sound.clone() };
+    let links = |ms| match ms {
+        1000..2000 => &silent,
+        2000..5000 => &cut_off,
+        5000..5200 => &lossy,
+        _ => &sound,
+    };
+    let offer = |ms: u32| vec![20_000; (!(2000..5000).contains(&ms) && ms.is_multiple_of(8)).into()];
+    let requests = Links::run_changing(links, 7, offer);
+    assert_eq!(requests.iter().filter(|it| it.at_ms >= 5000 && it.wait() > 1000).count(), 0);
+}
+
+#[test]
 fn no_record_that_was_admitted_fails_for_the_time_that_the_pace_takes() {
     let ample = Links::across_an_ocean();
     let thin = Links { pieces_per_s: 1000, is_measured: true, ..ample.clone() };

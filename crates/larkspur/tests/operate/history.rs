@@ -453,7 +453,8 @@ fn an_intake_that_leaves_hands_over_the_records_that_it_holds_as_a_witness() {
     (0..3).for_each(|machine| site.await_refill(machine));
     fs::write(site.path().join("hang-writes"), "").unwrap();
     site.take(2, &token, json!({"tags": ["witnessed"]}));
-    site.ok("intakes remove tokyo");
+    // The command does not return while Chicago's history hangs.
+    let _removal = Daemon(site.command("intakes remove tokyo").spawn().unwrap());
     site.await_copy_in_london("witnessed");
 }
 
@@ -483,12 +484,12 @@ fn disks_that_are_briefly_full_at_both_keepers_cost_no_record() {
         })
     };
     let mut ids = site.take_bulk(0, &token, 15);
-    (0..2).for_each(|machine| await_metric(machine, "larkspur_history_bytes", 2 << 20));
+    (0..2).for_each(|machine| await_metric(machine, "larkspur_intake_history_bytes", 2 << 20));
     let flags =
         [0, 1].map(|it| site.path().join(format!("data/{}/history/history.sqlite-wal.read-only", NODES[it])));
     flags.iter().for_each(|flag| fs::write(flag, "").unwrap());
     ids.extend([0, 1].map(|machine| site.take(machine, &token, json!({"tags": ["meanwhile"]}))));
-    (0..2).for_each(|machine| await_metric(machine, "larkspur_history_failures", 1));
+    (0..2).for_each(|machine| await_metric(machine, "larkspur_intake_history_failures", 1));
     flags.iter().for_each(|flag| fs::remove_file(flag).unwrap());
     eventually("each is found", || ids.iter().all(|id| site.look_up(2, &token, id) == 200));
     eventually("nothing is missing", || site.history("--tag meanwhile").0 == Some(0));
