@@ -23,7 +23,7 @@ fn start_intakes() -> Machines {
 }
 
 #[track_caller]
-fn run_until_done(machines: &Machines, line: &str) {
+pub fn run_until_done(machines: &Machines, line: &str) {
     eventually(line, || machines.site.run(line).status.success());
 }
 

@@ -4,6 +4,7 @@ use larkspur_protocol::Symptom;
 use serde_json::{Value, json};
 
 use crate::common::{client, eventually};
+use crate::departures::run_until_done;
 use crate::machines::{EDGE, Machines};
 use crate::site::NODES;
 
@@ -179,15 +180,17 @@ fn remember_a_dead_server(health: u8, minor: u8) -> Machines {
 
 fn assert_only_force_retires_it(machines: &Machines, cause: &str) {
     for which in ["lima-1", "--unlisted"] {
-        let said = machines.site.refused(&machines.on(0, &format!("node retire {which}")));
-        assert!([cause, "--force", "lima-1"].iter().all(|part| said.contains(part)), "{said}");
+        eventually("the refusal gives the cause", || {
+            let said = machines.site.refused(&machines.on(0, &format!("node retire {which}")));
+            [cause, "--force", "lima-1"].iter().all(|part| said.contains(part))
+        });
     }
     let autoscaler = machines.site.remotely(0, &machines.run(0, "operator add --role autoscaler"));
     assert!(
         machines.site.refused(&format!("node retire lima-1 --force {autoscaler}")).contains("administrator")
     );
     assert_eq!(machines.site.status(0)["intake"]["missing"][0]["name"], "lima-1");
-    machines.run(0, "node retire lima-1 --force");
+    run_until_done(machines, &machines.on(0, "node retire lima-1 --force"));
     machines.site.await_status(0, |status| status["intake"]["missing"] == json!([]));
 }
 
