@@ -46,3 +46,5 @@ The first took 553 core-minutes, so 15 minutes needs a quarter less work, and no
 
 In the second, the outside checker saw three needless revalidations in 186,328 reads, with seed 2313081878. The load was near 500, and applying a fault took 7 s and more.
 Those two lanes had none with that seed at a load of about 50. Tests with deadlines now get half of the cores' weight, not two thirds, and the rest run at the lowest priority.
+
+A later run of all seven lanes with that seed, at load averages of 300 to 780, had 37 needless fetches in 143,328 reads: 35 in `segments` and 2 in `trust`. No other check of safety failed. They were not traced.
