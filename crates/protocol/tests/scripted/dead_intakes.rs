@@ -144,3 +144,43 @@ fn it_is_handed_out_again_once_the_gap_is_filled() {
     net.restart_process(0);
     net.run_until(secs(5), |net| times_applied(net, late, position) == 1 && proven(net, late) > position);
 }
+
+/// Intake 0 dies on a flapping link. Returns a server that holds more runs of its frames than a demand has room for.
+fn die_above_many_gaps() -> (Net, NodeId) {
+    let mut net = Net::new(3);
+    let [server] = net.add_city("north");
+    leave_a_gap(&mut net);
+    for _ in 0..5 {
+        let purge = net.submit(0, 1);
+        net.run(ms(40));
+        assert!(net.has_applied(server, purge), "the script has missed its aim");
+        net.isolate(&[0]);
+        net.submit(0, 1);
+        net.run(ms(80));
+        net.heal();
+        net.drop_if(|packet| packet.to == 0);
+    }
+    net.crash(0);
+    (net, server)
+}
+
+/// With no link, only a proof of the position will do, and no intake can vouch beyond the gaps.
+fn can_be_met(net: &Net, server: NodeId) -> bool {
+    let (_, held) = net[server].server().unwrap().held().unwrap().next().unwrap();
+    held.runs().iter().all(|run| run.link.is_some())
+}
+
+#[test]
+fn many_gaps_do_not_shut_the_shields_for_good() {
+    let (mut net, server) = die_above_many_gaps();
+    run_coarsely(&mut net, FRAMES_KEPT_LONG + secs(10));
+    assert!(can_be_met(&net, server));
+}
+
+#[test]
+#[should_panic(expected = "no shield can meet the demand")]
+fn known_issue_many_gaps_of_a_dead_intake_shut_the_shields_for_a_minute() {
+    let (mut net, server) = die_above_many_gaps();
+    net.run(secs(15));
+    assert!(can_be_met(&net, server), "no shield can meet the demand");
+}
