@@ -18,6 +18,8 @@ struct own_purge {
     ngx_uint_t method;
     ngx_str_t method_name;
     bool has_valid_unparsed_uri;
+    /* The intake's location may work out more, such as $http_authorization, and nginx would keep their values. */
+    ngx_http_variable_value_t *variables;
     ngx_http_headers_out_t head;
     ngx_buf_t *body;
     ngx_http_output_header_filter_pt send_head;
@@ -59,6 +61,13 @@ static ngx_int_t hide_token(ngx_http_request_t *r) {
     for (ngx_table_elt_t *line; (line = next_in_list(&rest));)
         if (larkspur_is_token_header(text(line->key)))
             erase_request_line(line);
+    /* A token that no intake takes, so that a cache behind cannot purge on the strength of this one's address. */
+    ngx_table_elt_t *withheld = ngx_list_push(&r->headers_in.headers);
+    if (!withheld)
+        return NGX_ERROR;
+    *withheld = (ngx_table_elt_t){.key = ngx_string("Fastly-Key"), .value = string(larkspur_withheld_token())};
+    withheld->lowcase_key = (u_char *)"fastly-key";
+    withheld->hash = ngx_hash_key(withheld->lowcase_key, withheld->key.len);
     return NGX_OK;
 }
 
@@ -73,6 +82,7 @@ static void run_own_rules(ngx_http_request_t *r, struct own_purge *purge) {
         ngx_http_finalize_request(r, NGX_ERROR);
         return;
     }
+    r->variables = purge->variables;
     r->uri = purge->uri;
     r->args = purge->args;
     r->method = purge->method;
@@ -131,10 +141,11 @@ ngx_int_t ngx_larkspur_plan_own_purge(ngx_http_request_t *r) {
         .method = r->method,
         .method_name = r->method_name,
         .has_valid_unparsed_uri = r->valid_unparsed_uri,
+        .variables = copy_variables(r),
         .body = ngx_create_temp_buf(r->pool, MAX_ANSWER_BYTES),
         .timer = {.handler = await_end, .data = r, .log = r->connection->log},
     };
-    if (!purge->body || at_end(r->pool, end_purge, purge) != NGX_OK)
+    if (!purge->variables || !purge->body || at_end(r->pool, end_purge, purge) != NGX_OK)
         return NGX_ERROR;
     open_purges++;
     return NGX_OK;

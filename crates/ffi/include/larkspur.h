@@ -383,6 +383,9 @@ larkspur_text larkspur_cache_status(larkspur_visit *visit, larkspur_served serve
 // If so, a purge that is passed to an intake must also go through the cache's own rules.
 bool larkspur_observes_any(const larkspur_gate *gate);
 
+// The value of `Fastly-Key` in a purge that goes through the cache's own rules.
+larkspur_text larkspur_withheld_token(void);
+
 // Whether a purge's sender may give its token in this header.
 bool larkspur_is_token_header(larkspur_text name);
 

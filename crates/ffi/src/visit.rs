@@ -113,6 +113,12 @@ pub extern "C" fn larkspur_observes_any(gate: &SharedGate) -> bool {
     gate.observes_any()
 }
 
+/// The value of `Fastly-Key` in a purge that goes through the cache's own rules.
+#[unsafe(no_mangle)]
+pub extern "C" fn larkspur_withheld_token() -> Text {
+    Text::of(larkspur_policy::WITHHELD_TOKEN.as_bytes())
+}
+
 /// Whether a purge's sender may give its token in this header.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn larkspur_is_token_header(name: Text) -> bool {

@@ -51,8 +51,8 @@ pub use larkspur_keys::{MAX_BLANK_BODY_BYTES, is_blank_body, is_purge_method};
 pub use larkspur_shm::{CacheRequest, HeaderLine, Joint, Likeness, SharedGate, Spelling, Wishes};
 pub use refill::{Fate, OldCopy, Refill, Sent, StoragePlan};
 pub use request::{
-    ATTEND_INTERVAL, DEFAULT_GATE, NAME_BYTES, OwnAnswer, TOKEN_HEADERS, is_health_check, own_answer, sender,
-    settles_purge,
+    ATTEND_INTERVAL, DEFAULT_GATE, NAME_BYTES, OwnAnswer, TOKEN_HEADERS, WITHHELD_TOKEN, is_health_check,
+    own_answer, sender, settles_purge,
 };
 pub use stale::Occasion;
 pub use status::{Forward, Reason, is_failure};

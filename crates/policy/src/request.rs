@@ -13,6 +13,9 @@ pub const ATTEND_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Those in which a purge's sender may give its token. No origin may get them.
 pub const TOKEN_HEADERS: [&str; 2] = ["Authorization", "Fastly-Key"];
+/// The value of `Fastly-Key` in a purge that goes through a cache's own rules. They may pass it to a cache behind, which
+/// would vouch for this cache's address as the sender's. An intake goes by no address once a request has a token.
+pub const WITHHELD_TOKEN: &str = "withheld";
 
 /// Send it as `text/plain`, with `Cache-Control: no-store`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

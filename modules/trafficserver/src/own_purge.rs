@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use larkspur_policy::{Spelling, TOKEN_HEADERS};
+use larkspur_policy::{Spelling, TOKEN_HEADERS, WITHHELD_TOKEN};
 
 use crate::background::BackgroundRequest;
 use crate::head::MessageHead;
@@ -26,12 +26,13 @@ static OPEN: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 pub struct OpenCopy(u64);
 
 impl OpenCopy {
-    /// Takes the mark off a purge. If it is such a copy, its token goes too.
+    /// Takes the mark off a purge. If it is such a copy, its token is withheld.
     pub fn of(request: &mut MessageHead<'_>, is_internal: bool) -> Option<Self> {
         let number = str::from_utf8(request.get(MARK)?).ok().and_then(|text| text.parse().ok());
         request.remove(MARK);
         let copy = Self(number.filter(|_| is_internal)?);
         TOKEN_HEADERS.iter().for_each(|name| request.remove(name));
+        request.set("Fastly-Key", WITHHELD_TOKEN);
         Some(copy)
     }
 }

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_uint, c_void};
 use std::ptr::null;
 
-use larkspur_policy::{TOKEN_HEADERS, is_purge_method};
+use larkspur_policy::{TOKEN_HEADERS, WITHHELD_TOKEN, is_purge_method};
 
 use crate::http::{Http, VarnishHeaderName};
 use crate::sys::*;
@@ -128,8 +128,10 @@ pub fn answer<'a>(ctx: Ctx) -> Option<&'a IntakesAnswer> {
     }
 }
 
-pub fn hide_token(request: Http) {
+/// Returns whether the request may be passed on.
+pub fn hide_token(request: Http) -> bool {
     request.retain(|name| !TOKEN_HEADERS.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes())));
+    request.add(c"\x0bFastly-Key:", WITHHELD_TOKEN.as_bytes())
 }
 
 impl IntakesAnswer {

@@ -94,8 +94,7 @@ extern "C" fn vmod_misses_intake(ctx: Ctx, vcl: Vcl) -> VCL_BOOL {
         return 0;
     }
     if own_purge::answer(ctx).is_some() {
-        own_purge::hide_token(Ptr(ctx.http_req));
-        return (ctx.method == VCL_MET_PIPE).into();
+        return (!own_purge::hide_token(Ptr(ctx.http_req)) || ctx.method == VCL_MET_PIPE).into();
     }
     (is_for_intake(ctx, vcl) && (ctx.method != VCL_MET_PASS || vmod_is_relay(ctx) == 0)).into()
 }
