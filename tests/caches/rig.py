@@ -126,8 +126,9 @@ def send(
     headers: dict[str, str],
     body: str | None = None,
     source: str = "127.0.0.1",
+    to: str = "127.0.0.1",
 ) -> Reply:
-    connection = http.client.HTTPConnection("127.0.0.1", port, PATIENCE_S, (source, 0))
+    connection = http.client.HTTPConnection(to, port, PATIENCE_S, (source, 0))
     with contextlib.closing(connection):
         connection.request(method, path, body, headers)
         reply = connection.getresponse()
@@ -147,6 +148,16 @@ def eventually(what: str, holds: Callable[..., object], *arguments: object) -> N
     while not holds(*arguments):
         assert time.monotonic() < deadline, f"never happened: {what}"
         time.sleep(0.02)
+
+
+def within(seconds: float, holds: Callable[[], object]) -> bool:
+    """For a known issue, whose test would otherwise always spend its whole patience."""
+    deadline = time.monotonic() + seconds
+    while not holds():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.1)
+    return True
 
 
 # These lie below the ports of the kernel's choice, of `larkspur up`, and of the defaults.

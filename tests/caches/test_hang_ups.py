@@ -17,7 +17,7 @@ import sites
 import traffic_server
 from known_issue import known_issue
 from nginx_case import lines_in_manual
-from rig import PATIENCE_S, eventually, free_port, port_of, send
+from rig import PATIENCE_S, eventually, free_port, port_of, send, within
 from traffic_server import PLUGIN, Config
 from traffic_server_case import PLAIN, Case
 
@@ -29,15 +29,15 @@ def frame(kind: int, flags: int, stream: int, payload: bytes = b"") -> bytes:
     return len(payload).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + payload
 
 
-def http2(method: str, path: str, token: str, scheme: str, body: bytes) -> bytes:
+def http2(method: str, path: str, token: str, scheme: str, body: bytes, stream: int = 1) -> bytes:
     lines = {":method": method, ":scheme": scheme, ":authority": "p0.example", ":path": path}
     lines["authorization"] = f"Bearer {token}"
     lines |= {"content-length": str(len(body))} if body else {}
     # HPACK's literals, each of under 127 bytes.
     head = b"".join(b"\0%c%b%c%b" % (len(a), a.encode(), len(b), b.encode()) for a, b in lines.items())
     if body:
-        return frame(HEADERS, END_HEADERS, 1, head) + frame(DATA, END_STREAM, 1, body)
-    return frame(HEADERS, END_HEADERS | END_STREAM, 1, head)
+        return frame(HEADERS, END_HEADERS, stream, head) + frame(DATA, END_STREAM, stream, body)
+    return frame(HEADERS, END_HEADERS | END_STREAM, stream, head)
 
 
 @dataclass
@@ -255,6 +255,18 @@ class HangUps(Case):
     @known_issue("the rest were dropped")
     def test_a_pipeline_outlives_its_sender_at_traffic_server(self) -> None:
         self.assert_a_pipeline_ends_whole(self.trafficserver(self.cluster.intake_port)[0])
+
+    @known_issue("they were dropped")
+    def test_an_intake_takes_many_purges_that_are_cancelled_at_once(self) -> None:
+        paths = {stream: f"/cancelled/{stream}" for stream in range(1, 100, 2)}
+        frames = (
+            http2("PURGE", path, self.cluster.tokens["p0"], "http", b"", stream)
+            + frame(RST_STREAM, 0, stream, CANCEL.to_bytes(4))
+            for stream, path in paths.items()
+        )
+        with Door(self.cluster.intake_port, "h2").connect() as sender:
+            sender.sendall(b"".join(frames))
+            self.assertTrue(within(5, lambda: all(map(self.is_saved, paths.values()))), "they were dropped")
 
     def test_pipelined_at_the_built_in_edge_and_an_intake(self) -> None:
         edge = next(port_of(edge) for edge in self.cluster.edges if not edge.get("cache"))

@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from known_issue import known_issue
 from machine import CONFIGS, Site
 from rig import PAGES, PATIENCE_S, eventually
 
@@ -65,7 +66,7 @@ class Mending(Site):
         self.await_receipts()
         PAGES[path].text = "new"
         self.assertTrue(self.receipt(PATIENCE_S, {"tags": ["gained"]})["done"])
-        self.assertEqual(self.read([path])[0].body, b"new")
+        self.assertEqual(self.read([path])[0].body, b"new", "the purge has missed")
 
 
 class Restarts(Mending):
@@ -98,6 +99,17 @@ class TrafficServer(Restarts):
 
 class Nginx(Restarts):
     cache = "nginx"
+
+    @known_issue("the purge has missed")
+    def test_a_tag_is_obeyed_though_no_agent_saw_the_restarts(self) -> None:
+        path = self.page_that_expires()
+        self.stop("agent", signal.SIGTERM)
+        self.restart(has_module=False)
+        self.gain_tag(path)
+        self.restart(has_module=True)
+        eventually("the module runs", lambda: self.read(["/other"])[0].cache_status)
+        self.start_agent()
+        self.assert_tag_is_obeyed(path)
 
 
 class NginxWorkers(Mending):

@@ -343,6 +343,27 @@ class Varnish(Pilot):
         self.change_and_wait(stock)
         self.assertEqual(self.stale(stock), [])
 
+    @known_issue("observing has changed the answer")
+    def test_a_page_with_many_header_lines_is_served_as_before(self) -> None:
+        PAGES["/stock"].headers = PAGES["/observed"].headers = {f"X-Line-{it}": "1" for it in range(48)}
+        self.assertEqual(self.read(["/stock"])[0].status, 200)
+        self.load_module()
+        self.assertEqual(self.read(["/observed"])[0].status, 200, "observing has changed the answer")
+
+    @known_issue("the head has outgrown a proxy's buffer")
+    def test_leaving_a_pilot_adds_little_to_the_head_of_a_page_with_many_tags(self) -> None:
+        self.with_module += "\nsub vcl_deliver { unset resp.http.Surrogate-Key; }"
+        self.load_module()
+        path = self.warm("listing", Surrogate_Key=" ".join(f"node:{it}" for it in range(300)))[0]
+        self.drop_module()
+        steps = (MODULES.parent / "docs/operators/pilot.md").read_text().split("## Leave")[1]
+        with self.config.open("a") as config:
+            config.writelines(re.findall(r"```vcl(.*?)```", steps, re.DOTALL))
+        self.reload()
+        self.assertLess(
+            len(str(self.read([path])[0].headers)), 4096, "the head has outgrown a proxy's buffer"
+        )
+
     def test_an_observed_hosts_304_gives_an_enforced_hosts_reader_no_purged_page(self) -> None:
         self.with_module += """
             sub vcl_recv { set req.http.Host = "a.example"; }
@@ -513,7 +534,7 @@ def is_fronts_hit(site: sites.Site, path: str) -> bool:
     return site.get(path).headers.get_all("Cache-Status", [""])[-1].endswith("; hit")
 
 
-class Tiers(unittest.TestCase):
+class Observers(unittest.TestCase):
     """A cluster in which every agent begins by observing."""
 
     def setUp(self) -> None:
@@ -537,6 +558,8 @@ class Tiers(unittest.TestCase):
         server = "location / { proxy_pass http://origin; proxy_set_header Host $host; }"
         return [self.enterContext(it) for it in (sites.nginx(place, server), sites.varnish(place, ""))]
 
+
+class Tiers(Observers):
     def test_an_observing_cache_keeps_no_page_whose_tags_a_cache_behind_has_removed(self) -> None:
         front, *backs = self.caches()
         for back in backs:

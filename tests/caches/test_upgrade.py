@@ -2,12 +2,14 @@
 
 import os
 import signal
+import subprocess
 import tempfile
 from pathlib import Path
 from unittest import mock
 
 import machine
 import traffic_server
+from known_issue import known_issue
 from machine import HOSTS, Site
 from rig import LARKSPUR, PAGES, eventually, is_listening, send
 
@@ -117,10 +119,11 @@ class BuiltInEdge(Upgrade):
     """The edge takes the agent's place."""
 
     cache = "built-in"
+    storage = 'data = "edge"\ndisk = "disk"\ndisk_mib = 64\n'
 
     def start_agent(self, *_: str) -> None:
         config = self.folder / "agent.toml"
-        own = f'[edge]\nlisten = "127.0.0.1:{self.port}"\ndata = "edge"\ndisk = "disk"\ndisk_mib = 64\n'
+        own = f'[edge]\nlisten = "127.0.0.1:{self.port}"\n{self.storage}'
         config.write_text(config.read_text().split("[agent]")[0].split("[edge]")[0] + own)
         self.start("agent", machine.LARKSPUR, "edge", "--config", config)
 
@@ -140,3 +143,18 @@ class BuiltInEdge(Upgrade):
         pages = self.store_misread_pages(INVALID)
         self.restart_nodes()
         self.assert_keeps_only_sound_copies(*pages)
+
+    @known_issue("it waits for the former process")
+    def test_a_change_of_origin_ends_after_the_upgrade_of_an_edge_with_no_data_folder(self) -> None:
+        self.storage = ""
+        self.restart_nodes()
+        self.install(LARKSPUR.parent)
+        self.stop("intake", signal.SIGTERM)
+        self.start_intake()
+        self.stop("agent", signal.SIGTERM)
+        self.start_agent()
+        self.await_agent()
+        change = [str(LARKSPUR), "publisher", "set", "p0", "--origin=http://127.0.0.1:2", "--timeout-s=20"]
+        result = subprocess.run(change, cwd=self.folder, capture_output=True, text=True, check=False)
+        self.assertIn(result.returncode, (0, 1), result)
+        self.assertEqual(result.returncode, 0, "it waits for the former process")

@@ -8,7 +8,8 @@ import unittest
 from pathlib import Path
 from typing import Any
 
-from cluster import ALL_SERVERS, FOR_GOOD, Cluster, running
+from cluster import ALL_SERVERS, FOR_GOOD, Cluster, in_cities, running
+from known_issue import known_issue
 from locators import finding, row, total
 from monitoring import check_monitoring
 from pictures import DESKTOP, PHONE, picture
@@ -313,6 +314,31 @@ class Pages(unittest.TestCase):
 
     def test_the_live_page_follows_faults(self) -> None:
         browse(self.new_page(), self.larkspur, self.folder)
+
+    def open_small_world(self) -> tuple[Page, Cluster]:
+        servers, page = dict.fromkeys(("london", "chicago", "tokyo", "paris"), 1), self.new_page()
+        cluster = self.enterContext(
+            in_cities(self.larkspur, self.folder, servers, "--intakes=london,chicago,tokyo")
+        )
+        page.goto(cluster.admin("london-intake"))
+        expect(row(page, "paris")).to_be_visible()
+        return page, cluster
+
+    @known_issue("it claims that none matches")
+    def test_a_search_that_fails_does_not_pass_for_one_with_no_match(self) -> None:
+        page, _ = self.open_small_world()
+        page.route("**/servers?*", lambda route: route.abort())
+        page.get_by_role("searchbox").first.fill("paris-0")
+        expect(page.locator("tbody th")).to_have_count(0)
+        page.wait_for_timeout(5000)
+        self.assertFalse(page.get_by_text("or server matches").is_visible(), "it claims that none matches")
+
+    @known_issue("the table lacks it")
+    def test_the_table_has_a_city_that_is_drained(self) -> None:
+        page, cluster = self.open_small_world()
+        cluster.run("node", "drain", "--city", "paris")
+        expect(finding(page, "note", "Draining: 1 server in paris")).to_be_visible()
+        self.assertEqual(row(page, "paris").count(), 1, "the table lacks it")
 
     def test_monitoring(self) -> None:
         check_monitoring(self.larkspur, self.folder)
