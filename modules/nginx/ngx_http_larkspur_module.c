@@ -62,8 +62,10 @@ static void *create_main_conf(ngx_conf_t *cf) {
     return ngx_pcalloc(cf->pool, sizeof(main_conf_t));
 }
 
+/* A worker keeps it to its very end, since another master's workers would take one without it for unguarded. */
 static void close_gate(void *gate) {
-    larkspur_close(gate);
+    if (ngx_process != NGX_PROCESS_WORKER)
+        larkspur_close(gate);
 }
 
 static char *init_main_conf(ngx_conf_t *cf, void *untyped) {

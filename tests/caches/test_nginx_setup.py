@@ -3,6 +3,7 @@
 import contextlib
 import json
 import socket
+import subprocess
 import time
 import unittest
 from urllib.parse import urlsplit
@@ -39,6 +40,31 @@ class Presence(unittest.TestCase):
             sites.reload_nginx(site, config)
             self.assertEqual(site.get("/presence").status, 200)
             eventually("the agent knows", lambda wanted: is_guarded() == wanted, config == guarded)
+
+
+class Ending(ConfigTest):
+    def test_a_worker_has_the_gate_to_its_very_end(self) -> None:
+        """During an upgrade of the binary, a new worker that found it without would have the cache emptied."""
+        site = sites.write_nginx(sites.beside(self.cluster), PLAIN)
+        source = f"""#include <stdlib.h>
+            __attribute__((destructor)) static void end(void) {{
+                unsetenv("LD_PRELOAD");
+                system("cat /proc/$PPID/cmdline /proc/$PPID/maps >{site.folder}/ended.$PPID");
+            }}"""
+        library = site.folder / "end.so"
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source.encode(), check=True
+        )
+        with site.running("env", f"LD_PRELOAD={library}", *sites.nginx_command(site)):
+            site.warm("/ending")
+            sites.reload_nginx(site, (site.folder / "nginx.conf").read_text())
+
+            def last_maps() -> list[str]:
+                texts = (file.read_text() for file in site.folder.glob("ended.*"))
+                return [text for text in texts if text.startswith("nginx: worker") and "[stack]" in text]
+
+            eventually("the first worker has ended", last_maps)
+            self.assertTrue(str(self.cluster.gate) in last_maps()[0])
 
 
 class Tags(ConfigTest):

@@ -18,7 +18,7 @@ pub struct OtherMasters {
     elder: Option<u32>,
     /// Those children of this worker's master that are no master, and will not become one.
     siblings: BTreeSet<u32>,
-    /// Other masters' workers that have been seen to have the gate. They give it up just before they end.
+    /// Other masters' workers that have been seen to have the gate. Those of 0.6.0 give it up just before they end.
     guarded: BTreeSet<u32>,
 }
 
