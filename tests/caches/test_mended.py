@@ -118,8 +118,10 @@ class NginxWorkers(Mending):
     cache = "nginx"
 
     def master(self, file: str = "nginx.pid") -> int:
-        path = self.folder / file
-        return int(path.exists() and path.read_text() or 0)
+        try:
+            return int((self.folder / file).read_text() or 0)
+        except FileNotFoundError:
+            return 0
 
     def workers(self, master: int) -> set[int]:
         def title(child: str) -> bytes:
