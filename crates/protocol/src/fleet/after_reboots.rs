@@ -19,15 +19,11 @@ impl KeptServer {
 }
 
 impl Fleet {
-    /// A later process that began with no memory has nothing to show, so it is as good as unheard. Those that have since
-    /// said goodbye, or been revoked or given up, do not count.
-    pub fn count_unheard(&self, now: Time, listed: &[LeaseholderId]) -> usize {
-        let is_unheard = |&&(server, incarnation): &&LeaseholderId| {
-            self.last_process(server).is_some_and(|it| {
-                !it.is_live(now) || it.about.health & BEGAN_BLANK != 0 && it.nonce.incarnation != incarnation
-            })
-        };
-        listed.iter().filter(is_unheard).count()
+    /// Whether the server is heard, as that very process or as one that began with its memory. Any other has nothing to show.
+    pub fn hears_memory_of(&self, now: Time, (server, incarnation): LeaseholderId) -> bool {
+        self.last_process(server).is_some_and(|it| {
+            it.is_live(now) && (it.about.health & BEGAN_BLANK == 0 || it.nonce.incarnation == incarnation)
+        })
     }
 
     pub fn has_spread(&self, now: Time, version: u64) -> bool {

@@ -4,6 +4,7 @@
 
 use larkspur_base::timing::{SERVER_SILENT_AFTER, SERVERS_HEARD_WITHIN};
 use larkspur_types::Time;
+use larkspur_wire::LeaseholderId;
 
 use super::Intake;
 use super::server_wait::ServerWait;
@@ -17,7 +18,12 @@ impl Intake {
         let (quorum, is_recovered) = (replication.quorum(), replication.is_recovered());
         if is_recovered {
             wait.began = wait.began.min(now);
-            let hears_half = |listed: &Vec<_>| 2 * self.fleet.count_unheard(now, listed) <= listed.len();
+            let (fleet, revoked) = (&self.fleet, &self.node.cx.revoked);
+            let hears_half = |listed: &Vec<LeaseholderId>| {
+                let awaited =
+                    listed.iter().filter(|it| !revoked.contains(it.0) && !fleet.retirements.contains(it.0));
+                2 * awaited.clone().filter(|&&it| fleet.hears_memory_of(now, it)).count() >= awaited.count()
+            };
             if wait.is_waived || wait.listed.as_ref().is_some_and(hears_half) {
                 wait.heard = wait.heard.min(now);
             }

@@ -490,3 +490,13 @@ fn known_issue_servers_that_never_had_a_change_cannot_show_that_the_disks_are_co
     net.run_until(secs(10), |net| (0..3).any(|intake| net.takes_tokens(intake)));
     assert!(takes_no_token_on_the_copies(&net), "the revoked token works");
 }
+
+#[test]
+fn nor_do_servers_with_no_memory_count_once_they_have_said_goodbye() {
+    let (mut net, servers, list) = put_back_every_disk(1);
+    servers.into_iter().for_each(|server| net.restart(server));
+    reboot(&mut net, 0..3, &list);
+    net.run(secs(5));
+    servers.into_iter().for_each(|server| net.leave(server));
+    net.run_while(secs(10), takes_no_token_on_the_copies);
+}
