@@ -97,7 +97,10 @@ impl MemoryCache {
             is_stored = resource.select(request).is_none_or(|held| object.stamp.may_replace(&held.stamp))
                 && !(freshness::is_failure(object.status) && resource.objects.iter().any(is_page));
             if is_stored {
-                let old = resource.select(request).map(|held| resource.displaced_by(held).unwrap_or(held));
+                // The copy before a purged one may lack the key that was purged.
+                let old = resource.select(request).map(|held| {
+                    resource.displaced_by(held).filter(|_| held.stamp.may_store()).unwrap_or(held)
+                });
                 resource.displaced.extend(old.cloned().map(|old| (Arc::clone(object), old)));
                 resource.replace(request, object);
                 resource.is_missing = false;

@@ -216,8 +216,10 @@ async fn the_stale_copy_is_served_while_its_successor_arrives_unless_a_purge_nam
         assert_eq!(got.body, "stale");
     }
     assert_eq!(rig.metric("origin_requests"), 2);
-    rig.purge(tag("t"), false);
-    assert_eq!(rig.read("", "/", 200, ANOTHER_VERSION).await.0.header("etag"), "\"2\"");
+    rig.purge(tag("t"), true);
+    let _third = begin(&rig, &rig, FRESH).await;
+    let last = answer_all(&rig, vec![rig.get("/")], 200, ANOTHER_VERSION).await;
+    assert_eq!(last[0].header("etag"), "\"2\"");
 }
 
 #[tokio::test]
