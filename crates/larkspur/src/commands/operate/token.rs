@@ -169,6 +169,10 @@ fn list(
         let row = |ShownToken { id, publisher, role, label, expires_at_ms, scope, parent }| {
             let kinds = scope.kinds.iter().flatten().filter(|_| !scope.allows_everything()).map(word);
             let prefixes = scope.prefixes.iter().flatten().map(ScopePrefix::as_str);
+            // Its maker's limits may have left it nothing.
+            let none = |is_empty: bool| is_empty.then_some("none");
+            let kinds = kinds.chain(none(scope.effective_kinds().next().is_none()).map(String::from));
+            let prefixes = prefixes.chain(none(scope.prefixes.as_ref().is_some_and(Vec::is_empty)));
             let owner = publisher.unwrap_or_else(|| word(role));
             [
                 id,
