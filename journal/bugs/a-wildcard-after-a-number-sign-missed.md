@@ -11,6 +11,7 @@ For `?`, a file with that sign in its name now carries the key for every query o
 
 I first meant to read `/faq/why?-*` as a pattern of names too. But then `/search?q*` would have purged its whole host.
 
-**Cost.** `/a#*` now purges its folder, and `/a#b*c` at the top level gets 400.
+**Cost.** `/a#*` now purges its folder, and `/a#b*c` at the top level gets 400. A model tester showed the same of a comment that ends in `*`, which at the top level empties the host.
+That stays, since `/Track # 1*` means just that. A comment also got a narrow token 403, which is mended.
 
 **Test.** `no_item_that_a_script_has_mangled_is_completed_and_misses`.

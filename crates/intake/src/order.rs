@@ -157,7 +157,7 @@ impl<'a> PurgeOrder<'a> {
             let is_widened = kind == LiteralKind::Stem
                 || is_narrow && matches!(kind, LiteralKind::Prefix | LiteralKind::Queries);
             let respellings = meaning::respellings(kind, &text);
-            let is_optional = kind == LiteralKind::File;
+            let is_optional = kind == LiteralKind::File || index > 0 && meaning::may_have_comment(&text);
             self.readings.push(Interpretation { kind, text, is_guess: index > 0, is_widened, is_optional });
             for text in respellings.into_iter().map(Cow::from) {
                 self.text_bytes += text.len();

@@ -34,6 +34,11 @@ pub fn is_plain(kind: LiteralKind, text: &[u8]) -> bool {
     }
 }
 
+/// Whether a reading takes for part of a name what may be a comment.
+pub fn may_have_comment(reading: &[u8]) -> bool {
+    memchr::memmem::find(reading, b" %23 ").is_some()
+}
+
 /// The readings of a key that was spelled out from a pattern, and so has no wildcard or escape left.
 pub fn of_literal(kind: LiteralKind, text: &[u8]) -> Result<Vec<Vec<u8>>, Unclear> {
     scripts::refuse(kind, text)?;

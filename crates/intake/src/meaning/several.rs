@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use larkspur_keys::{Host, Url, is_blank};
+use larkspur_keys::{Host, Prefix, Url, is_blank};
 
 use super::wildcards;
 
@@ -16,12 +16,19 @@ pub struct ListedAddress {
 
 /// The addresses that the text may be a list of, or none. A path among them is on the host of the address before it.
 pub fn parts(text: &str, is_prefix: bool) -> Vec<ListedAddress> {
-    // A whole URL where an API takes a path leaves no doubt about where it begins.
-    if let Ok((.., [b'/', inner @ ..])) = Url::split(text.as_bytes())
+    // An API that takes paths puts a host before a whole URL too. An image proxy has such paths, so a whole host is in doubt.
+    if let Ok((host, _, [b'/', inner @ ..])) = Url::split(text.as_bytes())
         && is_prefix
         && (inner.starts_with(b"https://") || inner.starts_with(b"http://"))
+        && Url::split(inner).is_ok_and(|(own, ..)| own == host)
     {
-        return vec![ListedAddress { address: String::from_utf8_lossy(inner).into(), doubt: None }];
+        let address = String::from_utf8_lossy(inner).into_owned();
+        let rest = parts(&address, is_prefix);
+        let is_whole_host = Prefix::around(inner).is_ok_and(|it| it.segments().next().is_none());
+        return [ListedAddress { address, doubt: is_whole_host.then_some(':') }]
+            .into_iter()
+            .chain(rest)
+            .collect();
     }
     let query = text.find('?').unwrap_or(text.len());
     let is_separator = |letter: char| is_blank(letter) || ",;|".contains(letter);

@@ -143,6 +143,8 @@ fn no_item_that_a_script_has_mangled_is_completed_and_misses() {
         (r#"/a.html","/b.js"#, &["/a.html", "/b.js"]),
         ("/a.html' '/b.js' '/'", &["/a.html", "/b.js", "/"]),
         ("/https://p0.example/img/*", &["/img/a.png"]),
+        ("/https://p0.example/img/* /css/*", &["/img/a.png", "/css/a.css"]),
+        ("/https://p0.example/img/* https://p0.example/js/*", &["/img/a.png", "/js/a.js"]),
         ("/Issue # 5/*", &["/Issue%20%23%205/cover.jpg"]),
         ("/Issue # 5/*.jpg", &["/Issue%20%23%205/cover.jpg"]),
         ("/Issue # 5", &["/Issue%20%23%205"]),
@@ -172,6 +174,9 @@ fn no_item_that_a_script_has_mangled_is_completed_and_misses() {
             intake.keys(0).implicit(&url).any(|key| purged.contains(&key))
         };
         assert!(pages.iter().all(|page| reaches(page)) && !reaches("/other/page"), "{item}");
+    }
+    for item in ["/https://p0.example/*", "/https://p0.example/a.html /fonts/*"] {
+        assert_eq!(intake.wire().send(create(&intake.tokens[0], &batch(item, &[item]))).reply().status, 400);
     }
     intake.wire().send(create(&intake.tokens[0], &batch("tags", &["#one #two"]))).reply().expect(201, "Id");
     assert!(intake.saved().iter().any(|purge| purge.fingerprint() == intake.tag(0, "two")));

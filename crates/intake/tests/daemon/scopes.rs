@@ -336,5 +336,6 @@ fn a_guess_at_a_paths_spelling_gets_no_purge_within_the_scope_refused() {
     let mut intake = Fixture::start();
     let holder = Holder::new(&mut intake, json!({"prefixes": ["p0.example/c++"]}));
     holder.purge(&intake, json!({"urls": ["p0.example/c++/a", "p0.example/c++/b/*"]})).expect(200, "id");
-    assert_eq!(intake.saved().len(), 2);
+    holder.purge(&intake, json!({"prefixes": ["p0.example/c++ # 2024 redesign"]})).expect(200, "id");
+    assert_eq!(intake.saved().len(), 3);
 }
