@@ -21,6 +21,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [sound-disks](sound-disks.md) | 2027-01-06 | Let no empty or provably old disk found an era, since nothing stands in for a lost revocation. | **Mostly**, by [coming-back-without-a-wipe](coming-back-without-a-wipe.md), except for mileages. |
 | [remembering-intakes](remembering-intakes.md) | 2027-01-06 | Keep moved intakes' addresses on disk, where nothing safe rests on them. | By [changing-intakes](changing-intakes.md) |
 | [changing-intakes](changing-intakes.md) | 2027-01-07 | Agree on a roster through the table, and change one voter at a time. | |
+| [what-has-ended](what-has-ended.md) | 2027-01-10 | Have intakes copy from each other what has ended, before they act on old state. | |
 | [rival-rosters](rival-rosters.md) | 2027-01-10 | Yield only to voters that descend from one's own. Rivals stop until an operator chooses. | |
 
 ## Leases, receipts and clocks
@@ -121,7 +122,9 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [hosts-and-plugins](hosts-and-plugins.md) | 2027-01-05 | Answer plugins' look-ups, and purge both names of a site. | |
 | [history](history.md) | 2027-01-06 | Keep the text of purges at two intakes, outside the frames. | **Partly**, by [witnesses](witnesses.md): the reply waits for a copy. |
 | [feed](feed.md) | 2027-01-10 | Read the log, take only text from the history, and say to flush for any purge that has none. | |
-| [witnesses](witnesses.md) | 2027-01-10 | Send each record to the two nearest intakes while its purge is being saved. | |
+| [witnesses](witnesses.md) | 2027-01-10 | Send each record to the two nearest intakes while its purge is being saved. | **Partly**, by [the-pace-of-witnesses](the-pace-of-witnesses.md): their choice and pace. |
+| [the-pace-of-witnesses](the-pace-of-witnesses.md) | 2027-01-10 | Choose witnesses by their answers, pace by the link, and admit by the backlog. | |
+| [a-follower-needs-evidence](a-follower-needs-evidence.md) | 2027-01-10 | Count a `PURGE` only if the cache shows that it worked, and otherwise flush. | |
 | [intake-threads](intake-threads.md) | 2027-01-06 | Give each HTTP thread its own listener and runtime. | **Partly**, by [intake-roofline](intake-roofline.md): the section on memory. |
 | [intake-turns](intake-turns.md) | 2027-01-10 | Space an intake's turns, answer leases in slices, and send from another thread. | |
 | [purging-again](purging-again.md) | 2027-01-08 | A second purge as memos in the stream, timed by every intake. | |
@@ -165,6 +168,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 
 | Entry | Date | Decision | Replaced |
 |---|---|---|---|
+| [reading-rules](reading-rules.md) | 2027-01-10 | Number the rules by which caches read URLs and headers, in the gate, in stamps and on disk. | |
 | [a-bookmarks-witness](a-bookmarks-witness.md) | 2027-01-06 | Test a bookmark by the link of one of its frames. | |
 | [dead-or-unguarded](dead-or-unguarded.md) | 2027-01-06 | Count a cache as dead only if nothing listens where it did. | **Mostly**, by [origin-leases](origin-leases.md) and [health-checks](health-checks.md). |
 | [many-spellings](many-spellings.md) | 2027-01-06 | Judge each read by its own URL, with a ledger of recent purges. | |
