@@ -21,7 +21,7 @@ impl Intake {
             let (fleet, revoked) = (&self.fleet, &self.node.cx.revoked);
             let hears_half = |listed: &Vec<LeaseholderId>| {
                 let awaited =
-                    listed.iter().filter(|it| !revoked.contains(it.0) && !fleet.retirements.contains(it.0));
+                    listed.iter().filter(|it| !revoked.contains(&it.0) && !fleet.retirements.contains(it.0));
                 2 * awaited.clone().filter(|&&it| fleet.hears_memory_of(now, it)).count() >= awaited.count()
             };
             if wait.is_waived || wait.listed.as_ref().is_some_and(hears_half) {

@@ -47,24 +47,45 @@ fn large_requests_on_very_thin_links_leave_other_publishers_their_purges_and_hit
     assert!(run.passes(&["not-hiding"]).report.purges_acknowledged > 200_000, "{}", run.report);
 }
 
+fn assert_full_service_within_five_seconds_of(kind: &str, fields: &str) {
+    let trial = Trial::lasting(12).args(|args| (args.servers, args.settle) = (Some(8), Some(0.0)));
+    let run = trial.burst(40_000).fault(kind, 1.0..5.0, fields).run();
+    let later = Vec::from_iter(run.outcome.record.attempts.iter().filter(|it| it.sent_us >= 10 * SECOND));
+    let missed =
+        Vec::from_iter(later.iter().filter(|it| it.saved().is_none() || it.ended_us - it.sent_us > SECOND));
+    assert!(later.len() > 1000);
+    let last_us = missed.last().map(|it| it.sent_us);
+    assert!(missed.is_empty(), "{} requests lack full service, until {last_us:?} µs", missed.len());
+}
+
 #[test]
-fn the_peak_gets_full_service_within_five_seconds_of_any_fault() {
-    let faults = [
-        ("bandwidth", "where = 'washington', mbit_s = 10"),
-        ("bandwidth", "where = 'all', mbit_s = 10"),
-        ("loss", "where = 'washington', percent = 60"),
-        ("slow_disk", "where = 'all', role = 'intake', ms = 1500"),
-        ("partition", "sides = [['washington'], ['rest']]"),
-        ("pause", "where = 'washington', role = 'intake'"),
-    ];
-    for (kind, fields) in faults {
-        let trial = Trial::lasting(12).args(|args| (args.servers, args.settle) = (Some(8), Some(0.0)));
-        let run = trial.burst(40_000).fault(kind, 1.0..5.0, fields).run();
-        let later = Vec::from_iter(run.outcome.record.attempts.iter().filter(|it| it.sent_us >= 10 * SECOND));
-        let missed =
-            later.iter().filter(|it| it.saved().is_none() || it.ended_us - it.sent_us > SECOND).count();
-        assert!(later.len() > 1000 && missed == 0, "{missed} of {} after {kind}, {fields}", later.len());
-    }
+fn the_peak_gets_full_service_within_five_seconds_of_a_thin_link_at_its_intake() {
+    assert_full_service_within_five_seconds_of("bandwidth", "where = 'washington', mbit_s = 10");
+}
+
+#[test]
+fn the_peak_gets_full_service_within_five_seconds_of_thin_links_everywhere() {
+    assert_full_service_within_five_seconds_of("bandwidth", "where = 'all', mbit_s = 10");
+}
+
+#[test]
+fn the_peak_gets_full_service_within_five_seconds_of_heavy_loss() {
+    assert_full_service_within_five_seconds_of("loss", "where = 'washington', percent = 60");
+}
+
+#[test]
+fn the_peak_gets_full_service_within_five_seconds_of_slow_disks() {
+    assert_full_service_within_five_seconds_of("slow_disk", "where = 'all', role = 'intake', ms = 1500");
+}
+
+#[test]
+fn the_peak_gets_full_service_within_five_seconds_of_a_split() {
+    assert_full_service_within_five_seconds_of("partition", "sides = [['washington'], ['rest']]");
+}
+
+#[test]
+fn the_peak_gets_full_service_within_five_seconds_of_a_pause() {
+    assert_full_service_within_five_seconds_of("pause", "where = 'washington', role = 'intake'");
 }
 
 #[test]
