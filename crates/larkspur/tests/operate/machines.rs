@@ -50,6 +50,12 @@ impl Machines {
     pub fn start() -> Self {
         let mut machines = Self::prepare();
         machines.restart(&[0, 1, 2, EDGE]);
+        // An edge that is killed before this starts blank, and so cannot vouch for rebooted intakes.
+        let folder = machines.site.path().join(NODES[EDGE]);
+        let memory = folder.join("data").join(NODES[EDGE]).join("edge-memory.json");
+        eventually("the edge has kept its memory", || {
+            fs::read_to_string(&memory).is_ok_and(|text| text.contains(r#""roster": {"#))
+        });
         machines
     }
 
@@ -79,6 +85,10 @@ impl Machines {
     /// The guide's last steps.
     pub fn approve(&self) {
         self.approve_publishers();
+        self.release_receipts();
+    }
+
+    pub fn release_receipts(&self) {
         eventually("no unlisted server is awaited", || {
             let said = self.site.run(&self.on(0, "node retire --unlisted"));
             said.status.success()

@@ -114,7 +114,12 @@ fn a_revoked_edge_is_barred_for_good_and_no_other_loses_a_hit() {
             );
         }
         match wipes {
-            true => machines.restore(),
+            true => {
+                machines.start_intakes();
+                // The only edge that runs is the revoked one.
+                machines.approve_by("publisher approve --force");
+                machines.release_receipts();
+            }
             false => machines.restart(&[0, 1, 2]),
         }
         second = Some(add_edge(&machines, &format!("lima-{wipes}")));
