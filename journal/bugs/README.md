@@ -7,21 +7,21 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 
 | Component | Entries | Open or partly open |
 |---|---|---|
-| [Recovery, restores and the roster](#recovery-restores-and-the-roster) | 66 | 4 |
-| [The table, tokens and keys](#the-table-tokens-and-keys) | 64 | 4 |
-| [Leases, receipts and clocks](#leases-receipts-and-clocks) | 27 | 2 |
-| [Origin leases, graces and retirements](#origin-leases-graces-and-retirements) | 57 | 1 |
-| [Second purges](#second-purges) | 8 | 0 |
+| [Recovery, restores and the roster](#recovery-restores-and-the-roster) | 74 | 6 |
+| [The table, tokens and keys](#the-table-tokens-and-keys) | 67 | 5 |
+| [Leases, receipts and clocks](#leases-receipts-and-clocks) | 28 | 1 |
+| [Origin leases, graces and retirements](#origin-leases-graces-and-retirements) | 61 | 1 |
+| [Second purges](#second-purges) | 13 | 0 |
 | [The push and catch-up](#the-push-and-catch-up) | 34 | 6 |
-| [Reading purge requests](#reading-purge-requests) | 35 | 0 |
-| [The intake and shared plumbing](#the-intake-and-shared-plumbing) | 15 | 1 |
-| [The history, `explain` and the status](#the-history-explain-and-the-status) | 54 | 0 |
-| [The shared gate and its checkpoint](#the-shared-gate-and-its-checkpoint) | 12 | 0 |
-| [The watch for unguarded caches](#the-watch-for-unguarded-caches) | 37 | 1 |
-| [The built-in edge](#the-built-in-edge) | 67 | 4 |
-| [The caches' modules](#the-caches-modules) | 73 | 2 |
-| [Shields and stacked caches](#shields-and-stacked-caches) | 87 | 3 |
-| [The lab and the tests](#the-lab-and-the-tests) | 17 | 1 |
+| [Reading purge requests](#reading-purge-requests) | 38 | 0 |
+| [The intake and shared plumbing](#the-intake-and-shared-plumbing) | 22 | 2 |
+| [The history, `explain` and the status](#the-history-explain-and-the-status) | 66 | 2 |
+| [The shared gate and its checkpoint](#the-shared-gate-and-its-checkpoint) | 19 | 2 |
+| [The watch for unguarded caches](#the-watch-for-unguarded-caches) | 40 | 3 |
+| [The built-in edge](#the-built-in-edge) | 72 | 5 |
+| [The caches' modules](#the-caches-modules) | 89 | 1 |
+| [Shields and stacked caches](#shields-and-stacked-caches) | 89 | 4 |
+| [The lab and the tests](#the-lab-and-the-tests) | 21 | 1 |
 
 ## Recovery, restores and the roster
 
@@ -29,8 +29,14 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - **Partly open:** [A copied disk undid a revocation](a-copied-disk-undid-a-revocation.md)
 - **Partly open:** [A new disk discarded all that it had copied](a-new-disk-discarded-what-it-had-copied.md)
 - **Partly open:** [A restore loses the changes since its backup](a-restore-loses-later-changes.md)
+- **Partly open:** [An early approval lost the changes that servers could have given back](an-early-approval-lost-what-servers-held.md)
+- **Partly open:** [Servers with no memory vouched for old disks](servers-with-no-memory-vouched-for-old-disks.md)
+- [`CHANGES LOST` was wrong both ways after an era](changes-lost-and-eras.md)
+- [`done` came early after a restore, and IDs repeated](done-and-ids-after-a-restore.md)
+- [`intakes remove` was refused because of one silent second](a-removal-was-refused-for-one-silent-second.md)
 - [A backup passed for the folder if the intake died just after a change](backup-over-an-unmarked-change.md)
 - [A bare majority with a booted snapshot took a revoked token](a-bare-majority-took-a-revoked-token.md)
+- [A dead intake's last burst emptied every cache](a-dead-intakes-last-burst-emptied-every-cache.md)
 - [A deleted file stopped an intake much later](a-deleted-file-stopped-an-intake.md)
 - [A disk that was too full to delete from stopped its intake for good](a-full-disk-that-cannot-delete.md)
 - [A first file on new machines passed for a new network's](a-first-file-passed-for-a-new-network.md)
@@ -42,10 +48,12 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A moved folder was a copy for good](moved-folder-stayed-a-copy.md)
 - [A name that did not resolve blocked an era](unresolved-name-blocks-an-era.md)
 - [A network of one intake acknowledged on one disk, unasked](one-intake-acknowledges.md)
+- [A new disk could not vouch for a quiet stream](a-new-disk-could-not-vouch-for-a-quiet-stream.md)
 - [A read that outlasted a restore left an old page as a hit](a-read-outlasted-a-restore.md)
 - [A reboot among slow peers had every copy fetched again](a-reboot-among-slow-peers-swept.md)
 - [A record of votes that could not be opened was left behind](an-unopened-record-of-votes-was-left.md)
 - [A refused purge emptied every cache](a-refused-purge-emptied-every-cache.md)
+- [A removed intake made its old purges again](a-removed-intake-made-its-old-purges-again.md)
 - [A removed intake takes its successor's place](removed-intake-takes-its-successors-place.md)
 - [A removed intake whose disk had failed never exited](removed-intake-with-a-failed-disk.md)
 - [A replacement took itself for a removed intake](a-replacement-took-itself-for-removed.md)
@@ -56,6 +64,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A server that left a fork left its former self behind](leaving-a-fork-left-its-former-self-behind.md)
 - [A server that lost its place emptied its cache](checking-copies-in-place-of-emptying.md)
 - [A slow disk passes for a stuck one](a-slow-disk-passed-for-a-stuck-one.md)
+- [A split in a burst emptied the caches beside a dead intake](a-split-in-a-burst-emptied-the-caches-beside-a-dead-intake.md)
 - [A sweep skipped a fork's hard purge that the logs still held](a-sweep-skipped-a-forks-hard-purge.md)
 - [After a removal and the way back, an empty intake never returned](empty-intake-after-the-way-back.md)
 - [An added intake refuses a removed one's address](added-intake-refuses-a-removed-ones-address.md)
@@ -72,6 +81,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Folders that were all known to be old revived a revoked token](folders-known-to-be-old-revived-a-token.md)
 - [Former intakes took their purges with them](former-intakes-took-their-purges-with-them.md)
 - [Former voters founded an era](former-voters-founded-an-era.md)
+- [Frames above a dead intake's gap came again for ever](frames-above-a-dead-intakes-gap-came-again-for-ever.md)
 - [In a network that was once restored, the way back from a mistaken start needed no approval](the-way-back-skipped-its-approval.md)
 - [Intakes with slow disks said that they were ready](slow-disks-stay-ready.md)
 - [Lost changes raised no alarm once the restored table had passed the edges' version](lost-changes-behind-a-higher-version.md)
@@ -82,21 +92,20 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Restarted edges never joined a restored network whose clock was behind](restarted-edge-stranded-by-a-clock.md)
 - [Restores that never came up](restores-that-never-came-up.md)
 - [Skips of epochs did not add up](skips-did-not-add-up.md)
+- [Snapshots that changed their voters 16 times more displaced the real intakes](snapshots-outran-the-present-intakes.md)
 - [Snapshots that gave up the rest outranked the present intakes](snapshots-outranked-the-present-intakes.md)
 - [The first publishers file founded a second network, with its revoked tokens](the-first-file-founded-a-second-network.md)
 - [The third replaced intake never recovers](third-replaced-intake-never-recovers.md)
 - [Two empty disks of three revived a revoked token](most-disks-were-bad-and-tokens-worked.md)
 - [Two restores never came up once an intake had been moved](restores-after-a-move.md)
 - [What a restore still got wrong](what-a-restore-still-got-wrong.md)
-- [`CHANGES LOST` was wrong both ways after an era](changes-lost-and-eras.md)
-- [`done` came early after a restore, and IDs repeated](done-and-ids-after-a-restore.md)
-- [`intakes remove` was refused because of one silent second](a-removal-was-refused-for-one-silent-second.md)
 
 ## The table, tokens and keys
 
 - **Open:** [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
 - **Open:** [A dropped host empties the cache of the wildcard's owner](dropped-host-empties-wildcard-owners-cache.md)
 - **Open:** [A stolen fingerprint key finds collisions between publishers](a-stolen-fingerprint-key-finds-collisions.md)
+- **Open:** [Servers that trade late miss the packet key](late-traders-miss-the-packet-key.md)
 - **Partly open:** [A new or returning node took a replaced packet key for 2 s](late-node-keeps-a-revoked-key.md)
 - [A backup from before a revocation made the token work again](older-backup-revives-a-token.md)
 - [A backup that came after the restore revived a token](late-backup-revived-a-token.md)
@@ -138,6 +147,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A stolen edge can purge for a publisher that has a `purge_from`](stolen-edge-purges-for-a-publisher.md)
 - [A token outlived its maker's revocation while its publisher's line was out](child-of-a-stopped-token-comes-back.md)
 - [A token that was taken out by hand still works, if another intake's copy added it](a-token-taken-out-at-another-intake.md)
+- [A token's children stayed wide when an operator narrowed it](a-child-stayed-wide-when-its-maker-was-narrowed.md)
 - [A token's expiry went by the command's clock](token-dated-by-the-commands-clock.md)
 - [After a backup, a generated file undid commands, or was refused for good](a-generated-file-undid-commands.md)
 - [After a new intake key](after-a-new-intake-key.md)
@@ -147,6 +157,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [An edit that had been taken back took effect at the heal](withdrawn-edit-lands-at-the-heal.md)
 - [An error in the arguments quoted a whole token](a-token-in-a-usage-error.md)
 - [An error quoted a token in the log and the unsigned status](a-token-in-an-error.md)
+- [An old edit of a file blocked the servers' copies](an-old-edit-of-a-file-blocked-the-servers-copies.md)
 - [An older file was applied, and so was a refused one after a restart](older-or-refused-file-applied.md)
 - [An origin that had been undone came back](an-undone-origin-came-back.md)
 - [An untouched file was called an older copy after an upgrade](an-untouched-file-was-called-older.md)
@@ -162,7 +173,6 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 ## Leases, receipts and clocks
 
 - **Partly open:** [A wrong clock made a hard purge act as a soft one](a-wrong-clock-softened-a-hard-purge.md)
-- **Partly open:** [An intake that missed a server's return to observing counted it as applied](an-observer-counted-as-applied.md)
 - [A copy from after its purge is checked at the heal, and a child drops it](copies-fetched-in-a-split.md)
 - [A frame of unknown age was taken for a new one](unknown-age-taken-for-new.md)
 - [A frame that was fetched again was dated anew](a-cleared-frame-was-dated-anew.md)
@@ -182,19 +192,25 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A woken feeder made dead edges count as `applied`](woken-feeder-revives-dead-edges.md)
 - [A woken intake said that dead edges had applied a purge](woken-intake-counts-dead-edges.md)
 - [An edge that started in a split emptied its cache at the heal](start-in-a-split-lost-the-cache.md)
+- [An intake that missed a server's return to observing counted it as applied](an-observer-counted-as-applied.md)
 - [An intake that returned from a split said `done` too soon](a-returning-intake-said-done.md)
 - [An unchanged `ETag` defeated a hard purge on a cut-off server](etag-defeats-a-missed-hard-purge.md)
 - [Faults that short asks showed](faults-that-short-asks-showed.md)
 - [Plain drift made a hard purge act as a soft one](drift-softened-a-hard-purge.md)
+- [Receipts lost count of observers](receipts-lost-count-of-observers.md)
 - [Restarts began a dead intake's wait again](a-dead-intakes-wait-began-again.md)
 - [Two clocks that raced in turn ended a wait early](two-clocks-that-race-in-turn.md)
 
 ## Origin leases, graces and retirements
 
-- **Open:** [A server of 0.5.0 that was given up can serve stale when it starts](a-given-up-server-of-0.5.0-serves-stale.md)
+- **Partly open:** [A server of 0.5.0 that was given up can serve stale when it starts](a-given-up-server-of-0.5.0-serves-stale.md)
+- [`forget` failed, and took effect](forget-failed-and-took-effect.md)
+- [`larkspur forget` came too soon, or too late](forget-came-too-soon-or-too-late.md)
+- [`publisher push` and `add` said "in force everywhere" while an edge asked the former origin](push-did-not-wait-for-an-origin.md)
 - [A brief process left its predecessor in the register](a-brief-process-left-a-ghost.md)
 - [A cache that had stopped kept its origin lease](stopped-cache-kept-its-origin-lease.md)
 - [A cache that was given up served a purged page when it started again](given-up-cache-served-stale.md)
+- [A city's drain missed the servers that spelled it otherwise](a-citys-drain-missed-another-spelling.md)
 - [A cut-off edge served the former origin's page after `done`](cut-off-edge-asks-former-origin.md)
 - [A forced push forgot a backup's former origins](forced-push-forgot-former-origins.md)
 - [A give-up of unlisted servers took listed ones too](unlisted-give-up-took-listed-servers.md)
@@ -213,6 +229,8 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A restore held receipts for a `serve_stale_s` that had long ended, and gave no reason](restore-waited-for-a-long-ended-serve-stale.md)
 - [A restore waited only for the origins and graces that its backup named](restore-trusted-its-backup-for-origins.md)
 - [A restore with a shorter `origin_lease_s` called a change of origin done too early](restore-shortens-the-origin-lease.md)
+- [A retirement that a cut-off intake had missed came undone](a-retirement-that-one-intake-missed-came-undone.md)
+- [A returning intake revived a retired server's hold](a-returning-intake-revived-a-retired-servers-hold.md)
 - [A revoked edge asked a former origin](a-revoked-edge-asked-a-former-origin.md)
 - [A revoked edge was told that it was free](a-revoked-edge-was-told-that-it-was-free.md)
 - [A revoked server's cache went on serving stale](revoked-cache-serves-stale.md)
@@ -225,6 +243,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Adding a host waited out serve-stale](adding-a-host-waited-out-serve-stale.md)
 - [After an upgrade, a newcomer stands in for an edge that is cut off](a-newcomer-stood-in-after-an-upgrade.md)
 - [An address stood in for proof that a process had ended](successor-was-judged-by-its-address.md)
+- [An autoscaler could end an unguarded cache's hold](an-autoscaler-could-end-an-unguarded-caches-hold.md)
 - [An edge that crashed in a split answered 503](crash-in-a-split-lost-the-origin-lease.md)
 - [An edge that started in a split was not waited for](an-edge-that-starts-in-a-split-is-not-waited-for.md)
 - [An edge that was given up started again on its old lease](given-up-edge-borrowed-its-lease.md)
@@ -245,20 +264,22 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [The approval of a first file ended the wait for lost leases](an-approval-ended-the-wait-for-lost-leases.md)
 - [The way back from a mistaken start kept changes of origin done](way-back-keeps-origins-done.md)
 - [Waiting readers asked a former origin after the change was done](waiting-readers-ask-a-former-origin.md)
-- [`forget` failed, and took effect](forget-failed-and-took-effect.md)
-- [`larkspur forget` came too soon, or too late](forget-came-too-soon-or-too-late.md)
-- [`publisher push` and `add` said "in force everywhere" while an edge asked the former origin](push-did-not-wait-for-an-origin.md)
 
 ## Second purges
 
 - [A damaged request passed for a finished one](a-damaged-request-passed-for-a-finished-one.md)
 - [A lower cap on the log lost a second purge](a-lower-cap-lost-a-second-purge.md)
+- [A new disk made an old second purge again](a-new-disk-made-an-old-second-purge-again.md)
 - [A receipt stayed at `first` though the second purge had come](a-receipt-stayed-at-first.md)
 - [A request that an intake had never read passed for a finished one](a-missing-request-passed-for-a-finished-one.md)
 - [A restarted intake said `both` within a grace](a-restarted-intake-said-both-within-a-grace.md)
+- [A returning intake made old second purges again](a-returning-intake-made-old-second-purges-again.md)
 - [A second purge waited for other publishers'](a-second-purge-waited-for-other-publishers.md)
 - [A second purge was lost if its frame was damaged in every log](a-request-that-rotted-everywhere-was-lost.md)
 - [A sweep stood in for the first purge only](a-sweep-stood-in-for-the-first-purge-only.md)
+- [An old receipt went back to `first`](an-old-receipt-went-back-to-first.md)
+- [Every restart made a dead intake's second purge again](every-restart-made-a-dead-intakes-second-purge-again.md)
+- [Second purges fell ever further behind](second-purges-fell-ever-further-behind.md)
 
 ## The push and catch-up
 
@@ -299,9 +320,18 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 
 ## Reading purge requests
 
+- [`+` for a space, or a doubled slash, got `done` and missed](a-plus-or-a-doubled-slash-in-a-path-missed.md)
+- [`.+` in a URL was read as text](dot-plus-was-read-as-text.md)
+- [`/*?lang=de` emptied the host](a-top-level-pattern-with-a-query.md)
+- [`BAN` on another publisher's site emptied the token's own](a-ban-on-anothers-site.md)
+- [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
+- [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
+- [`larkspur purge` could never finish a long list on a slow link or under a low rate](a-long-list-never-got-through.md)
+- [`X-TYPO3-Pid` and `X-Cache-Groups` were misread](tag-headers-with-an-x.md)
 - [A `BAN` with no `^` left pages that it matched](a-ban-with-no-anchor.md)
 - [A `PURGE` with tags ignored its path](a-path-beside-tags-was-ignored.md)
 - [A bad line got later lines refused](a-bad-line-got-later-ones-refused.md)
+- [A CloudFront item with two paths was `Completed`, and purged neither](two-paths-in-one-item-missed.md)
 - [A folder whose name ends in a comma emptied the host](a-comma-emptied-the-host.md)
 - [A gateway's headers got purges refused](a-gateways-headers-got-purges-refused.md)
 - [A pattern of hosts multiplied a request's text for free](a-host-pattern-multiplied-text.md)
@@ -311,6 +341,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A sheet of prefixes was purged as single URLs](a-sheet-of-prefixes-purged-urls.md)
 - [A sheet's row with its URL in the wrong column was skipped](a-url-in-the-wrong-column.md)
 - [A title was read as part of its URL, and a list of tags as a pattern](titles-passed-for-urls.md)
+- [A wildcard after `#` or `?` in a name was `Completed`, and missed](a-wildcard-after-a-number-sign-missed.md)
 - [A wildcard missed a path that ends in a space, and some replies hid a widening](a-wildcard-lost-a-final-space.md)
 - [Cloudflare's API refused a prefix with `%23`](an-escaped-hash-in-a-prefix.md)
 - [Four regressions in the reading of purges and the record of refusals](regressions-in-readings-and-refusals.md)
@@ -322,79 +353,41 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [The client's batches never grew again](batches-never-grew-again.md)
 - [The command cut a URL at its own host's name](a-url-was-cut-at-its-own-host.md)
 - [Three near spellings of mended requests still got 200 and missed](three-near-spellings-that-missed.md)
-- [Two URLs on one line were purged as one](two-urls-read-as-one.md)
-- [Two URLs with a port in one string purged neither](two-urls-with-a-port.md)
 - [Two joined lines with no scheme, on two hosts, purged neither page](joined-lines-on-two-hosts.md)
 - [Two of Fastly's forms got 200 and missed their page](two-more-requests-that-missed.md)
+- [Two URLs on one line were purged as one](two-urls-read-as-one.md)
+- [Two URLs with a port in one string purged neither](two-urls-with-a-port.md)
 - [Untidy lists still lost keys](more-rows-of-lists-were-dropped.md)
-- [`.+` in a URL was read as text](dot-plus-was-read-as-text.md)
-- [`/*?lang=de` emptied the host](a-top-level-pattern-with-a-query.md)
-- [`BAN` on another publisher's site emptied the token's own](a-ban-on-anothers-site.md)
-- [`X-TYPO3-Pid` and `X-Cache-Groups` were misread](tag-headers-with-an-x.md)
-- [`larkspur purge --file` dropped rows in silence](rows-that-a-list-dropped.md)
-- [`larkspur purge --wait` exited 2 for a saved purge](saved-but-exit-2.md)
-- [`larkspur purge` could never finish a long list on a slow link or under a low rate](a-long-list-never-got-through.md)
 
 ## The intake and shared plumbing
 
 - **Partly open:** [A sender who hung up lost its purge](a-sender-who-hung-up-lost-its-purge.md)
+- **Partly open:** [On thin links, one large request got others' purges refused](one-request-on-thin-links-got-others-refused.md)
+- [`check` passed a config that could not start](check-passed-a-config-that-could-not-start.md)
 - [A flood's refusals held up other publishers over HTTP/2](refusals-held-up-other-publishers.md)
 - [A large publisher's refused purges delayed other publishers](refused-purges-of-many-hosts-stalled-others.md)
 - [A log reader that stopped hung every node](a-log-that-nobody-reads.md)
+- [A moment of full disk cost a small file for good](a-moment-of-full-disk-lost-a-small-file.md)
 - [A publisher below its share got 429 in a flood](a-light-publisher-refused-in-a-flood.md)
+- [A sender with no token slowed everyone's purges](a-sender-with-no-token-had-its-body-inflated.md)
 - [A signed admin request could be sent to another path](a-signature-without-its-path.md)
+- [An intake refused purges long after a fault](refusals-outlasted-their-fault.md)
 - [An intake that lagged refused sound requests](a-lagging-intake-refused-sound-requests.md)
 - [An intake that nobody heard held requests for over two seconds](an-unheard-intake-held-requests.md)
+- [Bursts of long URLs got a light publisher's purges refused](long-urls-got-a-light-publisher-refused.md)
 - [Commands aborted when their output was closed](commands-and-a-closed-output.md)
 - [Idle connections to an intake kept their largest replies](idle-connections-kept-their-replies.md)
+- [Large requests were refused long after a pause](large-requests-were-refused-long-after-a-pause.md)
 - [One publisher's connections locked the others out of an intake](busy-connections-locked-others-out.md)
 - [One stalled upload held up every other on its HTTP/2 connection](one-upload-held-up-a-connection.md)
 - [Refused requests shared an ID across restarts](refused-requests-shared-an-id.md)
 - [Requests of 10,000 keys escaped the total limit](full-requests-escaped-the-total.md)
-- [`check` passed a config that could not start](check-passed-a-config-that-could-not-start.md)
+- [Two slow disks of five got a sound intake's purges refused](two-slow-disks-got-a-sound-intakes-purges-refused.md)
 
 ## The history, `explain` and the status
 
-- [A crash of the intakes lost a new edge's name](a-crash-lost-a-new-edges-name.md)
-- [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
-- [A feed's cursor crossed a fork with no flush](a-cursor-crossed-a-fork.md)
-- [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
-- [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
-- [A history that was still being opened passed for an empty one](an-opening-history-passed-for-empty.md)
-- [A narrow token read the reason of a wider purge](a-narrow-token-read-a-reason.md)
-- [A new intake counted a returning server twice](a-returning-server-was-counted-twice.md)
-- [A new publisher read the history of a former one with its ID](reused-id-reads-former-history.md)
-- [A removed intake waited for one keeper](a-leaver-waited-for-one-keeper.md)
-- [A restore stranded the history of an added intake](a-restore-stranded-history.md)
-- [A search left out a former owner's purge of everything](history-omitted-a-former-owners-purge.md)
-- [A wall clock that was wrong by more than the retention deleted history](history-loses-purge-under-a-wrong-clock.md)
-- [After a restore, a list of purges did not say where the history began](a-restored-history-looked-whole.md)
-- [After a restore, the history mixed up two networks' purges at one position](history-mixes-two-networks.md)
-- [After an upgrade, the history listed a purge under another ID](an-upgrade-listed-a-purge-under-another-id.md)
-- [An intake took an upgraded peer for silent, and skipped a refill of its history](an-upgraded-peer-stayed-silent.md)
-- [An intake whose disk hung was shown as up](a-hung-disk-was-shown-as-up.md)
-- [An intake's last records are lost with its disk](last-records-are-lost-with-a-disk.md)
-- [An operator did not find a removed publisher's purge by its ID](a-removed-publishers-id-was-not-found.md)
-- [Commands, receipts and the live page said what was not so](false-reports.md)
-- [Intakes forgot silent servers, and then said that all was well](intakes-forgot-silent-servers.md)
-- [Messages that misled a stranger](messages-that-misled-a-stranger.md)
-- [One flipped bit made the history name another URL](history-lists-a-flipped-bit.md)
-- [Replacing intakes one at a time lost history](history-lost-in-a-rolling-replacement.md)
-- [The census counted a server beside its successor](census-counts-a-server-twice.md)
-- [The history and the audit record did not say what had happened](the-history-left-out-what-had-happened.md)
-- [The history lost records to clocks, stops and power cuts](the-history-lost-records-to-clocks-and-stops.md)
-- [The history named the wrong city once an index was reused](history-names-the-wrong-city.md)
-- [The history said `complete` while it lacked purges](history-says-complete-and-lacks-purges.md)
-- [The history said `done` while an edge could ask a former origin](history-says-done-beside-a-former-origin.md)
-- [The history said `done` while the receipt was open](history-says-done-while-a-cache-is-unguarded.md)
-- [The history was left with one copy](history-left-with-one-copy.md)
-- [The history was not copied round a cut link](the-history-took-no-detour.md)
-- [The hold after lost disks spoke of a restore](lost-disks-were-called-a-restore.md)
-- [The live page counted a joining intake as a voter](the-page-counted-a-joiner-as-a-voter.md)
-- [The live page guessed what readers get](the-page-guessed-what-readers-get.md)
-- [The loss of an intake cost the history half of a burst](history-lost-half-of-a-burst.md)
-- [The status page drew wrong conclusions from silence](status-page-guesses-at-silence.md)
-- [With one fast wall clock, a reused ID read the former customer's history](reused-id-reads-history-under-skew.md)
+- **Partly open:** [A cursor crossed a fork at an intake with a new disk](a-cursor-crossed-a-fork-at-a-new-disk.md)
+- **Partly open:** [The feed lost spellings, and widened a list that fitted](the-feed-lost-spellings.md)
 - [`explain` counted edges, and did not name them](explain-counted-edges.md)
 - [`explain` crashed an intake while another was added](explain-crashed-an-intake.md)
 - [`explain` missed copies and edges](explain-missed-copies-and-edges.md)
@@ -409,9 +402,61 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [`status` exited 0 for an empty intake whose link to its keeper was cut](status-exits-0-beside-a-cut-link.md)
 - [`status` exited 0 when its output was lost](a-lost-status-exited-0.md)
 - [`status` overstated how far back the log and the history reach](status-overstated-the-reach.md)
+- [A crash of the intakes lost a new edge's name](a-crash-lost-a-new-edges-name.md)
+- [A cut-off observer was said to revalidate every read](cut-off-observer-said-to-revalidate.md)
+- [A far intake answered 404 for a purge that others held](history-gives-404-far-away.md)
+- [A feed's cursor crossed a fork with no flush](a-cursor-crossed-a-fork.md)
+- [A follower took an attempt for a purge](a-follower-took-an-attempt-for-a-purge.md)
+- [A full history said that a purge took minutes](history-gives-a-late-done-at.md)
+- [A history that was backed up cold looked whole after a restore](a-cold-backup-of-the-history-looked-whole.md)
+- [A history that was still being opened passed for an empty one](an-opening-history-passed-for-empty.md)
+- [A narrow token read the reason of a wider purge](a-narrow-token-read-a-reason.md)
+- [A new intake counted a returning server twice](a-returning-server-was-counted-twice.md)
+- [A new publisher read the history of a former one with its ID](reused-id-reads-former-history.md)
+- [A pipe lost a follower's lines](a-pipe-lost-a-followers-lines.md)
+- [A removed intake waited for one keeper](a-leaver-waited-for-one-keeper.md)
+- [A restore stranded the history of an added intake](a-restore-stranded-history.md)
+- [A search left out a former owner's purge of everything](history-omitted-a-former-owners-purge.md)
+- [A wall clock that was wrong by more than the retention deleted history](history-loses-purge-under-a-wrong-clock.md)
+- [After a restore, a list of purges did not say where the history began](a-restored-history-looked-whole.md)
+- [After a restore, the history mixed up two networks' purges at one position](history-mixes-two-networks.md)
+- [After an upgrade, the history listed a purge under another ID](an-upgrade-listed-a-purge-under-another-id.md)
+- [An intake that left took its spool with it](a-leaver-took-its-spool-with-it.md)
+- [An intake took an upgraded peer for silent, and skipped a refill of its history](an-upgraded-peer-stayed-silent.md)
+- [An intake whose disk hung was shown as up](a-hung-disk-was-shown-as-up.md)
+- [An intake's last records are lost with its disk](last-records-are-lost-with-a-disk.md)
+- [An operator did not find a removed publisher's purge by its ID](a-removed-publishers-id-was-not-found.md)
+- [Commands, receipts and the live page said what was not so](false-reports.md)
+- [Five seconds of full disks deleted a stream's whole history](two-full-disks-deleted-the-history.md)
+- [Followers stalled in their turns to read the log](followers-shared-a-turn-that-forgot.md)
+- [Intakes forgot silent servers, and then said that all was well](intakes-forgot-silent-servers.md)
+- [Messages that misled a stranger](messages-that-misled-a-stranger.md)
+- [One flipped bit made the history name another URL](history-lists-a-flipped-bit.md)
+- [One unreadable spool file silenced a witness](an-unreadable-spool-file-silenced-a-witness.md)
+- [One wrong wall clock hid purges from a search](one-wrong-clock-hid-purges-from-a-search.md)
+- [Replacing intakes one at a time lost history](history-lost-in-a-rolling-replacement.md)
+- [The census counted a server beside its successor](census-counts-a-server-twice.md)
+- [The feed skipped the purges of a publisher that was added again](the-feed-skipped-a-former-publishers-purges.md)
+- [The history and the audit record did not say what had happened](the-history-left-out-what-had-happened.md)
+- [The history lost records to clocks, stops and power cuts](the-history-lost-records-to-clocks-and-stops.md)
+- [The history named the wrong city once an index was reused](history-names-the-wrong-city.md)
+- [The history said `complete` while it lacked purges](history-says-complete-and-lacks-purges.md)
+- [The history said `done` while an edge could ask a former origin](history-says-done-beside-a-former-origin.md)
+- [The history said `done` while the receipt was open](history-says-done-while-a-cache-is-unguarded.md)
+- [The history was left with one copy](history-left-with-one-copy.md)
+- [The history was never copied again once many publishers had lost records](many-gaps-stopped-the-historys-copying.md)
+- [The history was not copied round a cut link](the-history-took-no-detour.md)
+- [The hold after lost disks spoke of a restore](lost-disks-were-called-a-restore.md)
+- [The live page counted a joining intake as a voter](the-page-counted-a-joiner-as-a-voter.md)
+- [The live page guessed what readers get](the-page-guessed-what-readers-get.md)
+- [The loss of an intake cost the history half of a burst](history-lost-half-of-a-burst.md)
+- [The status page drew wrong conclusions from silence](status-page-guesses-at-silence.md)
+- [With one fast wall clock, a reused ID read the former customer's history](reused-id-reads-history-under-skew.md)
 
 ## The shared gate and its checkpoint
 
+- **Partly open:** [A module of another release served a purged page](a-module-of-another-release-obeyed-the-agent.md)
+- **Partly open:** [An observing agent that lost its folder uncovered purged pages](lost-agent-folder-uncovered-purged-pages.md)
 - [A cache did not follow its agent to a new tmpfs](a-gate-on-a-new-tmpfs.md)
 - [A cache on its agent's former gate served stale after `done`](a-cache-on-a-former-gate-served-stale.md)
 - [A cache that could not open its gate said only that it was unconfirmed](a-shut-out-cache-said-only-unconfirmed.md)
@@ -420,16 +465,24 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A copy outlived a publisher that the cache never heard of](a-publisher-that-came-and-went.md)
 - [A deleted gate was not made again](a-deleted-gate.md)
 - [A full tmpfs stalled the agent](a-full-tmpfs-stalled-the-agent.md)
+- [A listed host was enforced if it came in `X-Forwarded-Host`](listed-host-enforced-behind-a-proxy.md)
 - [A lost gate dropped bodies that no purge matched](a-boot-without-a-checkpoint.md)
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
 - [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
+- [An earlier release's copy of a file with `?` in its name escaped its purge](an-upgraded-copy-with-a-question-mark-escaped-its-purge.md)
+- [An observer in a container never began to enforce](observer-of-a-deleted-gate-never-enforced.md)
+- [An upgraded nginx still shared a private page](an-upgraded-nginx-shared-a-private-page.md)
+- [Slips in `observe` ended a pilot](slips-in-observe-ended-a-pilot.md)
 - [With two million keys, checkpoints came a minute apart](checkpoints-came-a-minute-apart.md)
 
 ## The watch for unguarded caches
 
 - **Open:** [A stolen server holds up receipts](a-stolen-server-holds-up-receipts.md)
-- [A Traffic Server that was down under its manager held every receipt](a-dead-cache-under-its-manager-held-every-receipt.md)
-- [A Varnish that went back to the older module was called frozen](a-rolled-back-module-was-called-frozen.md)
+- **Partly open:** [One nginx worker vouched for workers that lacked the module](one-nginx-worker-vouched-for-all.md)
+- **Partly open:** [Stamps outlived a time without the module](stamps-outlived-time-without-the-module.md)
+- [`done` was false beside a cache that moved as it lost the module](a-cache-moved-as-it-lost-the-module.md)
+- [`done` was false once an unguarded cache's agent stopped, or if the cache shared it](done-beside-an-unguarded-cache.md)
+- [`vcl.use` of a label held every receipt](an-active-label-held-every-receipt.md)
 - [A background fetch that the include did not foresee held every receipt](a-background-fetch-went-unstamped.md)
 - [A cache that lost its module and was frozen by its cgroup passed for down](a-cache-that-its-cgroup-froze-passed-for-down.md)
 - [A cache that lost its module and was paused at once passed for down](a-cache-that-was-paused-at-once-passed-for-down.md)
@@ -438,6 +491,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A full queue hid a dead cache from a new agent](a-full-queue-hid-a-dead-cache-from-a-new-agent.md)
 - [A hold was shown after it had ended](a-hold-was-shown-after-its-end.md)
 - [A hung disk stopped an agent's watch on its cache](a-hung-disk-blinded-the-agent.md)
+- [A labelled VCL served purged pages after a pilot](labelled-vcl-served-purged-pages-after-a-pilot.md)
 - [A late ask lifted an unguarded cache's hold](a-late-ask-lifted-a-hold.md)
 - [A manager's socket hid that Traffic Server had lost its plugin](a-managers-socket-hid-a-missing-plugin.md)
 - [A mended label held every receipt](a-mended-label-held-every-receipt.md)
@@ -448,6 +502,8 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A restarted intake said `done` beside an unguarded cache](restarted-intake-said-done-beside-an-unguarded-cache.md)
 - [A returning intake brought back a hold that had ended](an-ended-hold-came-back.md)
 - [A server with the same port on another address was taken for a dead cache](a-neighbour-was-taken-for-a-dead-cache.md)
+- [A Traffic Server that was down under its manager held every receipt](a-dead-cache-under-its-manager-held-every-receipt.md)
+- [A Varnish that went back to the older module was called frozen](a-rolled-back-module-was-called-frozen.md)
 - [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
 - [An unguarded cache was forgotten when its agent stopped](an-unguarded-cache-was-forgotten-when-its-agent-stopped.md)
 - [An unguarded cache was forgotten when its agent was cut off](an-unguarded-cache-was-forgotten-in-a-split.md)
@@ -461,9 +517,6 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [The health check passed in front of an unguarded cache](the-health-check-passed-in-front-of-an-unguarded-cache.md)
 - [Two agents shared one record of listeners](two-agents-shared-a-record-of-listeners.md)
 - [With no checkpoint, a reboot lost the caches' addresses](with-no-checkpoint-a-reboot-lost-the-caches-addresses.md)
-- [`done` was false beside a cache that moved as it lost the module](a-cache-moved-as-it-lost-the-module.md)
-- [`done` was false once an unguarded cache's agent stopped, or if the cache shared it](done-beside-an-unguarded-cache.md)
-- [`vcl.use` of a label held every receipt](an-active-label-held-every-receipt.md)
 
 ## The built-in edge
 
@@ -471,6 +524,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - **Open:** [A stray error ties a sound section to an overloaded one](a-stray-error-ties-sections-together.md)
 - **Partly open:** [A small edge cut off paused private downloads](a-small-edge-cut-off-private-downloads.md)
 - **Partly open:** [An origin with slow pages stayed throttled](a-slow-origin-stayed-throttled.md)
+- **Partly open:** [The stale copy was not served while a chunked page arrived](no-stale-copy-while-a-chunked-page-arrived.md)
 - [A 304 that could not be stored sent a purged body](a-304-that-sets-a-cookie.md)
 - [A 403 left a stale copy on the disk](a-403-left-a-stale-copy-on-the-disk.md)
 - [A `POST` invalidated nothing if its HTTP/2 reader had left](post-of-a-departed-reader.md)
@@ -495,10 +549,13 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A publisher whose origin hung could not purge at its site](a-hung-origin-blocked-purges-at-the-site.md)
 - [A purge sent readers back to an older copy](a-purge-uncovered-an-older-copy.md)
 - [A range used up a link that works once](a-range-used-up-a-one-time-link.md)
+- [A reader who waited for trailers got the old page after `done`](a-waiting-reader-got-the-old-page-after-done.md)
 - [A reboot trusted the wall clock and a closed journal](a-reboot-trusted-the-wall-clock.md)
 - [A refused range stopped caching for everyone](a-refused-range-stopped-caching.md)
 - [A slow refusal lost a one-time link](a-slow-refusal-lost-a-one-time-link.md)
+- [A small edge began at its limit of memory](a-small-edge-began-at-its-limit.md)
 - [A stale range went out as the whole file](a-stale-range-went-out-as-the-whole-file.md)
+- [A trailer for CDNs kept no page private at the built-in edge](a-trailer-for-cdns-kept-no-page-private.md)
 - [An edge could lose its authorities for good, and never read `origin_ca` again](authorities-for-origins.md)
 - [An edge that joined with `--ca` answered every `PURGE` with 503](a-joined-edge-passed-no-purge-on.md)
 - [An edge with no disk kept every purge](an-edge-with-no-disk-kept-every-purge.md)
@@ -507,6 +564,8 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [An invalidated page came back after the journal's disk had refused writes](invalidated-page-outlives-a-read-only-disk.md)
 - [An origin's errors were not counted](an-origins-errors-were-not-counted.md)
 - [An origin's headers could abort an edge, or take 1.4 GB of it](headers-that-grow.md)
+- [An unconfirmed edge flooded the origin with a chunked page](an-unconfirmed-edge-flooded-the-origin-with-a-chunked-page.md)
+- [An upgraded edge still shared a `no-store` page](an-upgraded-edge-shared-a-no-store-page.md)
 - [An upload that timed out kept its origin connection for good](a-timed-out-upload-kept-its-connection.md)
 - [Cancelled `POST`s had every miss refused](cancelled-posts-lock-out-misses.md)
 - [Every read cost the origin a whole download](a-download-for-every-read.md)
@@ -527,7 +586,6 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Readers who log in by `X-AuthToken` counted as guests](joined-names-of-credentials.md)
 - [Slow or departed readers filled a publisher's fetches](a-crowd-filled-a-publishers-fetches.md)
 - [Slow revalidations took an edge far past `memory_mib`](revalidations-held-evicted-bodies.md)
-- [A small edge began at its limit of memory](a-small-edge-began-at-its-limit.md)
 - [Tags in a trailer were lost](tags-in-a-trailer-were-lost.md)
 - [The edge made a 304 of a new private page](edge-makes-304-of-a-private-page.md)
 - [The limit on an origin's queue outlasted the queue](a-queues-limit-outlasted-the-queue.md)
@@ -538,20 +596,23 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 ## The caches' modules
 
 - **Partly open:** [Drops that piled up while the agent was away removed other pages](pending-drops-piled-up-on-bystanders.md)
-- **Partly open:** [Traffic Server crashed while it waited for a transform's write lock](traffic-server-crashed-waiting-for-a-transforms-lock.md)
+- [`larkspur_url` with a scheme named no page](larkspur-url-with-a-scheme-named-no-page.md)
+- [`std.rollback` undid Varnish's guard](a-rollback-undid-the-guard.md)
 - [A 304 came before a purged trailer](a-304-came-before-a-purged-trailer.md)
 - [A 304 gave one variant to all of Varnish's readers](a-304-narrowed-vary-in-varnish.md)
 - [A 304 lost a tag behind a redirect](a-304-lost-a-tag-behind-a-redirect.md)
 - [A 304 revived a Varnish copy with a tag in its trailer, and four other faults of modules](a-304-revived-a-copy-with-a-trailer.md)
-- [A Traffic Server reader who tired of waiting had no copy to fall back on](a-reader-who-tired-of-waiting-had-no-fallback.md)
-- [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)
 - [A `PURGE` at nginx waited a minute for a frozen intake](nginx-purge-hangs-on-a-frozen-intake.md)
+- [A `PURGE` sent to an observing cache got 200 and purged nothing](pilot-swallowed-the-sites-own-purges.md)
+- [A binary upgrade emptied a sound nginx](binary-upgrade-emptied-a-sound-nginx.md)
 - [A cached `POST` got 412 after a soft purge](a-cached-post-got-412.md)
 - [A hit-for-pass on errors defeated serve-stale in Varnish](a-hit-for-pass-on-errors-defeated-serve-stale.md)
 - [A late rule brought back a purged page in Traffic Server](a-late-rule-reopened-traffic-servers-fallback.md)
+- [A Lua balancer crashed nginx](a-lua-balancer-crashed-nginx.md)
 - [A note from `vcl_recv` gave all readers one reader's header](a-note-from-vcl-recv-gave-all-one-readers-header.md)
-- [A page that Traffic Server had joined kept one part's validators](a-joined-page-kept-one-parts-validators.md)
 - [A page that a transform had joined came back after a reboot](a-joined-page-came-back-after-a-reboot.md)
+- [A page that Lua assembled escaped its fragment's purge](a-page-that-lua-assembled-escaped-its-fragments-purge.md)
+- [A page that Traffic Server had joined kept one part's validators](a-joined-page-kept-one-parts-validators.md)
 - [A pending drop hit a bystander](pending-drop-hit-a-bystander.md)
 - [A purge made Varnish go back to an object that it had replaced](a-purge-uncovered-an-older-object.md)
 - [A purge of one variant dropped the others if `Vary` had no spaces](a-vary-without-spaces-dropped-other-variants.md)
@@ -562,13 +623,20 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A resumed download killed an nginx worker](nginx-worker-dies-on-a-renewed-412.md)
 - [A revalidation gave one reader's cookie to another](a-cookie-crossed-a-304.md)
 - [A shared copy was held only to the bound of the publisher that filled it](a-shared-copy-ignored-the-readers-bound.md)
+- [A slow 304 erased a tag at an observing nginx](slow-304-erased-a-tag.md)
 - [A stale fallback stored a member's page for every guest](a-stale-fallback-stored-a-members-page-for-guests.md)
 - [A stale fallback used up a restart that the VCL counted](a-stale-fallback-used-up-a-restart.md)
 - [A tag in a trailer that was not announced was lost](a-tag-in-an-unannounced-trailer-was-lost.md)
+- [A Traffic Server reader who tired of waiting had no copy to fall back on](a-reader-who-tired-of-waiting-had-no-fallback.md)
+- [A URL that `vcl_miss` changed hid the one that was looked up](vcl-miss-hid-the-url-that-was-looked-up.md)
+- [Abandoned HTTP/2 purges leaked nginx's connections](abandoned-http2-purges-leaked-nginx-connections.md)
+- [After going back to observing, nginx's readers waited for seconds](going-back-made-nginx-readers-wait.md)
 - [An error for two readers cost an unconfirmed Varnish its copy](an-error-hid-a-copy.md)
 - [An error page with a ttl replaced a soft-purged copy in Varnish](an-error-page-with-a-ttl-replaced-a-copy.md)
 - [An expired copy uncovered an older variant in Varnish](an-expired-copy-uncovered-an-older-variant.md)
 - [An nginx copy whose file could not be opened counted as condemned](an-unopened-file-counted-as-condemned.md)
+- [An nginx variable kept a purge's token for the origin](nginx-variable-kept-a-purges-token.md)
+- [An observing cache lent its address to a stranger's purge](observer-lent-its-address-to-strangers.md)
 - [An upgrade kept copies that the earlier release had misread](an-upgrade-kept-misread-copies.md)
 - [Copies that nginx kept from 0.2.0 missed purges](nginx-keeps-unpurgeable-copies-from-0.2.0.md)
 - [Debian's `esi.so` crashed Traffic Server](debians-esi-crashed-traffic-server.md)
@@ -578,6 +646,15 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [In nginx, a fragment that was stored alone does not stand in for a soft-purged page's reader](a-fragment-that-was-stored-alone-does-not-stand-in.md)
 - [In nginx, an unrelated `set` made a purge drop queries](an-unrelated-set-made-a-purge-drop-queries.md)
 - [In nginx, signed URLs escaped the purge of their path](signed-urls-escaped-the-purge-of-their-path.md)
+- [nginx dropped a `PURGE`'s header with an underscore](nginx-drops-a-purges-header.md)
+- [nginx ignored a 304's new `Vary`](nginx-keeps-an-old-vary.md)
+- [nginx joined slices of two versions across a purge](nginx-joins-slices-across-a-purge.md)
+- [nginx missed every purge once a script had changed `Host`](nginx-missed-purges-once-a-script-changed-host.md)
+- [nginx served a withdrawn page for ever](nginx-served-a-withdrawn-page-for-ever.md)
+- [nginx served no stale page when the origin's name did not resolve](no-stale-page-when-the-origins-name-failed.md)
+- [nginx stored an uncacheable reply for a reader who had waited](nginx-waiter-stores-an-uncacheable-reply.md)
+- [nginx uncovered old variants after a bypass or a miss](nginx-uncovered-variants-after-a-bypass-or-a-miss.md)
+- [nginx's `mirror` leaked a purge's token, and kept children from caching](nginx-mirror.md)
 - [No purge reached a fragment whose page's host was rewritten](a-fragment-lost-its-publisher.md)
 - [One 503 from the origin cost an unconfirmed Varnish its copy](an-error-replaced-an-unconfirmed-object.md)
 - [One reader's 403 removed the copy that an unconfirmed cache could fall back on](one-readers-refusal-removed-a-copy-in-doubt.md)
@@ -588,41 +665,34 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Readers got tag headers from Varnish and nginx](readers-got-tag-headers.md)
 - [Some spellings of a host or a redirect escaped purges](some-spellings-of-a-request-escaped-purges.md)
 - [Tags that VCL removed above the include were lost](tags-removed-above-the-include.md)
+- [The nginx module ran other modules' scripts again](nginx-ran-other-modules-scripts-again.md)
 - [The plugin broke a request that `s3_auth` had signed](the-plugin-broke-a-signed-request.md)
 - [Traffic Server compressed each slice by itself](traffic-server-compressed-each-slice-by-itself.md)
+- [Traffic Server crashed under a rule's setting for the write lock](traffic-server-crashed-under-a-rules-lock-setting.md)
+- [Traffic Server crashed while it waited for a transform's write lock](traffic-server-crashed-waiting-for-a-transforms-lock.md)
 - [Traffic Server fell back on a page that was purged while its origin hung](traffic-server-fell-back-on-a-page-purged-in-mid-fetch.md)
 - [Traffic Server joined slices of two versions](traffic-server-joined-slices-of-two-versions.md)
 - [Traffic Server lost a tag in a trailer that was not announced](traffic-server-lost-a-tag-in-a-trailer.md)
 - [Traffic Server measured a range by the purged copy](traffic-server-measured-a-range-by-the-purged-copy.md)
+- [Traffic Server refused the readers of a chunked page](traffic-server-refused-the-readers-of-a-chunked-page.md)
 - [Traffic Server resumed a download from another version's stored ranges](traffic-server-resumed-from-another-versions-ranges.md)
 - [Traffic Server resumed a download of a purged file](traffic-server-resumed-a-purged-download.md)
 - [Traffic Server's parser hid a URL from its purge](traffic-servers-parser-hid-a-url-from-its-purge.md)
+- [Traffic Server's plugin took writes for fetches](traffic-server-took-writes-for-fetches.md)
 - [Under serve-stale, a DNS timeout crashed nginx's worker or made it spin](a-dns-timeout-crashed-nginx.md)
 - [Varnish ended a broken-off body as if it were whole](varnish-ended-a-broken-body-as-if-whole.md)
 - [Varnish ended a broken-off body as if whole, if it unzipped it or ignored a range](varnish-ended-an-unzipped-body-as-if-whole.md)
 - [Varnish panicked after a VCL was discarded](varnish-panicked-after-a-vcl-was-discarded.md)
 - [Varnish served a page with many tags to one reader at a time](readers-queued-for-a-page-with-many-tags.md)
-- [`larkspur_url` with a scheme named no page](larkspur-url-with-a-scheme-named-no-page.md)
-- [`std.rollback` undid Varnish's guard](a-rollback-undid-the-guard.md)
-- [nginx dropped a `PURGE`'s header with an underscore](nginx-drops-a-purges-header.md)
-- [nginx ignored a 304's new `Vary`](nginx-keeps-an-old-vary.md)
-- [nginx joined slices of two versions across a purge](nginx-joins-slices-across-a-purge.md)
-- [nginx served no stale page when the origin's name did not resolve](no-stale-page-when-the-origins-name-failed.md)
-- [nginx stored an uncacheable reply for a reader who had waited](nginx-waiter-stores-an-uncacheable-reply.md)
-- [nginx's `mirror` leaked a purge's token, and kept children from caching](nginx-mirror.md)
 
 ## Shields and stacked caches
 
 - **Partly open:** [A header that VCL withholds came on a shield's 304](a-withheld-header-came-on-a-304.md)
 - **Partly open:** [A slow page was fetched twice through a shield](a-slow-page-was-fetched-twice.md)
+- **Partly open:** [Enforcing the tier behind defeated the observing front's own tag purges](enforcing-behind-defeated-the-fronts-bans.md)
 - **Partly open:** [Traffic Server did not escalate a failure after it had dropped a shield's reply](traffic-server-did-not-escalate-after-a-shields-reply.md)
+- [`larkspur_url` gave 502 in front of a cache](larkspur-url-gave-502-before-a-cache.md)
 - [A 304 that was not kept passed for the reader's own fetch](a-304-that-was-not-kept-passed-for-a-fetch.md)
-- [A URL that was added after `try_shield` did not purge the shield](add-url-after-try-shield.md)
-- [A Varnish child lost its grace when the origin was down](a-varnish-child-lost-its-grace.md)
-- [A Varnish child rewrote a request twice when its shield failed](a-request-was-rewritten-twice.md)
-- [A Varnish or nginx shield mixed readers whom its built-in child keeps apart](shield-mixed-a-built-in-childs-readers.md)
-- [A Varnish shield passed half a page on as whole](a-varnish-shield-passed-half-a-page-as-whole.md)
-- [A Varnish shield's label lacked the tags from before a restart](a-label-lacked-tags-from-before-a-restart.md)
 - [A built-in shield hid `Surrogate-Control: no-store` from its child](built-in-shield-hid-surrogate-control.md)
 - [A built-in shield hid from the origin that its child does ESI](a-shield-hid-that-its-child-does-esi.md)
 - [A cache could not tell whether its backend was one](one-cache-behind-another.md)
@@ -633,6 +703,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A group's invalidation defeated the shield](a-group-invalidation-defeated-the-shield.md)
 - [A label without keys hid that the reply was shared](a-label-without-keys-hid-a-shared-copy.md)
 - [A page lived up to a second too long through a built-in shield](a-second-more-through-a-shield.md)
+- [A page that an observing Varnish passed escaped its tag's purge](observed-pass-hid-its-tags-unmarked.md)
 - [A page that was renamed in front of a guarded cache outlived its purge](a-renamed-page-outlived-its-purge.md)
 - [A read that Varnish renamed and piped escaped its purge](a-renamed-read-escaped-through-a-pipe.md)
 - [A refresh in `vcl_hit` looped behind a shield](a-refresh-in-vcl-hit-looped-behind-a-shield.md)
@@ -658,6 +729,12 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A shield's copy passed for the reader's own fetch](a-shields-copy-passed-for-a-fetch.md)
 - [A site's own header passed as harmless](a-sites-header-passed-as-harmless.md)
 - [A ttl from VCL was lived once in each tier](a-ttl-from-vcl-added-up-over-two-tiers.md)
+- [A URL that was added after `try_shield` did not purge the shield](add-url-after-try-shield.md)
+- [A Varnish child lost its grace when the origin was down](a-varnish-child-lost-its-grace.md)
+- [A Varnish child rewrote a request twice when its shield failed](a-request-was-rewritten-twice.md)
+- [A Varnish or nginx shield mixed readers whom its built-in child keeps apart](shield-mixed-a-built-in-childs-readers.md)
+- [A Varnish shield passed half a page on as whole](a-varnish-shield-passed-half-a-page-as-whole.md)
+- [A Varnish shield's label lacked the tags from before a restart](a-label-lacked-tags-from-before-a-restart.md)
 - [An `error_page` with a whole URL hid a cache behind that no purge reached](an-error-page-with-a-url-escaped-purges.md)
 - [An nginx child corrupted a `slice` download when its shield failed](nginx-child-corrupts-a-sliced-download.md)
 - [An nginx child sent a slow `POST` twice](nginx-child-sends-a-post-twice.md)
@@ -676,6 +753,11 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Children shared a personal page that their shield had composed](children-shared-a-page-that-their-shield-composed.md)
 - [In nginx, a redirect from the cache behind escaped purges](a-redirect-from-the-cache-behind-escaped-purges.md)
 - [In nginx, a subrequest to the cache behind dropped the reader](a-subrequest-to-the-cache-behind-dropped-the-reader.md)
+- [nginx acted on an old reply that it passed over](nginx-acted-on-a-reply-that-it-passed-over.md)
+- [nginx never used an `upstream` of shields over TLS](nginx-never-used-listed-shields-over-tls.md)
+- [nginx sent a WebSocket's handshake to its shield](a-websocket-went-to-the-shield.md)
+- [nginx shared across tiers what one tier keeps apart](nginx-shares-what-a-tier-keeps-apart.md)
+- [nginx tried `proxy_no_cache` on half a reply](nginx-tried-no-cache-on-half-a-reply.md)
 - [No purge reached a Varnish behind a default nginx](no-purge-reached-varnish-behind-a-default-nginx.md)
 - [One cache before another gave 502 if the publisher's host was not the first forwarded one](two-forwarded-hosts-got-502-in-a-stack.md)
 - [One reader's `Connection` header decided what a child stored](connection-header-poisons-a-child.md)
@@ -688,35 +770,33 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Traffic Server's children shared nothing at their shield](traffic-servers-children-shared-nothing.md)
 - [Traffic Server's rules edited a request twice after its shield failed](traffic-servers-rules-edited-a-request-twice.md)
 - [Trying `proxy_no_cache` early replaced a location's `$1`](an-early-trial-replaced-nginxs-captures.md)
-- [Two Traffic Servers refused an nginx behind them](two-traffic-servers-refused-an-nginx-behind-them.md)
 - [Two things that only a Varnish shield does miss some of its child's readers](lines-that-only-a-varnish-shield-has.md)
+- [Two Traffic Servers refused an nginx behind them](two-traffic-servers-refused-an-nginx-behind-them.md)
 - [Varnish went from a silent shield to a backend that had fallen sick](a-retry-went-to-a-backend-that-had-fallen-sick.md)
 - [Varnish's `.host_header` kept a former backend behind the shield](host-header-named-a-former-backend.md)
 - [With `proxy_cache_lock`, an nginx child's readers took turns for a page that it might not keep](a-locked-nginx-child-queued-its-readers.md)
 - [With the manual's shield lines, an nginx child gave one site's pages to another's readers](an-nginx-child-mixed-its-sites.md)
-- [`larkspur_url` gave 502 in front of a cache](larkspur-url-gave-502-before-a-cache.md)
-- [nginx acted on an old reply that it passed over](nginx-acted-on-a-reply-that-it-passed-over.md)
-- [nginx never used an `upstream` of shields over TLS](nginx-never-used-listed-shields-over-tls.md)
-- [nginx sent a WebSocket's handshake to its shield](a-websocket-went-to-the-shield.md)
-- [nginx shared across tiers what one tier keeps apart](nginx-shares-what-a-tier-keeps-apart.md)
-- [nginx tried `proxy_no_cache` on half a reply](nginx-tried-no-cache-on-half-a-reply.md)
 
 ## The lab and the tests
 
 - **Open:** [The checks of time excuse a slow join](what-the-checks-of-time-excuse.md)
+- [`larkspur up` could fail to restart a cluster](up-lost-a-race-for-the-table.md)
 - [A check that some seeds skipped](a-check-that-half-the-seeds-skipped.md)
 - [A cluster was ready before its origin leases](ready-before-its-origin-lease.md)
+- [A dead cache was shown in time after all](a-dead-cache-was-shown-in-time.md)
 - [A report left out its tuning, and its hits disagreed with its chart](a-report-left-out-its-tuning.md)
 - [A report's pooled figures were better than its own rows](a-report-flattered-itself.md)
 - [A starved benchmark of tiers failed](a-starved-benchmark-of-tiers-failed.md)
+- [A test of the disk needed the program to stay small](a-test-needed-the-program-to-stay-small.md)
 - [Checks that rested on chance](checks-that-rested-on-chance.md)
 - [Random configs failed by chance](random-configs-failed-by-chance.md)
+- [Servers that were starting failed the test of 500](starting-servers-failed-the-test-of-500.md)
 - [Tests that could pass or fail by chance](tests-that-could-pass-or-fail-by-chance.md)
 - [The checker blamed a read that was held back](checker-blamed-a-held-back-read.md)
 - [The checker held a child to a change that no purge had named](the-checker-held-a-child-to-an-unpurged-change.md)
 - [The lab's `saved` asked for too few disks](saved-counted-too-few-voters.md)
+- [The public caching tests outlasted their own copies](the-caching-suite-outlasted-its-copies.md)
 - [The test of a hung disk depended on the edge's memory](a-hung-disks-test-depended-on-memory.md)
 - [Two 404s after every disk was lost](two-404s-after-every-disk-was-lost.md)
 - [Two parts lost touch, and the whole report with them](lost-parts.md)
 - [What a record under faults still shows](what-the-record-still-shows.md)
-- [`larkspur up` could fail to restart a cluster](up-lost-a-race-for-the-table.md)
