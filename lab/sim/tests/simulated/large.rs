@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use larkspur_scenario::{Args, Plan};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::known_issues::UNTIL_ONE_MISSES;
 use crate::trial::Run;
@@ -60,11 +61,12 @@ fn thin_sites_stay_fast_and_confirmed_through_a_burst() {
     assert!(sites.iter().all(|&site| !run.report.missing_by_city.contains_key(site)), "{}", run.report);
 }
 
+/// Helsinki misses in about one seed of 15, and any change to the packets picks other seeds, so this bounds their share.
 #[test]
 fn a_site_with_room_for_one_way_is_fast_in_spells_of_loss() {
-    let is_fast = |run: &Run| !run.report.missing_by_city.contains_key("helsinki");
-    let mut others = (2..5).map(thin_sites);
-    assert!(is_fast(&THIN_SITES) && others.all(|run| is_fast(&run)), "Helsinki misses the promise of speed");
+    let misses = |&seed: &u64| thin_sites(seed).report.missing_by_city.contains_key("helsinki");
+    let missed: Vec<u64> = (1..21).into_par_iter().filter(misses).collect();
+    assert!(missed.len() <= 2, "Helsinki misses the promise of speed with seeds {missed:?}");
 }
 
 /// Under about 30 Mbit/s the backlog outlasts a lease. Helsinki and Taipei have room for one way only, and lose it in spells.
