@@ -15,7 +15,7 @@ The worst server's p95 in `thin-city` on 160 servers, in ms. Five servers missed
 | Sums fill 70% of the link, not 82% | 557 | 1,050 | 286 |
 | The last three | 310 | 605 | 349 |
 
-`known_issue_a_transit_city_…` shows it. `a_transit_city_whose_link_shrinks_keeps_its_leases_…` bounds the harm to that city, but does not bound the delay.
+`known_issue_a_transit_city_…` shows it. `a_transit_city_whose_link_shrinks_keeps_its_leases_…` bounds the harm to that city in most seeds, but does not bound the delay.
 
 ## A sudden delay in a busy stream
 
