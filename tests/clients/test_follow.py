@@ -196,6 +196,7 @@ class TheManualsVarnish(Followed):
         self.purge("/plain")
         eventually("it is unready", lambda: status(self.admin, "/readyz") == 503)
         self.start(*self.command)
+        eventually("it is ready again", lambda: status(self.admin, "/readyz") == 200)
         self.assertEqual(self.missed(), {too_long})
 
 
@@ -244,6 +245,25 @@ class OtherCaches(Followed):
             self.assertEqual(self.missed(), expected, cache)
             follower.kill()
             follower.wait()
+
+    def test_a_purge_during_an_outage_reaches_the_cache_afterwards(self) -> None:
+        is_down = threading.Event()
+        purged: list[str] = []
+
+        def answer(path: str) -> Answer:
+            if is_down.is_set():
+                raise ConnectionAbortedError("the cache hangs up")
+            purged.append(path)
+            return 200, {}
+
+        self.follow(self.mock(answer), "--max-lag", "3")
+        is_down.set()
+        self.purge("/hat")
+        eventually("it is unready", lambda: status(self.admin, "/readyz") == 503)
+        self.assertNotIn("/hat", purged)
+        is_down.clear()
+        eventually("it is ready again", lambda: status(self.admin, "/readyz") == 200)
+        self.assertIn("/hat", purged)
 
     def test_a_cache_gets_a_url_only_once_the_one_before_has_dropped_it(self) -> None:
         at_back: list[str] = []
