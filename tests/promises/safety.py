@@ -317,19 +317,13 @@ def possible_sweeps(history: History) -> list[tuple[float, float]]:
 
     Each intake of a bare majority sweeps once. One phase stages that. In `mixed` it happens by chance, if a restarted
     intake finds no majority of working peers. Frames that most logs have lost may have asked for second purges, so each
-    intake may then sweep, and again after each wait.
+    intake may then sweep, and again after each wait. For the next hour those intakes cannot vouch for their logs, so
+    any other sweep is repeated in the same way.
     """
     reach = history.reach
     cuts = (fault for fault in history.faults if fault.kind == "power_cut")
     sweeps = [
         (cut.start, cut.start + STALENESS_BOUND_S) for cut in cuts for _ in reach.intakes & {*cut.nodes}
-    ]
-    sweeps += [
-        (loss.start + wait, loss.latest + 2 * wait + STALENESS_BOUND_S)
-        for loss in history.faults
-        if loss.kind == "lost_frames"
-        for wait in SWEEPS_AFTER_A_LOSS_S
-        for _ in reach.intakes
     ]
     mixed = [phase for phase in history.all(Phase) if phase.name == "mixed"]
     for restart in (each for intake in sorted(reach.intakes) for each in reach.restarts[intake]):
@@ -338,6 +332,19 @@ def possible_sweeps(history: History) -> list[tuple[float, float]]:
             working = sum(reach.connected.throughout(peer, restart.end, over) for peer in reach.intakes)
             if 2 * working <= len(reach.intakes):
                 sweeps.append((restart.end + SWEEP_AFTER_S, over + STALENESS_BOUND_S))
+    losses = [fault for fault in history.faults if fault.kind == "lost_frames"]
+    sweeps += [
+        (issued + wait, due + 2 * wait)
+        for issued, due in sweeps
+        if any(loss.start <= issued for loss in losses)
+        for wait in SWEEPS_AFTER_A_LOSS_S[1:]
+    ]
+    sweeps += [
+        (loss.start + wait, loss.latest + 2 * wait + STALENESS_BOUND_S)
+        for loss in losses
+        for wait in SWEEPS_AFTER_A_LOSS_S
+        for _ in reach.intakes
+    ]
     return sorted(sweeps)
 
 

@@ -59,6 +59,14 @@ class ExcuseTest(unittest.TestCase):
                 )
             self.assertEqual(len(safety.no_over_purge(story.history()).violations), violations)
 
+    def test_a_power_cuts_sweeps_are_repeated_only_if_frames_were_lost_before_it(self) -> None:
+        for lost, repeats in [([], 0), ([150], 2), ([205], 0)]:
+            story = Story()
+            story.events += [Fault("lost_frames", at, at, at, at, ["near"]) for at in lost]
+            issues = [issued for issued, _ in safety.possible_sweeps(story.history())]
+            # Two intakes come back from the story's power cut at 200 s.
+            self.assertEqual((issues.count(200), issues.count(260)), (2, repeats))
+
     def test_lost_frames_excuse_a_few_later_fetches_of_a_page(self) -> None:
         dropped = "fwd=miss; detail=purged; stored"
         most = len(Story().history().reach.intakes)

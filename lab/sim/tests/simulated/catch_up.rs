@@ -124,6 +124,7 @@ pub fn late_after_heavy_loss(seed: u64) -> u64 {
 fn intakes_copy_unsaved_frames_at_once_so_that_few_purges_are_late() {
     let late: Vec<u64> = (0..20).into_par_iter().map(late_after_heavy_loss).collect();
     assert!(late.iter().filter(|&&late| late >= 1000).count() <= 2, "late purges by seed: {late:?}");
+    assert!(late.iter().all(|&late| late < 2000), "late purges by seed: {late:?}");
     assert!(late.iter().sum::<u64>() < 20 * 500, "late purges by seed: {late:?}");
 }
 
