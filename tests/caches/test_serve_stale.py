@@ -83,10 +83,13 @@ class Choice(unittest.TestCase):
 
         eventually("the setting is in force", is_in_force)
 
-    def ask_intake(self, path: str, request: object = None) -> dict[str, object]:
+    def send_to_intake(self, path: str, request: object = None) -> Reply:
         headers = {"Authorization": f"Bearer {self.cluster.tokens[self.publisher]}"}
         method, body = ("POST", json.dumps(request)) if request else ("GET", None)
-        reply = send(self.cluster.intake_port, method, f"/v1/purges{path}", headers, body)
+        return send(self.cluster.intake_port, method, f"/v1/purges{path}", headers, body)
+
+    def ask_intake(self, path: str, request: object = None) -> dict[str, object]:
+        reply = self.send_to_intake(path, request)
         self.assertLess(reply.status, 300, reply)
         return dict(json.loads(reply.body))
 
@@ -202,6 +205,9 @@ class Choice(unittest.TestCase):
         self.cluster.publisher("remove", self.publisher, "--no-wait")
         self.publisher = next(self.unused)
         self.cluster.publisher("set", self.publisher, "--host", self.host, "--no-wait")
+        # The change is saved, but this intake may not have it in force yet.
+        probe = {"urls": [f"{self.host}/probe"]}
+        eventually("the intake knows the new owner", lambda: self.send_to_intake("", probe).status != 403)
         self.assert_stale_until_done(self.purge(soft=False), "unconfirmed-stale-if-error")
 
     def assert_refusals_leave_the_copy(self) -> None:
