@@ -249,6 +249,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [review-of-tests-after-the-speed-work](review-of-tests-after-the-speed-work.md) | 2027-01-10 | A model read the tests that the speed work changed, and lists the weaker ones. | |
 | [review-of-tests-after-the-link-layer](review-of-tests-after-the-link-layer.md) | 2027-01-10 | A model read the tests that the new link layer changed, and that layer. | |
 | [review-of-tests-for-the-release](review-of-tests-for-the-release.md) | 2027-01-10 | A model read the last changes to tests, and tried the last fixes from outside. | |
+| [review-of-tests-after-0.6.0](review-of-tests-after-0.6.0.md) | 2027-01-10 | Three simulations that a few seeds decided, the tests that became weaker, and two leads on needless fetches. | |
 | [testing-a-fleet-with-no-operator](testing-a-fleet-with-no-operator.md) | 2027-01-10 | Two false `done`s that a model tester got through retirements, and what held. | |
 | [dropped-errors](dropped-errors.md) | 2027-01-09 | Read each dropped error, default and debug assertion for a way to fail open. | |
 | [model-check-table](model-check-table.md) | 2027-01-05 | Search the table's real rules, with a sketch of the quorum. | |

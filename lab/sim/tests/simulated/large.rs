@@ -65,7 +65,7 @@ fn thin_sites_stay_fast_and_confirmed_through_a_burst() {
 #[test]
 fn a_site_with_room_for_one_way_is_fast_in_spells_of_loss() {
     let misses = |&seed: &u64| thin_sites(seed).report.missing_by_city.contains_key("helsinki");
-    let missed: Vec<u64> = (1..21).into_par_iter().filter(misses).collect();
+    let missed: Vec<u64> = (1..25).into_par_iter().filter(misses).collect();
     assert!(missed.len() <= 2, "Helsinki misses the promise of speed with seeds {missed:?}");
 }
 
