@@ -9,8 +9,8 @@ from sites import Site
 
 setUpModule = start_cluster
 FOOTER = struct.Struct("=QHHHH")
-# In the third word of a stamp. Releases up to 0.4.0 left it zero.
-IS_CURRENT = 1 << 52
+# In the third word of a stamp. Releases up to 0.6.0 left it zero.
+READING_RULES = 0xFF << 22
 
 
 def checksum(used: bytes, stamp_length: int) -> int:
@@ -34,7 +34,7 @@ def make_inherited(file: Path, name: str) -> None:
     _, stamp_length, changes_length, room, mark = FOOTER.unpack_from(data, footer)
     start = footer - room
     shape = slice(start + 32, start + 48)
-    data[shape] = b"%016x" % (int(data[shape], 16) & ~IS_CURRENT)
+    data[shape] = b"%016x" % (int(data[shape], 16) & ~READING_RULES)
     total = checksum(bytes(data[start : start + stamp_length + changes_length]), stamp_length)
     FOOTER.pack_into(data, footer, total, stamp_length, changes_length, room, mark)
     file.write_bytes(data)
