@@ -58,11 +58,15 @@ class Pilot(Site):
     def reload(self) -> None:
         raise NotImplementedError
 
-    def load_module(self) -> None:
+    def load_module(self, has_fault: bool = False) -> None:
         self.config.write_text(self.with_module)
         self.reload()
         eventually("the module is in use", self.passes_health_check)
         eventually("the agent has seen it", lambda: not self.details()["cache_fault"])
+        # A reload's fault lasts a second, and ends the stamps made meanwhile. A pilot's health check ignores it.
+        eventually(
+            "its fault is as expected", lambda: bool(self.details()["observing"]["fault"]) == has_fault
+        )
 
     def count(self, name: str) -> int:
         (line,) = (line for line in self.metrics() if line.startswith(f"larkspur_observed_{name} "))
@@ -330,8 +334,7 @@ class Varnish(Pilot):
         stock, guarded = self.warm("stock"), self.with_module
         self.load("vcl.label News")
         self.with_module += 'sub vcl_recv { if (req.url ~ "stock") { return (vcl(News)); } }'
-        self.load_module()
-        eventually("the agent says so", lambda: self.details()["observing"]["fault"])
+        self.load_module(has_fault=True)
         self.assertTrue(self.passes_health_check())
         self.assertEqual(self.fetches(stock), 0)
         self.observe(False)
