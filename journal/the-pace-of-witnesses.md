@@ -54,5 +54,6 @@ Under 16 KiB a second is never refused. On thin links, a second of frames that w
 
 - On a blind path, 9% of the flood's admitted records still fail, where 31% did. With no small requests beside them, 181 of 240 get through, where 151 of 180 did. Of records of 1 MiB, 2 of 12 do, where 4 of 13 did.
 - Light publishers share batches with heavy ones' small requests, and so share their 0.2 s of backlog.
-- In the simulator, replies now wait for witnesses' disks, but records still take no room on links.
+- In the simulator, replies now wait for witnesses' disks, but records still take no room on links, and no MTU drops them. At first one did,
+  since they skip the cutting into fragments, and two tests of small MTUs failed. No test shows witnesses at 576 bytes under load.
 - A keeper still fetches 2 MiB at a time, and falls behind the peak across an ocean at 10% loss. The spool covers that, and is now handed over.

@@ -287,7 +287,7 @@ impl<'run> CityNetwork<'run> {
     }
 
     /// Costs both threads what [`Self::send`] does, and meets the same loss and delay, but takes no room on any link.
-    /// Only the `intakes` get it.
+    /// Only the `intakes` get it. No MTU drops it, since a real host would cut it into fragments.
     pub fn send_past_queues(
         &mut self,
         now_ns: u64,
@@ -306,7 +306,7 @@ impl<'run> CityNetwork<'run> {
                 continue;
             };
             if let Some(transit_ns) =
-                self.links.transit(nic.node, node, bytes + HEADER_BYTES, fault_time_ns, &mut self.random)
+                self.links.transit(nic.node, node, HEADER_BYTES, fault_time_ns, &mut self.random)
             {
                 let at_ns = ready_ns + transit_ns.max(LEAST_DELAY_NS);
                 let input = Input::Message(message.clone(), Transit::default(), at_ns);
