@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 /// Shorter than a node keeps an idle connection.
-const IDLE_TIME: Duration = Duration::from_secs(30);
+pub const IDLE_TIME: Duration = Duration::from_secs(30);
 const MAX_IDLE_PER_HOST: usize = 1024;
 pub const PATIENCE: Duration = Duration::from_secs(30);
 

@@ -71,6 +71,10 @@ impl Attempt {
         Self { request: id, city, publisher, purges, due_us: at_us, intake, sent_us, ended_us, outcome }
     }
 
+    pub fn may_have_arrived(&self) -> bool {
+        !matches!(self.outcome, Outcome::Unreachable | Outcome::Unsent)
+    }
+
     /// Where it was saved and when it reached the intake, if it was acknowledged.
     pub fn saved(&self) -> Option<(SavedId, Micros)> {
         match self.outcome {
@@ -93,6 +97,8 @@ pub enum Outcome {
     /// No connection was made, so the intake never saw it.
     Unreachable,
     TimedOut,
+    /// The harness itself could have no connection. A check that needed an answer still fails, but names the harness.
+    Unsent,
 }
 
 /// How many of the voters had synced all of a request by the reply. They are the voters that the answering intake's

@@ -30,6 +30,8 @@ pub struct Findings {
     /// Part 0 adds them once all else is merged.
     pub incidents: Vec<Incident>,
     pub load_lateness: Histogram,
+    /// How many attempts the load generator failed to send, for each reason.
+    pub unsent: BTreeMap<String, u64>,
     pub read_wait: Histogram,
     /// Nodes that ended unasked.
     pub failures: Vec<String>,
@@ -46,6 +48,7 @@ impl Findings {
         self.role_seconds.merge(other.role_seconds);
         self.readings.merge(&other.readings);
         self.load_lateness.merge(&other.load_lateness);
+        other.unsent.into_iter().for_each(|(reason, count)| *self.unsent.entry(reason).or_default() += count);
         self.read_wait.merge(&other.read_wait);
         self.failures.extend(other.failures);
     }
@@ -63,6 +66,7 @@ impl Findings {
             ("starved_machines", json!(self.machines.iter().filter(|it| it.was_starved()).count())),
             ("machine_load", json!(self.machines)),
             ("load_lateness_p99_ms", json!(self.load_lateness.quantile_ms(0.99))),
+            ("load_unsent", json!(self.unsent.values().sum::<u64>())),
             (
                 "intake_read_wait_ms",
                 json!({"p50": self.read_wait.quantile_ms(0.5), "p95": self.read_wait.quantile_ms(0.95)}),
@@ -130,6 +134,11 @@ impl Findings {
         ]
         .into_iter()
         .flatten()
+        .chain(
+            self.unsent.iter().map(|(reason, count)| {
+                format!("the load generator failed to send {count} requests ({reason})")
+            }),
+        )
         .collect()
     }
 
@@ -197,5 +206,15 @@ mod tests {
         let limited = harness([30.0, 97.0, 60.0]);
         assert!(limited.warnings[0].contains("97% busy"), "{:?}", limited.warnings);
         assert_eq!(limited.extra["machine_is_the_limit"], true);
+    }
+
+    #[test]
+    fn the_load_generator_owns_up_to_what_it_could_not_send() {
+        let part = || Findings { unsent: [("no ports".to_owned(), 2)].into(), ..Findings::default() };
+        let mut findings = part();
+        findings.merge(part());
+        let harness = findings.into_harness(Vec::new());
+        assert!(harness.warnings[0].contains("the load generator failed to send 4 requests (no ports)"));
+        assert_eq!(harness.extra["load_unsent"], 4);
     }
 }

@@ -6,6 +6,7 @@
 mod ballast;
 mod census;
 mod clocks;
+mod connections;
 mod findings;
 mod incidents;
 mod lags;
@@ -327,6 +328,7 @@ async fn perform(
         incidents: Vec::new(),
         lost_parts: Vec::new(),
         load_lateness: load.lateness,
+        unsent: load.unsent,
         read_wait: load.read_wait,
         failures: fleet.failures(),
     };

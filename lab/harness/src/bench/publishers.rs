@@ -2,30 +2,30 @@
 //!
 //! A part sends for the cities whose nearest intake it runs, so a first attempt stays on its machine.
 
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use hyper_util::client::legacy;
+use http::header::CONTENT_TYPE;
 use larkspur_intake::ARRIVAL_HEADER;
 use larkspur_scenario::{
     ATTEMPT_TIMEOUT_US, Attempt, Histogram, MAX_ATTEMPTS, Micros, Outcome, Owner, Receipt, Request,
 };
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::error::Elapsed;
 
+use super::connections::{Connections, Failure};
 use super::stage::Stage;
 use crate::blueprint::Blueprint;
-use crate::client::{self, Client};
+use crate::client;
 use crate::machine_time::{from_us, now_us, sleep_until};
 
-const MAX_IN_PROGRESS: u64 = 100_000;
+/// It bounds memory. Past it the load falls behind, which shows as lateness.
+const MAX_IN_PROGRESS: u32 = 100_000;
 /// After this long without `done`, the next intake is asked, since any must answer truly.
 const RECEIPT_WAIT_S: u64 = 2;
 const RECEIPT_RETRY_GAP: Duration = Duration::from_millis(100);
@@ -39,12 +39,13 @@ pub struct Notes {
     pub lateness: Histogram,
     /// How long after that an intake on this machine read its first byte.
     pub read_wait: Histogram,
+    /// How many attempts the harness itself failed to send, for each reason.
+    pub unsent: BTreeMap<String, u64>,
 }
 
 pub struct Publishers {
     stage: Arc<Stage>,
-    client: Client,
-    intakes: Vec<SocketAddr>,
+    connections: Connections,
     is_ours: Vec<bool>,
     /// For each site, of its first owner and of the heir.
     tokens: Vec<[String; 2]>,
@@ -67,13 +68,18 @@ struct Answer {
     done: bool,
 }
 
+impl Answer {
+    fn of(reply: &http::Response<Bytes>) -> Option<Self> {
+        serde_json::from_slice(reply.body()).ok().filter(|_| reply.status().is_success())
+    }
+}
+
 impl Publishers {
     pub fn new(stage: Arc<Stage>, blueprint: &Blueprint) -> Arc<Self> {
         let intakes = blueprint.world.intakes().len();
         Arc::new(Self {
             stage,
-            client: Client::default(),
-            intakes: blueprint.addresses[..intakes].iter().map(|addresses| addresses.service).collect(),
+            connections: Connections::new(blueprint.addresses[..intakes].iter().map(|it| it.service)),
             is_ours: (0..intakes).map(|intake| blueprint.local.contains(&intake)).collect(),
             tokens: (0..blueprint.publishers as u32)
                 .map(|site| [false, true].map(|is_heir| blueprint.key.token(&Owner { site, is_heir }.id())))
@@ -85,11 +91,7 @@ impl Publishers {
     }
 
     pub async fn run(self: Arc<Self>) -> Result<Notes> {
-        // Each request in progress takes a connection. Without one the load falls behind, which shows as lateness.
-        let most = getrlimit(Resource::Nofile)
-            .current
-            .map_or(MAX_IN_PROGRESS, |files| MAX_IN_PROGRESS.min(files / 3));
-        let (plan, slots) = (&self.stage.plan, Arc::new(Semaphore::new(most as usize)));
+        let (plan, slots) = (&self.stage.plan, Arc::new(Semaphore::new(MAX_IN_PROGRESS as usize)));
         for request in plan.requests(|city| self.is_ours[plan.intakes_by_distance(city)[0]])? {
             let request = request?;
             // A little early, so that the wait which counts is the task's own.
@@ -100,7 +102,7 @@ impl Publishers {
                 drop(slot);
             });
         }
-        let _all = slots.acquire_many(most as u32).await?;
+        let _all = slots.acquire_many(MAX_IN_PROGRESS).await?;
         Ok(std::mem::take(&mut self.notes.lock()))
     }
 
@@ -141,11 +143,16 @@ impl Publishers {
         let arrived_us = now_us();
         self.notes.lock().lateness.add(arrived_us - sent_us - one_way_us, 1);
         let patience = Duration::from_micros((ATTEMPT_TIMEOUT_US - 2 * one_way_us).max(0) as u64);
-        let post = client::post_json(self.intakes[intake], "/v1/purges", self.token(request, sent_us));
-        let reply = self.client.send(post, body, patience).await;
+        let post = http::Request::post("/v1/purges").header(CONTENT_TYPE, "application/json");
+        let post = client::authorised(post, self.token(request, sent_us));
+        let reply = self.connections.send(intake, post, body, patience).await;
         let ended_us = now_us() + one_way_us;
         let failed = |outcome| (ended_us, outcome, None);
         match reply {
+            Err(Failure::Unsent(reason)) => {
+                *self.notes.lock().unsent.entry(reason).or_default() += 1;
+                failed(Outcome::Unsent)
+            }
             _ if !self.reaches(request.city, intake, self.stage.now_us()) => {
                 (ended_us.max(sent_us + ATTEMPT_TIMEOUT_US), Outcome::TimedOut, None)
             }
@@ -156,9 +163,9 @@ impl Publishers {
                 if let Some(read_ns) = read_ns.filter(|_| shares_clock) {
                     self.notes.lock().read_wait.add((read_ns / 1000 - arrived_us).max(0), 1);
                 }
-                let answer =
-                    serde_json::from_slice::<Answer>(reply.body()).ok().filter(|_| reply.status() == 200);
-                match answer.and_then(|Answer { id, .. }| Some((larkspur_intake::parse_id(&id)?.into(), id)))
+                match Answer::of(&reply)
+                    .filter(|_| reply.status() == 200)
+                    .and_then(|Answer { id, .. }| Some((larkspur_intake::parse_id(&id)?.into(), id)))
                 {
                     Some((id, text)) => {
                         (ended_us, Outcome::Saved { id, arrived_us, synced_copies: None }, Some(text))
@@ -166,12 +173,9 @@ impl Publishers {
                     None => failed(Outcome::Refused),
                 }
             }
-            Err(error) if error.downcast_ref().is_some_and(legacy::Error::is_connect) => {
-                failed(Outcome::Unreachable)
-            }
-            Err(error) if error.is::<Elapsed>() => failed(Outcome::TimedOut),
-            // The connection broke, perhaps after the intake had taken the request.
-            Err(_) => failed(Outcome::Refused),
+            Err(Failure::Unreachable) => failed(Outcome::Unreachable),
+            Err(Failure::TimedOut) => failed(Outcome::TimedOut),
+            Err(Failure::Broken) => failed(Outcome::Refused),
         }
     }
 
@@ -182,14 +186,14 @@ impl Publishers {
         let wait_s = own_bound_s.map_or(RECEIPT_WAIT_S, u64::from);
         let path = format!("/v1/purges/{id}?wait=applied&timeout_s={wait_s}");
         let patience = Duration::from_secs(wait_s + 1);
-        for intake in (0..self.intakes.len()).cycle().skip(first) {
+        for intake in (0..self.is_ours.len()).cycle().skip(first) {
             if self.stage.now_us() >= self.stage.plan.end_us {
                 break;
             }
             if self.reaches(request.city, intake, self.stage.now_us()) {
-                let get = client::get(self.intakes[intake], &path);
-                let get = client::authorised(get, token);
-                if let Ok(Answer { done: true, .. }) = self.client.json(get, patience).await {
+                let get = client::authorised(http::Request::get(&path), token);
+                let reply = self.connections.send(intake, get, Bytes::new(), patience).await;
+                if reply.ok().as_ref().and_then(Answer::of).is_some_and(|answer| answer.done) {
                     return Some(now_us() + self.one_way_us(request.city, intake));
                 }
             }

@@ -4,7 +4,7 @@
 use rustc_hash::FxHashMap;
 
 use super::{Evidence, Verdict};
-use crate::{Attempt, SECOND, seconds};
+use crate::{Attempt, Outcome, SECOND, seconds};
 
 /// A publisher that offers more in a second is flooding, and may be turned away. Nobody else may be.
 const FLOOD_PURGES: u64 = 40_000;
@@ -43,8 +43,13 @@ fn judge(evidence: &Evidence, in_split: bool) -> Verdict {
                 attempt.purges.into(),
                 attempt.saved().is_some() && attempt.ended_us <= until_us,
                 || {
-                    let outcome =
-                        attempt.saved().map_or(format!("{:?}", attempt.outcome), |_| "Saved".to_owned());
+                    let outcome = match attempt.outcome {
+                        Outcome::Saved { arrived_us, .. } => {
+                            format!("Saved; it arrived after {:.3} s", seconds(arrived_us - from_us))
+                        }
+                        Outcome::Unsent => "the load generator failed to send it".to_owned(),
+                        other => format!("{other:?}"),
+                    };
                     let (name, took_s) =
                         (plan.node_name(attempt.intake), seconds(attempt.ended_us - from_us));
                     format!(

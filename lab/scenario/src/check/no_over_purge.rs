@@ -60,7 +60,7 @@ fn latest_issue_us(attempt: &Attempt) -> Option<Micros> {
     match attempt.outcome {
         Outcome::Saved { .. } | Outcome::Refused => Some(attempt.ended_us),
         Outcome::TimedOut => Some(attempt.ended_us + ABANDONED_US),
-        Outcome::Unreachable => None,
+        Outcome::Unreachable | Outcome::Unsent => None,
     }
 }
 

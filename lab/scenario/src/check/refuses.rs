@@ -17,9 +17,12 @@ pub(super) fn check(Evidence { plan, record, .. }: &Evidence) -> Verdict {
             && schedule.runs_throughout(attempt.intake, &noticing_us)
             && schedule.publisher_stays_in_reach(attempt.city, attempt.intake, &span_us)
         {
-            verdict.examine(1, attempt.outcome != Outcome::TimedOut, || {
+            verdict.examine(1, !matches!(attempt.outcome, Outcome::TimedOut | Outcome::Unsent), || {
                 let (name, sent_s) = (plan.node_name(attempt.intake), seconds(attempt.sent_us));
-                format!("a request to {name} at {sent_s:.3} s got no answer")
+                let is_unsent = attempt.outcome == Outcome::Unsent;
+                let fate =
+                    if is_unsent { "was not sent: the load generator failed" } else { "got no answer" };
+                format!("a request to {name} at {sent_s:.3} s {fate}")
             });
         }
     }

@@ -40,7 +40,7 @@ fn on_enough_disks(evidence: &Evidence) -> Verdict {
 fn refused_when_cut_off(evidence: &Evidence) -> Verdict {
     let error_us = evidence.record.clock_error_us;
     let mut verdict = Verdict::default();
-    for attempt in evidence.record.attempts.iter().filter(|attempt| attempt.outcome != Outcome::Unreachable) {
+    for attempt in evidence.record.attempts.iter().filter(|attempt| attempt.may_have_arrived()) {
         if evidence.plan.schedule.is_isolated(
             attempt.intake,
             attempt.sent_us - error_us,

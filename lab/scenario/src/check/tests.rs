@@ -537,6 +537,8 @@ fn a_live_intake_acknowledges_within_a_second_unless_flooded_or_split() {
     assert_eq!(story.verdict("accepts"), (100, 0));
     story.purge(INTAKE, 60.5).ended_us = us(61.6);
     assert_eq!(story.verdict("accepts"), (101, 1));
+    story.purge(INTAKE, 61.0).outcome = Outcome::Unsent;
+    assert_eq!(story.verdict("accepts"), (102, 2));
 }
 
 #[test]
