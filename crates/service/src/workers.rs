@@ -45,8 +45,10 @@ fn grow_descriptor_table() {
 
 /// A listener on each worker.
 pub fn listen(address: SocketAddr, workers: &[Handle]) -> Result<Vec<(Handle, TcpListener)>> {
-    // A shared port would silently take half the clients of a daemon that is already there. This one fails.
-    let address = http::listen(address)?.local_addr()?;
+    // A shared port would silently take half the clients of a daemon that is already there. The claim fails.
+    // It must not listen, or a client could find the port open and then closed.
+    let claim = http::claim(address)?;
+    let address = claim.local_addr()?;
     let share = |worker: &Handle| {
         let _entered = worker.enter();
         Ok((worker.clone(), http::listen_shared(address)?))

@@ -50,23 +50,28 @@ pub struct AcceptedConnection {
 }
 
 pub fn listen(address: SocketAddr) -> Result<TcpListener> {
-    bind(address, false)
+    claim(address)?.listen(BACKLOG).with_context(|| refusal(address))
 }
 
 /// One of several listeners on a port. The kernel shares connections out among them.
 pub fn listen_shared(address: SocketAddr) -> Result<TcpListener> {
-    bind(address, true)
+    bind(address, true).and_then(|socket| socket.listen(BACKLOG)).with_context(|| refusal(address))
 }
 
-fn bind(address: SocketAddr, is_shared: bool) -> Result<TcpListener> {
-    let listen = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.set_reuseport(is_shared)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    listen().with_context(|| format!("cannot listen on {address}"))
+/// Fails if anything listens there, even on a shared port. The socket takes no connections.
+pub(crate) fn claim(address: SocketAddr) -> Result<TcpSocket> {
+    bind(address, false).with_context(|| refusal(address))
+}
+
+fn bind(address: SocketAddr, is_shared: bool) -> std::io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_reuseport(is_shared)?;
+    socket.bind(address).map(|()| socket)
+}
+
+fn refusal(address: SocketAddr) -> String {
+    format!("cannot listen on {address}")
 }
 
 /// Answers requests until `shutdown` fires and those in progress have ended. The handler gets the peer's address, and

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hyper::Response;
 use larkspur_service::http::{self, ConnectionBudget, HttpLimits};
-use larkspur_service::{CancellationToken, TlsFiles, tls};
+use larkspur_service::{CancellationToken, TlsFiles, tls, workers};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -74,6 +74,27 @@ async fn connect_tls(
 
 const GET: &str = "GET / HTTP/1.0\r\n\r\n";
 const GET_HELD: &str = "GET /held HTTP/1.1\r\n\r\n";
+
+#[tokio::test]
+async fn the_first_client_to_find_the_workers_port_open_is_accepted() {
+    let workers = workers::start(1).unwrap();
+    for _ in 0..200 {
+        let (address, (refused, refusal)) = (free_address(), std::sync::mpsc::channel());
+        let client = std::thread::spawn(move || {
+            loop {
+                match std::net::TcpStream::connect(address) {
+                    Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => _ = refused.send(()),
+                    outcome => break outcome.unwrap(),
+                }
+            }
+        });
+        refusal.recv().unwrap();
+        let (_, listener) = workers::listen(address, &workers).unwrap().remove(0);
+        let client = client.join().unwrap();
+        let (_, peer) = timeout(PATIENCE, listener.accept()).await.expect("the client was dropped").unwrap();
+        assert_eq!(peer, client.local_addr().unwrap());
+    }
+}
 
 #[tokio::test]
 async fn a_shutdown_lets_a_request_finish() {
