@@ -149,6 +149,12 @@ class Varnish(contract.Contract):
         fault: str | None = json.loads(status.body)["details"].get("cache_fault")
         return fault
 
+    def await_fault(self, path: str) -> None:
+        """A test that stores a page without the gate needs this. The module reports that only at its next look, and the
+        agent then drops every copy for a second. The cleanup of `use` would miss both, and leave them to the next test.
+        """
+        eventually("the agent knows", lambda: self.get(path) and self.fault())
+
     def is_one_server_pending(self) -> bool:
         """For a new purge, once every server has had time to apply it."""
         path = f"/v1/purges/{self.cluster.purge(wait=False, tags=['any'])}"
@@ -330,7 +336,7 @@ class Varnish(contract.Contract):
 
     def test_an_active_label_is_guarded(self) -> None:
         self.use(has_include=False)
-        eventually("the agent knows", lambda: self.get("/before-label") and self.fault())
+        self.await_fault("/before-label")
         self.admin("vcl.label", "live", "boot")
         self.admin("vcl.use", "live")
         eventually("it is guarded", lambda: not self.fault())
@@ -533,7 +539,7 @@ class Varnish(contract.Contract):
             with self.subTest(has_include=has_include):
                 self.assertIsNone(self.fault())
                 self.use(above=above, has_include=has_include)
-                eventually("the agent knows", lambda: self.get("/early") and self.fault())
+                self.await_fault("/early")
                 self.assertIn("include larkspur.vcl", self.fault() or "")
                 self.assertEqual(self.explain("p0.example/early"), "unguarded")
                 self.assertNotEqual(self.get("/readyz", "192.0.2.1").body, b"larkspur ready\n")
@@ -583,7 +589,7 @@ class Varnish(contract.Contract):
 
     def test_a_fetch_that_outlasts_an_unguarded_vcl_leaves_no_copy_and_no_fault(self) -> None:
         self.use(has_include=False)
-        eventually("the agent knows", lambda: self.get("/outlasted") and self.fault())
+        self.await_fault("/outlasted")
         page = PAGES["/outlasting"] = Page(hold=(hold := threading.Event()))
         with ThreadPoolExecutor() as pool:
             pool.submit(self.get, "/outlasting")
@@ -594,6 +600,7 @@ class Varnish(contract.Contract):
         self.change("/outlasting")
         self.use(has_include=False)
         self.assertEqual(self.get("/outlasting").body, b"2")
+        self.await_fault("/outlasting")
 
     def test_a_hit_that_the_vcl_kept_from_the_gate_is_refused(self) -> None:
         self.use(above="sub vcl_hash { hash_data(req.url); return (lookup); }")
@@ -610,6 +617,7 @@ class Varnish(contract.Contract):
 
         self.assertFalse(is_refused(), "the first read is a miss")
         eventually("a hit is refused", is_refused)
+        self.await_fault("/unchecked")
 
     def test_copies_and_purges_outlast_a_reload(self) -> None:
         self.warm("/reload")

@@ -275,14 +275,17 @@ fn the_smallest_gate_grows_to_the_most_hosts_that_intakes_accept_under_a_running
 
 #[test]
 fn hosts_that_are_expected_take_less_room_and_a_batch_kills_only_the_copies_of_those_that_change() {
-    let [doubled, reserved] = [0, 105_000].map(|expected| {
+    // A few hosts may find no place in the reserved table, as the gate's random key decides. With so many, the saving is
+    // far more than the further table that those take.
+    const HOSTS: usize = 500_000;
+    let [doubled, reserved] = [0, HOSTS].map(|expected| {
         let mut site = Site::new(ROOMY);
         site.agent.reserve_hosts(expected);
-        site.add_hosts(105_000);
+        site.add_hosts(HOSTS);
         site
     });
     let bytes = |site: &Site| site.path.metadata().unwrap().len();
-    assert!(bytes(&reserved) + (4 << 20) < bytes(&doubled), "{:?}", [&reserved, &doubled].map(bytes));
+    assert!(bytes(&reserved) + (12 << 20) < bytes(&doubled), "{:?}", [&reserved, &doubled].map(bytes));
 
     let mut site = reserved;
     let mut batch = [Host::parse("other.test").unwrap(), host()].map(|host| (host, keys("news"), 7));
