@@ -1,12 +1,12 @@
 """`larkspur follow` purges caches that know nothing of Larkspur, and readers then get real pages from them."""
 
 import http.client
+import itertools
 import json
 import os
 import re
 import shlex
 import signal
-import socket
 import subprocess
 import tempfile
 import threading
@@ -42,11 +42,12 @@ READERS = [
     {"X-Forwarded-Proto": "https", "Accept-Language": "fr", "Host": "P0.example:443"},
 ]
 Answer = tuple[int, dict[str, str]]
+# Below the kernel's choice and `larkspur up`'s, so that nothing in the test's network takes one before its owner listens.
+PORTS = itertools.count(2000)
 
 
 def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
+    return f"127.0.0.1:{next(PORTS)}"
 
 
 def status(address: str, path: str) -> int | None:
