@@ -154,7 +154,7 @@ impl AppliedSetOwner for SharedGateOwner {
 
 impl Sink for SharedGateOwner {
     fn apply(&self, frames: &[FrameRef<'_>], dates: Dates) {
-        self.purger.apply(frames.iter().flat_map(FrameRef::purges), dates.drop_by, dates.heard_by);
+        self.purger.apply_frames(frames.iter().map(FrameRef::purges), dates.drop_by, dates.heard_by);
     }
 
     fn invalidate_all(&self) {

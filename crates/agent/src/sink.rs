@@ -44,7 +44,7 @@ pub trait Sink: Send + Sync {
 
 impl Sink for Gate {
     fn apply(&self, frames: &[FrameRef<'_>], dates: Dates) {
-        self.apply_late(frames.iter().flat_map(FrameRef::purges), dates.drop_by, dates.heard_by);
+        self.apply_frames(frames.iter().map(FrameRef::purges), dates.drop_by, dates.heard_by);
     }
 
     fn invalidate_all(&self) {

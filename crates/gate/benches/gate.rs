@@ -1,4 +1,5 @@
-//! The gate with a million objects cached, on one thread: `cargo bench -p larkspur-gate`.
+//! The gate with a million objects cached, on one thread: `cargo bench -p larkspur-gate`. With `-- catch-up`
+//! it times only that.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use larkspur_types::{Fingerprint, Purge, Time};
 const OBJECTS: u64 = 1_000_000;
 const PURGES: usize = 8_000_000;
 const FRAME_PURGES: usize = 80;
+const CHUNK_PURGES: usize = 256 * FRAME_PURGES;
 
 fn key(kind: u64, number: u64) -> Fingerprint {
     Fingerprint::from_hash(fastrand::Rng::with_seed(kind << 40 | number).u64(..))
@@ -34,19 +36,50 @@ fn apply(gate: &Gate, name: &str, kind: u64, issued_by: Time) {
     println!("{name}: {:.1} million purges/s, {:.1} MiB remembered", rate / 1e6, kept as f64 / 1048576.0);
 }
 
-/// Five minutes of a burst, in frames of the usual size.
-fn catch_up() {
-    let gate = Gate::new();
-    let _stamps =
-        Vec::from_iter((0..OBJECTS).map(|url| gate.begin_fetch(at(0), [key(0, url)]).finish([], None)));
-    let purges = Vec::from_iter((0..12_000_000).map(|number| Purge::new(key(7, number), false)));
-    let started = Instant::now();
-    purges.chunks(25).for_each(|frame| gate.apply_late(frame.iter().copied(), at(1), at(2)));
-    println!("12 million late purges against a million keys: {:.0?}", started.elapsed());
+fn cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the kernel writes only `time`.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// Five minutes of a burst, in frames of the usual size. Gates that share a machine take turns of so many chunks, and
+/// push each other out of the processor's caches.
+fn catch_up(gates: usize, has_ledger: bool, chunks: usize) {
+    let filled = |_| {
+        let gate = Gate::new();
+        let keys = |page| (0..1000).map(move |tag| key(0, page * 1000 + tag));
+        let stamps = Vec::from_iter(
+            (0..OBJECTS / 1000).map(|page| gate.begin_fetch(at(0), []).finish(keys(page), None)),
+        );
+        assert!(!has_ledger || gate.tables().open_ledger());
+        (gate, stamps)
+    };
+    let gates = Vec::from_iter((0..gates).map(filled));
+    let purges = Vec::from_iter((0..12_000_000).map(|number| Purge::new(key(7, number), false).to_bytes()));
+    let started = cpu_time();
+    for chunk in purges.chunks(chunks * CHUNK_PURGES) {
+        for ((gate, _), frames) in
+            gates.iter().flat_map(|it| chunk.chunks(CHUNK_PURGES / 4).map(move |at| (it, at)))
+        {
+            let frames =
+                frames.chunks(FRAME_PURGES).map(|frame| frame.iter().copied().map(Purge::from_bytes));
+            gate.apply_frames(frames, at(1), at(2));
+        }
+    }
+    let (count, each) = (gates.len(), (cpu_time() - started).as_millis() as usize / gates.len());
+    println!(
+        "12 million late purges, {count} gates of a million keys, ledger {has_ledger}, turns of {chunks}: {each} ms each"
+    );
 }
 
 fn main() {
-    catch_up();
+    for (gates, has_ledger, chunks) in [(1, false, 1), (10, false, 1), (10, false, 16), (2, true, 1)] {
+        catch_up(gates, has_ledger, chunks);
+    }
+    if std::env::args().any(|it| it == "catch-up") {
+        return;
+    }
     let gate = Gate::new();
     gate.confirm(at(0));
     let (started, mut longest) = (Instant::now(), Duration::ZERO);

@@ -111,6 +111,16 @@ impl Gate {
     /// The same for purges that were probably issued by `drop_by`, and surely by `heard_by`. A copy from between the two
     /// keeps its body, and is checked.
     pub fn apply_late(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
+        self.apply_frames([purges], drop_by, heard_by);
+    }
+
+    /// The same for the purges of several frames.
+    pub fn apply_frames(
+        &self,
+        frames: impl IntoIterator<Item: IntoIterator<Item = Purge>>,
+        drop_by: Time,
+        heard_by: Time,
+    ) {
         self.tables().note_any_lapse(self.confirmed_until(), drop_by.max(heard_by));
         let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.tables().epochs().purge_time(date));
         if self.latest_purge() <= drop_by.max(heard_by) {
@@ -118,7 +128,7 @@ impl Gate {
                 .purged_before
                 .fetch_max(drop_by.max(heard_by).as_nanos().saturating_add(1), Ordering::SeqCst);
         }
-        in_batches(purges, |batch| {
+        in_batches(frames, |batch| {
             // `Fetch::finish` indexes its keys and then reads the recent purges. This writes the recent purges and then
             // the index. So however the two interleave, at least one sees the other.
             if self.0.fetches_since.load(Ordering::SeqCst) <= drop_by.max(heard_by).as_nanos() {

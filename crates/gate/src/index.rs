@@ -21,6 +21,8 @@ use crate::slot::{KeySlot, PinReason, SLOT_WORDS, SlotWords};
 
 /// How many purges are looked up together.
 pub const BATCH: usize = 160;
+/// So many of them wait for memory at once.
+const PURGES_AT_ONCE: usize = 64;
 /// How many of a copy's keys are looked up together.
 pub(crate) const KEYS_AT_ONCE: usize = 16;
 /// Each segment but the first has as many groups as all the segments before it.
@@ -283,44 +285,51 @@ impl<'a> KeyIndex<'a> {
     /// `heard_by`.
     pub fn record(self, purges: &[Purge], drop_by: Time, heard_by: Time) {
         let groups @ 1.. = self.groups() else { return };
-        let mut segments = [&[][..]; SEGMENTS];
-        // The last few have nearly all groups. Finding them now saves the loop as many wrong guesses.
-        for segment in (0..=segment_of(groups - 1).0).rev().take(purges.len().min(6)) {
-            segments[segment] = self.tags_in(segment);
+        // Where each segment's group 0 would have its tags, so that the loops below have no branch.
+        let mut origins = [std::ptr::null::<[AtomicU64; BUCKETS]>(); usize::BITS as usize];
+        for (segment, origin) in origins.iter_mut().enumerate().take(segment_of(groups - 1).0 + 1) {
+            let first = 1_usize << segment >> 1;
+            *origin = self.tags_in(segment)[..first.max(1)].as_ptr().wrapping_sub(first);
         }
-        // Loops that do little else have the most reads under way at once.
-        let mut buckets = ArrayVec::<_, BATCH>::new();
-        for purge in purges {
-            let address = Address::of(purge.fingerprint());
-            let (segment, _, place) = segment_of(address.group(groups));
-            if place >= segments[segment].len() {
-                segments[segment] = self.tags_in(segment);
+        // Loops that do little else have the most reads under way at once. None stores to a place that depends on what
+        // it reads, since each read would then wait for the one before.
+        let mut suspects = ArrayVec::<Purge, BATCH>::new();
+        for purges in purges.chunks(PURGES_AT_ONCE) {
+            let tags_of = |address: Address| {
+                let group = address.group(groups);
+                // SAFETY: the group is below `groups`, so its segment has an origin, and holds its tags.
+                unsafe { &*origins[segment_of(group).0].wrapping_add(group) }
+            };
+            let (mut own, mut tags) = ([&self.header.groups; PURGES_AT_ONCE], [0; PURGES_AT_ONCE]);
+            let (count, mut words, mut unclear) =
+                (purges.len().min(PURGES_AT_ONCE), [0; PURGES_AT_ONCE], 0_u64);
+            for place in 0..count {
+                let address = Address::of(purges[place].fingerprint());
+                (own[place], tags[place]) = (&tags_of(address)[address.bucket()], address.tag());
+                prefetch(own[place]);
             }
-            let tags = &segments[segment][place];
-            prefetch(&tags[address.bucket()]);
-            buckets.push((tags, address));
+            for place in 0..count {
+                words[place] = own[place].load(Relaxed);
+            }
+            for place in (0..count).rev() {
+                let is_unclear = matches(words[place], tags[place]) | (words[place] / SPILL) != 0;
+                unclear = unclear << 1 | u64::from(is_unclear);
+            }
+            while unclear != 0 {
+                let place = unclear.trailing_zeros() as usize;
+                unclear &= unclear - 1;
+                // Most are unclear only for a spill, and the next bucket clears them.
+                let (address, found) =
+                    (Address::of(purges[place].fingerprint()), matches(words[place], tags[place]));
+                let next = || tags_of(address)[(address.bucket() + 1) % BUCKETS].load(Relaxed);
+                if found != 0 || matches(next(), tags[place]) | (next() / SPILL) != 0 {
+                    let group = self.group(address.group(groups));
+                    ways(found).for_each(|way| prefetch(&group.slot((address.bucket(), way)).words[0]));
+                    suspects.push(purges[place]);
+                }
+            }
         }
-        let (mut suspects, mut count) = ([0_u8; BATCH], 0);
-        for (place, &(tags, address)) in buckets.iter().enumerate() {
-            let tags = tags[address.bucket()].load(Relaxed);
-            suspects[count] = place as u8;
-            count += usize::from(matches(tags, address.tag()) | (tags / SPILL) != 0);
-        }
-        // Most are suspect only for a spill, and the next bucket clears them.
-        for suspect in 0..std::mem::take(&mut count) {
-            let (tags, address) = buckets[usize::from(suspects[suspect])];
-            let [own, next] = [0, 1].map(|step| tags[(address.bucket() + step) % BUCKETS].load(Relaxed));
-            suspects[count] = suspects[suspect];
-            count +=
-                usize::from(matches(own, address.tag()) | matches(next, address.tag()) | (next / SPILL) != 0);
-        }
-        for purge in suspects[..count].iter().map(|&place| purges[usize::from(place)]) {
-            let address = Address::of(purge.fingerprint());
-            let (group, bucket) = (self.group(address.group(groups)), address.bucket());
-            let found = matches(group.tags(bucket).load(Relaxed), address.tag());
-            ways(found).for_each(|way| prefetch(&group.slot((bucket, way)).words[0]));
-        }
-        for purge in suspects[..count].iter().map(|&place| purges[usize::from(place)]) {
+        for purge in suspects {
             let group = self.group(Address::of(purge.fingerprint()).group(groups));
             let Some((place, _)) = group.find(purge.fingerprint()) else { continue };
             group.slot(place).record(purge, drop_by, heard_by);

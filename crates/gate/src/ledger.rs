@@ -15,7 +15,7 @@ use larkspur_types::{Fingerprint, Purge, Time};
 
 use crate::arena::{Directory, PARTS, prefetch};
 use crate::epochs::random;
-use crate::index::SEGMENTS;
+use crate::index::{BATCH, SEGMENTS};
 use crate::rule::{Purged, scatter};
 
 const FIRST_VOLUME: usize = 1 + SEGMENTS;
@@ -96,7 +96,21 @@ fn has_key(words: &[u64; BUCKET_WORDS], bits: u64) -> bool {
 
 #[inline]
 fn read(bucket: &Bucket) -> [u64; BUCKET_WORDS] {
-    std::array::from_fn(|place| bucket[place].load(Acquire))
+    let mut words = [0; BUCKET_WORDS];
+    for place in 0..BUCKET_WORDS {
+        words[place] = bucket[place].load(Acquire);
+    }
+    words
+}
+
+/// How many entries are not free. It does not branch.
+#[inline]
+fn taken(words: &[u64; BUCKET_WORDS]) -> usize {
+    let (mask, mut carries) = (KEY_MASK * EACH_HALF, 0);
+    for word in words {
+        carries += ((word & mask) + mask) >> KEY_MASK.count_ones() & EACH_HALF;
+    }
+    (carries + (carries >> 32)) as u32 as usize
 }
 
 fn entries(words: &[u64; BUCKET_WORDS]) -> impl Iterator<Item = u64> {
@@ -120,6 +134,18 @@ impl<'a> Pages<'a> {
         after.iter().chain(before)
     }
 
+    /// Reads the buckets that these purges will need, all at once. A processor drops most of so many prefetches, and
+    /// [`Self::record`] would then wait for each bucket in turn.
+    fn warm(self, purges: &[Purge]) {
+        let mut homes = [0; BATCH];
+        let homes = &mut homes[..purges.len()];
+        homes.iter_mut().zip(purges).for_each(|(home, it)| *home = self.home(scatter(it.fingerprint())));
+        let is_full = |place: usize| self.buckets[place][BUCKET_WORDS - 1].load(Relaxed) >> 32 != 0;
+        std::hint::black_box(homes.iter().filter(|&&home| is_full(home)).count());
+        let next = |&home: &usize| (home + usize::from(is_full(home))).min(self.buckets.len() - 1);
+        std::hint::black_box(homes.iter().map(next).filter(|&place| is_full(place)).count());
+    }
+
     /// Returns whether it took a new entry, or `None` if the volume has no room.
     #[inline]
     fn record(self, purge: Purge, period: usize) -> Option<bool> {
@@ -131,8 +157,8 @@ impl<'a> Pages<'a> {
             loop {
                 let words = read(bucket);
                 let same = || entries(&words).position(|old| old & (SOFT | KEY_MASK) == kind);
-                let taken = || entries(&words).map(|old| usize::from(old != 0)).sum();
-                let place = has_key(&words, key_bits(hash)).then(same).flatten().unwrap_or_else(taken);
+                let place =
+                    has_key(&words, key_bits(hash)).then(same).flatten().unwrap_or_else(|| taken(&words));
                 let (Some(&word), shift) = (words.get(place / 2), place % 2 * 32) else { break };
                 let old = u64::from((word >> shift) as u32);
                 let new = word ^ (old ^ old.max(entry)) << shift;
@@ -254,7 +280,7 @@ impl<'a> Ledger<'a> {
             return false;
         };
         let (pages, count) = (self.pages(number), &self.header.entries[number]);
-        purges.iter().for_each(|purge| prefetch(&pages.buckets[pages.home(scatter(purge.fingerprint()))][0]));
+        pages.warm(purges);
         let period_at = |count: u64| (count as usize * PERIODS / pages.capacity()).min(PERIODS - 1);
         let period = period_at(count.load(Acquire));
         raise(&self.header.dates[number], before);
@@ -362,7 +388,7 @@ impl<'a> Ledger<'a> {
         if let Some(edition) = edition {
             return self.header.editions[number].store(edition, Release);
         }
-        let taken = pages.buckets.iter().map(|it| entries(&read(it)).filter(|&entry| entry != 0).count());
+        let taken = pages.buckets.iter().map(|bucket| taken(&read(bucket)));
         // New purges go to a new period. Otherwise they would raise the last period's date past copies fetched since.
         let used = pages.periods.iter().rposition(|date| time(date) != Time::ZERO).map_or(0, |last| last + 1);
         let count = taken.sum::<usize>().max((used * pages.capacity()).div_ceil(PERIODS));

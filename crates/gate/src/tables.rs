@@ -76,21 +76,25 @@ pub struct KeyEditor<'a> {
     _layout: RwLockWriteGuard<'a, ()>,
 }
 
-/// Calls `take` with as many at a time as [`Tables::record`] takes.
+/// Calls `take` with as many of these frames' purges at a time as [`Tables::record`] takes.
 #[inline]
-pub fn in_batches(purges: impl IntoIterator<Item = Purge>, mut take: impl FnMut(&[Purge])) {
-    let mut batch = [Purge::SWEEP; BATCH];
-    // A fold runs through each frame in a loop of its own, with the count in a register.
-    let left = purges.into_iter().fold(0, |count, purge| {
-        batch[count] = purge;
-        if count + 1 < BATCH {
-            return count + 1;
+pub fn in_batches(
+    frames: impl IntoIterator<Item: IntoIterator<Item = Purge>>,
+    mut take: impl FnMut(&[Purge]),
+) {
+    let (mut batch, mut count) = ([Purge::SWEEP; BATCH], 0);
+    // A flattened iterator would cost a call for each purge.
+    for purges in frames {
+        for purge in purges {
+            (batch[count], count) = (purge, count + 1);
+            if count == BATCH {
+                take(&batch);
+                count = 0;
+            }
         }
-        take(&batch);
-        0
-    });
-    if left > 0 {
-        take(&batch[..left]);
+    }
+    if count > 0 {
+        take(&batch[..count]);
     }
 }
 

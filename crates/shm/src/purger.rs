@@ -34,10 +34,20 @@ impl Purger {
 
     /// As `larkspur_gate::Gate::apply_late`.
     pub fn apply(&self, purges: impl IntoIterator<Item = Purge>, drop_by: Time, heard_by: Time) {
+        self.apply_frames([purges], drop_by, heard_by);
+    }
+
+    /// The same for the purges of several frames.
+    pub fn apply_frames(
+        &self,
+        frames: impl IntoIterator<Item: IntoIterator<Item = Purge>>,
+        drop_by: Time,
+        heard_by: Time,
+    ) {
         let lease_end = self.region.unchecked_lease_end();
         self.region.tables.note_any_lapse(lease_end, drop_by.max(heard_by));
         let [drop_by, heard_by] = [drop_by, heard_by].map(|date| self.region.epochs().purge_time(date));
-        in_batches(purges, |batch| {
+        in_batches(frames, |batch| {
             // A flood could otherwise pass through a small ledger before the next upkeep.
             if self.region.inbox().has_any_before(self.region.inbox().head())
                 && let Some(editor) = self.region.tables.try_edit()
@@ -56,7 +66,7 @@ impl Purger {
         self.region.tables.record(batch, drop_by, heard_by);
         if self.region.former_index().is_some() {
             let short = batch.iter().map(|purge| Purge::new(shortened(purge.fingerprint()), purge.is_soft()));
-            in_batches(short, |batch| self.region.tables.record_if_indexed(batch, drop_by, heard_by));
+            in_batches([short], |batch| self.region.tables.record_if_indexed(batch, drop_by, heard_by));
         }
     }
 
