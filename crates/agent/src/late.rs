@@ -24,12 +24,11 @@ impl ChunkHost for LateEffects {
     fn apply(&mut self, frames: &[FrameRef<'_>], dates: Dates) {
         let _timer = Work::AppliedFrame.time();
         self.gate.apply(frames, self.holder.admit(frames, dates));
-        let now = self.clock.now();
-        for frame in frames {
-            Work::AppliedPurge.count(frame.purges().len());
-            self.stopwatch.count(now, frame);
-            if let Some(observer) = &self.observer {
-                observer.applied(frame.stream, frame.position);
+        Work::AppliedPurge.count(frames.iter().map(|frame| frame.purges().len()).sum());
+        self.stopwatch.count_all(self.clock.now(), frames);
+        if let Some(observer) = &self.observer {
+            for run in frames.chunk_by(|a, b| (a.stream, a.position.next()) == (b.stream, b.position)) {
+                observer.applied_run(run[0].stream, run[0].position, run.len());
             }
         }
     }

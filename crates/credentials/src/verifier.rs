@@ -11,6 +11,7 @@ use aws_lc_rs::digest::{Context, SHA512};
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use larkspur_types::prefetch;
 
 /// A node has two keys at most, but a process of the lab may hold many networks. A table takes 640 KiB.
 const KEYS_KEPT: usize = 64;
@@ -48,23 +49,11 @@ struct Term<'a> {
 }
 
 fn sum(terms: &[Term]) -> EdwardsPoint {
+    // The tables are seldom in the processor's cache, and waiting for them would take a third of the time.
     terms.iter().for_each(|term| prefetch(term.point));
     let add = |sum, &Term { point, is_negative }: &Term| if is_negative { sum - point } else { sum + point };
     terms.iter().fold(EdwardsPoint::default(), add)
 }
-
-/// The tables are seldom in the processor's cache, and waiting for them would take a third of the time.
-#[cfg(target_arch = "x86_64")]
-fn prefetch(point: &EdwardsPoint) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    for offset in [0, 64, 128, size_of::<EdwardsPoint>() - 1] {
-        // SAFETY: every x86-64 has the instruction, and it only hints.
-        unsafe { _mm_prefetch(std::ptr::from_ref(point).cast::<i8>().wrapping_add(offset), _MM_HINT_T0) }
-    }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn prefetch(_: &EdwardsPoint) {}
 
 /// The multiples of `−A`, or `None` if the key is no point of the curve.
 fn multiples_of_key(key: [u8; 32]) -> Option<Arc<Multiples>> {

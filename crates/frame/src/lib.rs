@@ -32,6 +32,7 @@ pub const LINK_BYTES: usize = 12;
 pub const TRAILER_BYTES: usize = FRAME_TAG_BYTES + LINK_BYTES;
 const _: () = assert!(!TRAILER_BYTES.is_multiple_of(Purge::BYTES));
 
+#[inline]
 fn purge_bytes(payload_bytes: usize) -> usize {
     let has_trailer = payload_bytes >= TRAILER_BYTES && !payload_bytes.is_multiple_of(Purge::BYTES);
     payload_bytes - if has_trailer { TRAILER_BYTES } else { 0 }
@@ -79,12 +80,14 @@ impl Serialize for Payload<'_> {
 }
 
 impl AsRef<[u8]> for Payload<'_> {
+    #[inline]
     fn as_ref(&self) -> &[u8] {
         self.0
     }
 }
 
 impl<P: AsRef<[u8]>> Frame<P> {
+    #[inline]
     pub fn span(&self) -> Span {
         Span {
             after: Position(self.position.0.saturating_sub(self.skipped)).previous(),
@@ -92,17 +95,21 @@ impl<P: AsRef<[u8]>> Frame<P> {
         }
     }
 
+    #[inline]
     pub fn purges(&self) -> impl ExactSizeIterator<Item = Purge> + Clone {
         let words = if self.memos().is_some() { &[] } else { self.words() };
         words.iter().map(|bytes| Purge::from_bytes(*bytes))
     }
 
     /// The frame's messages to other intakes, if it has those in place of purges. Servers only pass them on.
+    #[inline]
     pub fn memos(&self) -> Option<&[u8]> {
-        self.words().strip_prefix(&[MEMOS_MARK]).map(<[_]>::as_flattened)
+        let (mark, memos) = self.words().split_first()?;
+        (*mark == MEMOS_MARK).then(|| memos.as_flattened())
     }
 
     /// The payload without its trailer: either purges or memos.
+    #[inline]
     pub fn words(&self) -> &[[u8; Purge::BYTES]] {
         split_payload(self.payload.as_ref()).0.as_chunks().0
     }
@@ -119,8 +126,11 @@ impl<P: AsRef<[u8]>> Frame<P> {
     pub fn owned(&self) -> Frame {
         self.with(self.payload.as_ref().into())
     }
+}
 
+impl<P> Frame<P> {
     /// The same frame with another payload.
+    #[inline]
     pub fn with<Q>(&self, payload: Q) -> Frame<Q> {
         let Self { stream, position, skipped, stamp_us, .. } = *self;
         Frame { stream, position, skipped, stamp_us, payload }

@@ -51,7 +51,12 @@ pub trait Transport: Send {
 
 /// Hears of each change to an edge's cache just after it has taken effect. Only `flush` may block.
 pub trait Observer: Send + Sync {
-    fn applied(&self, stream: u8, position: Position);
+    fn applied(&self, stream: u8, position: Position) {
+        self.applied_run(stream, position, 1);
+    }
+
+    /// So many frames at consecutive positions, which took effect together.
+    fn applied_run(&self, stream: u8, first: Position, frames: usize);
 
     /// The process has started with a cache that had applied the stream up to here.
     fn resumed(&self, stream: u8, position: Position);

@@ -61,15 +61,28 @@ impl Stopwatch {
     }
 
     pub fn count(&self, now: Time, frame: &FrameRef<'_>) {
-        let offset = &self.offsets[usize::from(frame.stream)];
-        if frame.position.epoch() != offset.epoch.load(Relaxed) {
-            return offset.wanted_epoch.store(frame.position.epoch(), Relaxed);
+        self.count_all(now, std::slice::from_ref(frame));
+    }
+
+    /// The same for many frames, with one write to each counter.
+    pub fn count_all(&self, now: Time, frames: &[FrameRef<'_>]) {
+        let (mut counts, mut total_us) = ([0; BUCKETS_MS.len() + 1], 0_u64);
+        for frame in frames {
+            let offset = &self.offsets[usize::from(frame.stream)];
+            if frame.position.epoch() != offset.epoch.load(Relaxed) {
+                offset.wanted_epoch.store(frame.position.epoch(), Relaxed);
+                continue;
+            }
+            let sealed = offset.micros.load(Relaxed).saturating_add_unsigned(frame.stamp_us);
+            let (took_us, purges) =
+                (micros(now).saturating_sub(sealed).max(0) as u64, frame.purges().len() as u64);
+            counts[BUCKETS_MS.iter().rposition(|ms| ms * 1000 < took_us).map_or(0, |it| it + 1)] += purges;
+            total_us = total_us.wrapping_add(took_us.saturating_mul(purges));
         }
-        let sealed = offset.micros.load(Relaxed).saturating_add_unsigned(frame.stamp_us);
-        let (took_us, purges) =
-            (micros(now).saturating_sub(sealed).max(0) as u64, frame.purges().len() as u64);
-        self.purges[BUCKETS_MS.partition_point(|ms| ms * 1000 < took_us)].fetch_add(purges, Relaxed);
-        self.total_us.fetch_add(took_us.saturating_mul(purges), Relaxed);
+        for (counter, count) in self.purges.iter().zip(counts).filter(|&(_, count)| count > 0) {
+            counter.fetch_add(count, Relaxed);
+        }
+        self.total_us.fetch_add(total_us, Relaxed);
     }
 
     /// How many purges have taken longer than is promised even under loss, and how many have been timed.

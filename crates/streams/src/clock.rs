@@ -78,6 +78,7 @@ impl StreamClock {
 
     /// About how long ago a frame with this stamp was sealed, if that is known. An epoch's clock starts afresh when no
     /// intake remembers the last one's. So until it has been told of, only a stamp that shows the present is believed.
+    #[inline]
     pub fn age(&self, now: Time, epoch: u32, stamp_us: u64) -> Option<Duration> {
         let shown_us = self.is_known().then(|| self.estimate(now).micros)?;
         let is_believed =

@@ -126,6 +126,7 @@ impl Mentions {
     ///
     /// Once the frame's epoch has ended, only wall clocks may have timed the gap to the next, and they can be set to
     /// anything. The frame then drops every copy from before it was heard of. So it does while its clock is lost.
+    #[inline]
     pub fn date(&self, now: Time, frame: FrameRef<'_>, age: Duration, came: Time) -> Dates {
         let has_ended = frame.position.epoch() < self.clock_epoch.saturating_add(self.is_clock_lost.into());
         let age = if has_ended { Duration::ZERO } else { age };
@@ -137,6 +138,7 @@ impl Mentions {
         Dates::new(now, age, first.heard.min(came))
     }
 
+    #[inline]
     fn first_of(&self, position: Position) -> Option<&Mention> {
         self.named.get(self.named.partition_point(|it| it.position < position))
     }

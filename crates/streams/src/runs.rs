@@ -24,6 +24,7 @@ pub struct Dater {
 
 impl Dater {
     /// `None` for a frame that the stream must take by itself.
+    #[inline]
     pub fn date(&self, now: Time, frame: FrameRef<'_>) -> Option<Dates> {
         let age = self.clock.age(now, frame.position.epoch(), frame.stamp_us)?;
         let is_within = self.after < frame.position && frame.position <= self.through;
@@ -48,6 +49,7 @@ impl AppliedRun {
     }
 
     /// Adds the frame to the last run if it names that, or else begins another.
+    #[inline]
     pub fn append(runs: &mut Vec<Self>, frame: FrameRef<'_>, tip: Tip) {
         let (after, follows) = (frame.span().after, frame.follows());
         let purges = frame.purges().len() as u64;

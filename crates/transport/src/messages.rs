@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
-use larkspur_types::Time;
+use larkspur_types::{Time, prefetch};
 use serde::{Deserialize, Serialize};
 
 /// The pieces that answer one request leave together, and so many make one train of datagrams.
@@ -48,6 +48,11 @@ impl BlobParts {
             hasher.update(part);
         }
         Self { label: BlobLabel { length, checksum: hasher.finalize() }, parts: parts.into() }
+    }
+
+    /// A blob has long left the processor's cache by the time that it is sent.
+    pub(crate) fn prefetch(&self, place: std::ops::Range<usize>) {
+        self.parts.first().and_then(|part| part.get(place)).inspect(|piece| prefetch(*piece));
     }
 
     pub(crate) fn piece(&self, place: std::ops::Range<usize>) -> Cow<'_, [u8]> {
@@ -113,7 +118,7 @@ pub struct PieceRequest<Name> {
 }
 
 /// The piece's bytes follow. Its fields have fixed sizes, since only datagrams of one size can leave as a train.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     pub ticket: RequestNumbers,
     /// `None` if the source has no such blob.

@@ -1,3 +1,5 @@
+use larkspur_types::prefetch;
+
 use crate::messages::{Blob, BlobLabel, Indexes, PIECES_IN_A_FETCH, TransferLimits};
 
 /// One blob on its way from one source.
@@ -121,6 +123,7 @@ impl<Name> Transfer<Name> {
             } else {
                 self.bytes.resize(place.start, 0);
                 self.bytes.extend_from_slice(bytes);
+                self.bytes.spare_capacity_mut().chunks(limits.piece_bytes).take(1).for_each(prefetch);
             }
             self.missing -= 1;
         }

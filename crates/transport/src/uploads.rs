@@ -184,12 +184,15 @@ impl<Name> Uploads<Name> {
             Availability::Missing => send(piece, &[]),
             Availability::Ready(content) => {
                 let label = content.label;
-                for &index in (0..copies).flat_map(|_| &fetch.indexes) {
-                    if let Some(place) = label.place(index, self.piece_bytes) {
-                        self.tally.bytes += place.len();
-                        self.pace.spend(came.max(now - MOST_MADE_UP), place.len());
-                        send(Piece { label: Some(label), index, ..piece }, &content.piece(place));
-                    }
+                let (indexes, piece_bytes) = ((0..copies).flat_map(|_| &fetch.indexes), self.piece_bytes);
+                let mut places =
+                    indexes.filter_map(|&it| Some((it, label.place(it, piece_bytes)?))).peekable();
+                while let Some((index, place)) = places.next() {
+                    self.tally.bytes += place.len();
+                    self.pace.spend(came.max(now - MOST_MADE_UP), place.len());
+                    let bytes = content.piece(place);
+                    places.peek().inspect(|(_, next)| content.prefetch(next.clone()));
+                    send(Piece { label: Some(label), index, ..piece }, &bytes);
                 }
             }
         }

@@ -4,6 +4,7 @@ mod autoscaled;
 mod drain;
 mod fair_share;
 pub mod position;
+mod prefetch;
 mod purge;
 pub mod span;
 mod time;
@@ -14,6 +15,7 @@ pub mod work;
 pub use autoscaled::{autoscaler_of, joined_name};
 pub use drain::{Drain, DrainKind, Drains};
 pub use fair_share::water_level;
+pub use prefetch::prefetch;
 pub use purge::{Fingerprint, Purge};
 pub use time::{
     HARMLESS_FREEZE, LEASE_BORROWED_WITHIN, LEAST_STALENESS_BOUND, RECONFIRMATION_WAIT, STALENESS_BOUND,

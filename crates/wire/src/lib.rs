@@ -37,6 +37,7 @@ mod origins;
 mod outbox;
 mod overlay;
 mod packer;
+mod pieces;
 mod report;
 mod short_lease;
 mod subscription;
@@ -78,6 +79,7 @@ pub use overlay::{
     Following, MAX_SITES, MAX_TRANSIT_CITIES, OverlayMessage, OverlayRole, OverlaySite, Profile, Queueing,
     Rank, Route,
 };
+pub use pieces::PieceDecoder;
 pub use report::{AppliedReport, DiskStanding, RecoveryReport, Report};
 pub use short_lease::{Alias, ShortAsk, ShortGrant};
 pub use subscription::{WAYS, Way};

@@ -120,10 +120,18 @@ pub struct Message<'a> {
 impl<'a> Message<'a> {
     /// Takes only what is well formed for a network with this many intakes. Returns the sender's network too.
     pub fn decode(bytes: &'a [u8], intakes: usize) -> Result<(Self, NetworkId), Undecodable> {
-        let Envelope { from, network, body, tail, .. } =
+        Self::decode_with_appended(bytes, intakes).map(|(message, network, _)| (message, network))
+    }
+
+    #[inline]
+    pub(crate) fn decode_with_appended(
+        bytes: &'a [u8],
+        intakes: usize,
+    ) -> Result<(Self, NetworkId, &'a [u8]), Undecodable> {
+        let Envelope { from, network, body, appended, tail } =
             Envelope::decode(bytes, |body| !matches!(body, Body::Unknown))?;
         if body.fits(intakes) {
-            Ok((Self { from, body, tail }, network))
+            Ok((Self { from, body, tail }, network, appended))
         } else if (1..=MAX_INTAKES).any(|intakes| body.fits(intakes)) {
             Err(Undecodable::OtherRoster(from))
         } else {

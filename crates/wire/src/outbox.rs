@@ -1,12 +1,15 @@
 use std::net::SocketAddr;
 
 use larkspur_base::{MAX_WHOLE_BYTES, Network, NetworkId, PATIENT_MARK};
+use larkspur_catch_up::SwarmMessage;
 use larkspur_credentials::IntakeKeys;
+use larkspur_transport::Piece;
 
 use crate::envelope::{CHUNK_MARK, Envelope, append};
 use crate::intakes_only::prove;
 use crate::message::Body;
 use crate::packer::FramePacker;
+use crate::pieces::index_place;
 
 /// Encodes a node's messages in one reused buffer.
 pub struct Outbox {
@@ -17,6 +20,8 @@ pub struct Outbox {
     pub observers: u32,
     intake_keys: Option<IntakeKeys>,
     bytes: Vec<u8>,
+    /// If they are a piece with no appended fields: that with an index of zero, its network, and its header's length.
+    last_piece: Option<(Piece, NetworkId, usize)>,
 }
 
 impl Outbox {
@@ -27,6 +32,7 @@ impl Outbox {
             observers: 0,
             intake_keys: None,
             bytes: Vec::with_capacity(2 * MAX_WHOLE_BYTES),
+            last_piece: None,
         }
     }
 
@@ -55,6 +61,7 @@ impl Outbox {
     /// `appended` has the encoded fields that the kind has gained since its release.
     pub fn encode_appending(&mut self, is_patient: bool, body: &Body, appended: &[u8], tail: &[u8]) -> &[u8] {
         self.bytes.clear();
+        self.last_piece = None;
         Envelope { from: self.from, network: self.network, body, appended, tail }.encode(&mut self.bytes);
         if let Some(keys) = self.intake_keys.as_ref().filter(|_| body.is_between_intakes()) {
             prove(&mut self.bytes, keys);
@@ -64,6 +71,23 @@ impl Outbox {
         } else if is_patient {
             self.bytes[0] = PATIENT_MARK;
         }
+        &self.bytes
+    }
+
+    /// As [`Self::encode`] does for a piece of a chunk, but faster for all of a train but the first.
+    pub fn encode_piece(&mut self, piece: Piece, tail: &[u8]) -> &[u8] {
+        let common = Piece { index: 0, ..piece };
+        match self.last_piece {
+            Some((last, network, header_bytes)) if last == common && network == self.network => {
+                self.bytes.truncate(header_bytes);
+                self.bytes[index_place(header_bytes)].copy_from_slice(&piece.index.to_le_bytes());
+            }
+            _ => {
+                let header_bytes = self.encode(&Body::CatchUp(SwarmMessage::Piece(piece)), &[]).len();
+                self.last_piece = Some((common, self.network, header_bytes));
+            }
+        }
+        self.bytes.extend_from_slice(tail);
         &self.bytes
     }
 

@@ -308,8 +308,8 @@ impl Transport for EmulatedLinks {
             self.gauges.count(Count::BytesReceived, datagram.len());
             due = arrived + self.delay_after_transit(arrived, header);
         }
-        // Only the gauges need to know how late it is.
-        if !self.is_for_bulk {
+        // Only the gauges need to know how late it is. But a reading of the clock costs less than holding it does.
+        if !self.is_for_bulk || !header.crosses_cities && due > self.last_read {
             self.last_read = boot_time();
         }
         let real = self.last_read;

@@ -49,12 +49,13 @@ pub enum TraceEvent {
 ///
 /// Recording takes no lock, for which the protocol thread would wait whenever the bulk thread lost its core.
 pub(crate) struct Trace {
-    records: mpsc::Sender<Record>,
+    records: mpsc::Sender<Records>,
     unwritten: AtomicUsize,
-    file: Mutex<(File, mpsc::Receiver<Record>)>,
+    file: Mutex<(File, mpsc::Receiver<Records>)>,
 }
 
-type Record = [u8; RECORD_BYTES];
+/// A stamp, and the positions that have it.
+type Records = (u64, std::ops::RangeInclusive<u64>);
 
 impl Trace {
     pub fn open(path: &Path) -> Result<Self> {
@@ -71,17 +72,21 @@ impl Trace {
     }
 
     fn record(&self, kind: u8, position: Position) {
+        self.record_run(kind, position, 1);
+    }
+
+    fn record_run(&self, kind: u8, Position(first): Position, count: usize) {
         let stamp = boot_time().as_nanos().div_ceil(1000) << 8 | u64::from(kind);
         if self.unwritten.load(Relaxed) < MAX_UNWRITTEN_BYTES {
-            self.unwritten.fetch_add(RECORD_BYTES, Relaxed);
-            _ = self.records.send((u128::from(position.0) << 64 | u128::from(stamp)).to_le_bytes());
+            self.unwritten.fetch_add(count * RECORD_BYTES, Relaxed);
+            _ = self.records.send((stamp, first..=first + (count as u64 - 1)));
         }
     }
 }
 
 impl Observer for Trace {
-    fn applied(&self, stream: u8, position: Position) {
-        self.record(stream, position);
+    fn applied_run(&self, stream: u8, first: Position, frames: usize) {
+        self.record_run(stream, first, frames);
     }
 
     fn resumed(&self, stream: u8, position: Position) {
@@ -99,7 +104,11 @@ impl Observer for Trace {
 
     fn flush(&self) {
         let (file, queue) = &mut *self.file.lock();
-        let bytes = Vec::from_iter(queue.try_iter()).into_flattened();
+        let mut records = Vec::<[u8; RECORD_BYTES]>::new();
+        for (stamp, positions) in queue.try_iter() {
+            records.extend(positions.map(|it| (u128::from(it) << 64 | u128::from(stamp)).to_le_bytes()));
+        }
+        let bytes = records.into_flattened();
         self.unwritten.fetch_sub(bytes.len(), Relaxed);
         if let Err(error) = file.write_all(&bytes) {
             tracing::error!(%error, "cannot write the trace");

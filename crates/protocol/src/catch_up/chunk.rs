@@ -2,11 +2,13 @@
 //!
 //! A log may hold frames that have no tag, or one under an earlier key, and another intake takes those only by the MAC.
 
+use std::ops::Range;
+
 use larkspur_base::MAX_WHOLE_BYTES;
 use larkspur_catch_up::{Chunk, ChunkName};
 use larkspur_credentials::{Mac, MacKey};
 use larkspur_frame::signature::Signature;
-use larkspur_frame::{Frame, FrameRef};
+use larkspur_frame::{Frame, FrameRef, Payload};
 use larkspur_transport::{Blob, TransferLimits};
 use larkspur_types::span::Span;
 use larkspur_wire::{CHUNK_FRAMES, append, chunk_frames};
@@ -26,20 +28,37 @@ const PURPOSE: &str = "chunk";
 /// A chunk that [`received`] has passed.
 #[derive(Clone)]
 pub(crate) struct CheckedChunk {
-    pub(super) chunk: Chunk,
+    pub(super) chunk: DecodedChunk,
     /// For each frame.
     pub evidence: Vec<Evidence>,
     /// The last frame's. A server has it only if the chunk came with it.
     pub signature: Option<Signature>,
 }
 
-impl CheckedChunk {
-    pub fn frames(&self) -> impl Iterator<Item = FrameRef<'_>> {
-        frames(&self.chunk)
+impl std::ops::Deref for CheckedChunk {
+    type Target = DecodedChunk;
+
+    fn deref(&self) -> &DecodedChunk {
+        &self.chunk
     }
 }
 
-impl std::ops::Deref for CheckedChunk {
+/// A chunk with its frames' headers, which are decoded only once. Most frames have few purges.
+#[derive(Clone)]
+pub(crate) struct DecodedChunk {
+    pub(super) chunk: Chunk,
+    /// Each with the place of its payload in the chunk's bytes.
+    frames: Vec<Frame<Range<usize>>>,
+}
+
+impl DecodedChunk {
+    pub fn frames(&self) -> impl Iterator<Item = FrameRef<'_>> {
+        let bytes = &self.blob.bytes[..];
+        self.frames.iter().map(|frame| frame.with(Payload(&bytes[frame.payload.clone()])))
+    }
+}
+
+impl std::ops::Deref for DecodedChunk {
     type Target = Chunk;
 
     fn deref(&self) -> &Chunk {
@@ -77,17 +96,19 @@ pub(super) fn cut<'a>(
 }
 
 /// `None` if the frames are malformed, have a gap, or are not those that were asked for.
-pub(super) fn received(name: ChunkName, blob: Blob) -> Option<Chunk> {
-    let mut run = None::<Span>;
+pub(super) fn received(name: ChunkName, blob: Blob) -> Option<DecodedChunk> {
+    let (mut run, mut frames) = (None::<Span>, Vec::with_capacity(CHUNK_FRAMES as usize));
     for (frame, count) in chunk_frames(blob.bytes.get(MAC_BYTES..)?, usize::MAX).zip(1..) {
         let frame = frame.filter(|frame| frame.stream == name.stream && count <= CHUNK_FRAMES)?;
         if run.is_some_and(|run| frame.span().after > run.through || frame.position <= run.through) {
             return None;
         }
         run.get_or_insert(frame.span()).through = frame.position;
+        let start = frame.payload.0.as_ptr().addr() - blob.bytes.as_ptr().addr();
+        frames.push(frame.with(start..start + frame.payload.0.len()));
     }
     let span = run.filter(|run| run.intersection(name.span()).is_some())?;
-    Some(Chunk { stream: name.stream, span, blob })
+    Some(DecodedChunk { chunk: Chunk { stream: name.stream, span, blob }, frames })
 }
 
 pub(super) fn frames(chunk: &Chunk) -> impl Iterator<Item = FrameRef<'_>> {

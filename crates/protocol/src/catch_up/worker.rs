@@ -14,10 +14,10 @@ use larkspur_frame::signature::Signer;
 use larkspur_streams::{AppliedRun, Dater, Dates, PayloadPool};
 use larkspur_transport::{BlobLabel, Received};
 use larkspur_types::Time;
-use larkspur_wire::{Body, Message, Outbox, Undecodable};
+use larkspur_wire::{Body, Message, Outbox, PieceDecoder, Undecodable};
 
 use super::brief::{ArrivedChunk, Brief, FromWorker, Note, ToWorker, WorkerRound, WorkerTally};
-use super::chunk::{self, CheckedChunk, LIMITS};
+use super::chunk::{self, CheckedChunk, DecodedChunk, LIMITS};
 use super::retention;
 use super::signatures::{ChunkSignatures, Evidence, SignatureStore, walk_back};
 
@@ -49,6 +49,7 @@ pub struct ChunkWorker {
     notes: VecDeque<Note>,
     tally: WorkerTally,
     outbox: Outbox,
+    decoder: PieceDecoder,
     pool: Option<Arc<dyn PayloadPool>>,
 }
 
@@ -70,8 +71,13 @@ impl<N: Network> Outlet for WorkerOutlet<'_, N> {
             }),
             message => chunk_ended_by(message).map(|label| self.signatures.get(label).encode()),
         };
-        let appended = appended.unwrap_or_default();
-        let message = self.outbox.encode_appending(false, &Body::CatchUp(message), &appended, bytes);
+        let message = match (message, appended) {
+            (SwarmMessage::Piece(piece), None) => self.outbox.encode_piece(piece, bytes),
+            (message, appended) => {
+                let appended = appended.unwrap_or_default();
+                self.outbox.encode_appending(false, &Body::CatchUp(message), &appended, bytes)
+            }
+        };
         self.network.send(&[to], message);
         *self.piece_bytes += if bytes.is_empty() { 0 } else { message.len() as u64 };
     }
@@ -85,12 +91,12 @@ fn chunk_ended_by(message: &SwarmMessage) -> Option<BlobLabel> {
 
 /// `None` if an intake finds the chunk false. A server cannot: a signature that fails may be under a former key.
 fn authenticate(
-    chunk: Chunk,
+    chunk: DecodedChunk,
     signatures: &ChunkSignatures,
     signer: Signer<'_>,
     pool: Option<&dyn PayloadPool>,
 ) -> Option<CheckedChunk> {
-    let frames = Vec::from_iter(chunk::frames(&chunk));
+    let frames = Vec::from_iter(chunk.frames());
     if let Some(keys) = signer.credentials.intake() {
         let evidence =
             Vec::from_iter(frames.iter().map(|frame| Evidence { tip: frame.tip(), is_true: true }));
@@ -164,6 +170,7 @@ impl ChunkWorker {
             notes: VecDeque::new(),
             tally: WorkerTally::default(),
             outbox: Outbox::new(config.address),
+            decoder: PieceDecoder::default(),
             pool: None,
         }
     }
@@ -223,7 +230,7 @@ impl ChunkWorker {
             self.parked.extend((self.parked.len() < MOST_PARKED).then(|| (came, message.to_vec())));
             return;
         }
-        match Message::decode(message, self.daters.len()) {
+        match self.decoder.decode(message, self.daters.len()) {
             Ok((Message { from, body: Body::CatchUp(mut header), tail }, theirs))
                 if theirs == self.outbox.network =>
             {
@@ -251,13 +258,14 @@ impl ChunkWorker {
         let check = |name, blob| {
             checked = chunk::received(name, blob).and_then(|mut chunk| {
                 if let Some(pool) = pool {
-                    chunk.blob.bytes = pool.share_chunk(std::mem::take(&mut chunk.blob.bytes));
+                    let bytes = &mut chunk.chunk.blob.bytes;
+                    *bytes = pool.share_chunk(std::mem::take(bytes));
                 }
                 let signatures = signatures.get(chunk.blob.label);
                 authenticate(chunk, &signatures, signer, pool)
             });
             *malformed_messages += u64::from(checked.is_none());
-            checked.as_ref().map(|checked| checked.chunk.clone())
+            checked.as_ref().map(|checked| Chunk::clone(checked))
         };
         let mut sender =
             WorkerOutlet { outbox: &mut self.outbox, network, signer, signatures, piece_bytes: bytes_sent };
@@ -272,7 +280,8 @@ impl ChunkWorker {
         for chunk in std::mem::take(&mut self.undelivered) {
             let (dater, held) = (&self.daters[usize::from(chunk.stream)], self.swarm.held(chunk.stream));
             let (frames, mut runs, mut has_rest) = (chunk.frames().zip(&chunk.evidence), Vec::new(), false);
-            let (mut late, mut all_dates) = (Vec::new(), Vec::<Dates>::new());
+            let (mut late, mut all_dates) =
+                (Vec::with_capacity(chunk.evidence.len()), Vec::with_capacity(chunk.evidence.len()));
             for (frame, &Evidence { tip, is_true }) in frames.filter(|(it, _)| !held.contains(it.span())) {
                 match dater.as_ref().filter(|_| is_true).and_then(|dater| dater.date(now, frame)) {
                     Some(dates) => {
