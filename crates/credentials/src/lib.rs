@@ -30,9 +30,17 @@ pub type Secret = [u8; 32];
 pub fn digest(parts: &[&[u8]]) -> [u8; 32] {
     let _timer = Work::Hash.time();
     Work::HashedByte.count(parts.iter().map(|part| part.len()).sum());
-    let mut context = aws_lc_rs::digest::Context::new(&aws_lc_rs::digest::SHA256);
-    parts.iter().for_each(|part| context.update(part));
-    context.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    hash(&aws_lc_rs::digest::SHA256, parts).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+/// The library's incremental form allocates and wipes a context, which costs more than copying a frame does.
+fn hash(algorithm: &'static aws_lc_rs::digest::Algorithm, parts: &[&[u8]]) -> aws_lc_rs::digest::Digest {
+    if let [whole] = parts {
+        return aws_lc_rs::digest::digest(algorithm, whole);
+    }
+    let mut joined = smallvec::SmallVec::<[u8; 1536]>::new();
+    parts.iter().for_each(|part| joined.extend_from_slice(part));
+    aws_lc_rs::digest::digest(algorithm, &joined)
 }
 
 /// The BLAKE3 of many kilobytes, for which it is several times as fast as [`digest`].

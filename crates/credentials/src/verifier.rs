@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
-use aws_lc_rs::digest::{Context, SHA512};
+use aws_lc_rs::digest::SHA512;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -76,9 +76,8 @@ pub(crate) fn verify(key: [u8; 32], message: &[u8], signature: &[u8; 64]) -> boo
     else {
         return false;
     };
-    let mut hash = Context::new(&SHA512);
-    [r, &key, message].iter().for_each(|part| hash.update(part));
-    let k = Scalar::from_bytes_mod_order_wide(hash.finish().as_ref().try_into().expect("it has 64 bytes"));
+    let hash = crate::hash(&SHA512, &[r, &key, message]);
+    let k = Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().expect("it has 64 bytes"));
     let mut terms = Vec::with_capacity(64);
     terms.extend(BASE.terms(s).chain(minus_key.terms(k)));
     sum(&terms).compress().0 == *r
