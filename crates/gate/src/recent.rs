@@ -94,15 +94,20 @@ impl RecentPurges {
         self.bytes
     }
 
-    pub fn remember(&mut self, purges: impl Iterator<Item = Purge>, span @ (_, heard_by): DateRange) {
-        let mut purges = purges.peekable();
-        while purges.peek().is_some() {
+    pub fn remember(
+        &mut self,
+        mut purges: impl ExactSizeIterator<Item = Purge>,
+        span @ (_, heard_by): DateRange,
+    ) {
+        while purges.len() > 0 {
             let mut shared = match self.pages.pop_back_if(|page| page.purges.len() < PAGE_PURGES) {
                 Some(open) => {
                     self.bytes -= open.bytes();
                     open
                 }
-                None => Arc::default(),
+                None => {
+                    Arc::new(RecentPage { purges: Vec::with_capacity(PAGE_PURGES), ..Default::default() })
+                }
             };
             let page = Arc::make_mut(&mut shared);
             if page.frames.last().is_none_or(|last| last.span() != span) {

@@ -31,13 +31,22 @@ pub(crate) fn inverse(byte: u8) -> u8 {
 pub(crate) fn scale(bytes: &mut [u8], factor: u8) {
     let _timer = Work::Summand.time();
     Work::SummedByte.count(bytes.len());
-    bytes.iter_mut().for_each(|byte| *byte = multiply(*byte, factor));
+    // Adding `factor + 1` times a number to itself leaves `factor` times it.
+    for part in bytes.chunks_mut(256) {
+        let mut copy = [0; 256];
+        copy[..part.len()].copy_from_slice(part);
+        add_uncounted(part, &copy, factor ^ 1);
+    }
 }
 
 /// Adds as much of `bytes` as `sum` has room for.
 pub(crate) fn add_multiple(sum: &mut [u8], bytes: &[u8], factor: u8) {
     let _timer = Work::Summand.time();
     Work::SummedByte.count(bytes.len().min(sum.len()));
+    add_uncounted(sum, bytes, factor);
+}
+
+fn add_uncounted(sum: &mut [u8], bytes: &[u8], factor: u8) {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") {
         // SAFETY: the processor has the feature.
@@ -92,6 +101,15 @@ mod tests {
     #[test]
     fn every_number_but_zero_has_an_inverse() {
         assert!((1..=u8::MAX).all(|byte| multiply(byte, inverse(byte)) == 1));
+    }
+
+    #[test]
+    fn scaling_multiplies_each_byte() {
+        for factor in 0..=u8::MAX {
+            let mut bytes = Vec::from_iter((0..600).map(|it| it as u8));
+            scale(&mut bytes, factor);
+            assert!(bytes.into_iter().eq((0..600).map(|it| multiply(it as u8, factor))));
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! A state machine joined to its clock and its socket.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -153,26 +154,23 @@ impl<M: Machine> Driver<M> {
     }
 
     fn receive_batch(&mut self, lane: SendLane, inbox: &mut ReceiveBatch) {
-        let mut real = None;
+        let times = LazyCell::new(|| read(&self.clock));
         self.outbox.receive(lane, inbox, &mut |outbox, came, datagram| {
-            let real = *real.get_or_insert_with(boot_time);
-            let (now, came) = (self.clock.at(real), self.clock.at(came));
+            let ((real, now), came) = (*times, self.clock.at(came));
             deliver(&mut self.machine, now, came, real, datagram, outbox, &self.unsealed);
         });
         if matches!(lane, SendLane::Patient) && inbox.count > 0 {
-            let real = real.unwrap_or_else(boot_time);
-            self.rest.took_patient_datagram(real, self.clock.at(real));
+            self.rest.took_patient_datagram(times.0, times.1);
         }
     }
 
     pub(crate) fn deliver_delayed(&mut self) {
-        let mut real = None;
+        let times = LazyCell::new(|| read(&self.clock));
         self.outbox.receive_delayed(&mut |outbox, came, datagram| {
-            let real = *real.get_or_insert_with(boot_time);
+            let ((real, now), came) = (*times, self.clock.at(came));
             if is_patient(datagram) {
-                self.rest.took_patient_datagram(real, self.clock.at(real));
+                self.rest.took_patient_datagram(real, now);
             }
-            let (now, came) = (self.clock.at(real), self.clock.at(came));
             deliver(&mut self.machine, now, came, real, datagram, outbox, &self.unsealed);
         });
     }
@@ -187,6 +185,12 @@ impl<M: Machine> Driver<M> {
         }
         self.outbox.wire.flush();
     }
+}
+
+/// The machine's time, and the node's.
+fn read(clock: &Clock) -> (Time, Time) {
+    let real = boot_time();
+    (real, clock.at(real))
 }
 
 fn deliver(

@@ -88,6 +88,12 @@ impl Doubts {
 
     /// It replaces any entry with the same tip.
     pub fn insert(&mut self, frame: Doubted) {
+        if let Some(run) = self.runs.last_mut().filter(|run| frame.named() == Some(last(run).tip))
+            && last(run).tip < frame.tip
+        {
+            self.len += 1;
+            return run.push_back(frame);
+        }
         self.remove(frame.tip);
         let (mut index, place) = self.locate(frame.tip);
         if place > 0 {

@@ -62,6 +62,8 @@ kinds! {
 
 /// Reading a thread's CPU time is a system call, so only one operation in this many is timed.
 const TIMED_ONE_IN: u64 = 31;
+/// The same for hashes and summands, each of which takes less than the readings do.
+const BRIEF_TIMED_ONE_IN: u64 = 509;
 
 static THREAD_CPU_NS: OnceLock<fn() -> u64> = OnceLock::new();
 
@@ -96,11 +98,16 @@ impl Work {
         })
     }
 
+    #[inline]
+    fn timed_one_in(self) -> u64 {
+        if matches!(self, Self::Hash | Self::Summand) { BRIEF_TIMED_ONE_IN } else { TIMED_ONE_IN }
+    }
+
     /// Counts one operation, which lasts until the timer is dropped. What is timed inside it is left out of its time.
     #[inline]
     #[must_use]
     pub fn time(self) -> Option<Timer> {
-        let (is_sampled, cpu_ns) = (self.count(1).is_multiple_of(TIMED_ONE_IN), *THREAD_CPU_NS.get()?);
+        let (is_sampled, cpu_ns) = (self.count(1).is_multiple_of(self.timed_one_in()), *THREAD_CPU_NS.get()?);
         let outer = COUNTS
             .with(|it| (is_sampled || it.inner_ns.get().is_some()).then(|| it.inner_ns.replace(Some(0))))?;
         let (first_ns, began_ns) = (cpu_ns(), cpu_ns());
@@ -131,7 +138,7 @@ impl Drop for Timer {
             let inner_ns = counts.inner_ns.replace(self.outer.map(|it| it + ns + 2 * self.reading_ns));
             if let Some(work) = self.work {
                 let own_ns = ns.saturating_sub(self.reading_ns + inner_ns.unwrap_or(0));
-                counts.timed_ns[work as usize].update(|total| total + own_ns * TIMED_ONE_IN);
+                counts.timed_ns[work as usize].update(|total| total + own_ns * work.timed_one_in());
             }
         });
     }
@@ -189,7 +196,7 @@ mod tests {
     fn a_sample_of_timings_stands_for_all_and_leaves_out_the_clock_and_inner_work() {
         thread_local!(static NOW_NS: Cell<u64> = const { Cell::new(0) });
         time_by(|| NOW_NS.replace(NOW_NS.get() + 7));
-        for _ in 0..3 * TIMED_ONE_IN {
+        for _ in 0..TIMED_ONE_IN * BRIEF_TIMED_ONE_IN {
             let _timer = Work::Signing.time();
             NOW_NS.set(NOW_NS.get() + 100);
             for _ in 0..2 {
@@ -198,7 +205,12 @@ mod tests {
             }
         }
         let totals = Vec::from_iter(Totals::read().unwrap().named("it"));
-        let expected = [("it.signing_ns", 9300), ("it.signing", 93), ("it.hash_ns", 3720), ("it.hash", 186)];
+        let expected = [
+            ("it.signing_ns", 1_577_900),
+            ("it.signing", 15_779),
+            ("it.hash_ns", 631_160),
+            ("it.hash", 31_558),
+        ];
         assert_eq!(totals[..4], expected.map(|(name, total)| (name.to_owned(), total)));
     }
 
