@@ -2,6 +2,7 @@
 //! machines themselves add.
 
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -21,6 +22,10 @@ const OFFSET_WORD: usize = 0;
 const FIRST_COUNT_WORD: usize = 8;
 const COUNTS: usize = 3;
 const FIRST_BIN_WORD: usize = FIRST_COUNT_WORD + COUNTS;
+
+fn length_us(bin: f64) -> f64 {
+    ((bin / BINS_PER_DOUBLING).exp2() - 1.0) * UNIT_US
+}
 
 /// A part of a datagram's journey that no link of the world accounts for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -83,13 +88,11 @@ impl Gauges {
         (real.as_nanos() / 1000).wrapping_add(self.0[OFFSET_WORD].load(Relaxed)) as u32
     }
 
-    pub(crate) fn count(&self, count: Count, amount: usize) {
-        self.0[FIRST_COUNT_WORD + count as usize].fetch_add(amount as u64, Relaxed);
-    }
-
-    pub(crate) fn note(&self, lag: Lag, length: Duration) {
-        let bin = ((length.as_micros() as f64 / UNIT_US + 1.0).log2() * BINS_PER_DOUBLING).round() as usize;
-        self.0[FIRST_BIN_WORD + lag as usize * BINS + bin.min(BINS - 1)].fetch_add(1, Relaxed);
+    /// Moves a thread's own readings into the machine's. Every core writes those, so each write waits for another core.
+    pub(crate) fn take(&self, own: &mut Readings) {
+        for (word, own) in self.0[FIRST_COUNT_WORD..].iter().zip(&mut own.0).filter(|(_, own)| **own > 0) {
+            word.fetch_add(std::mem::take(own), Relaxed);
+        }
     }
 
     pub fn read(&self) -> Readings {
@@ -108,6 +111,18 @@ impl Default for Readings {
 }
 
 impl Readings {
+    pub(crate) fn add(&mut self, count: Count, amount: usize) {
+        self.0[count as usize] += amount as u64;
+    }
+
+    pub(crate) fn note(&mut self, lag: Lag, length: Duration) {
+        // A search of this table costs less than a logarithm.
+        static STARTS_US: LazyLock<[u32; BINS]> =
+            LazyLock::new(|| std::array::from_fn(|bin| (length_us(bin as f64 - 0.5).max(0.0)).ceil() as u32));
+        let micros = length.as_micros().try_into().unwrap_or(u32::MAX);
+        self.0[COUNTS + lag as usize * BINS + STARTS_US.partition_point(|&start| start <= micros) - 1] += 1;
+    }
+
     pub fn since(&self, earlier: &Self) -> Self {
         Self(self.0.iter().zip(&earlier.0).map(|(now, then)| now - then).collect())
     }
@@ -122,8 +137,7 @@ impl Readings {
 
     /// Each length in milliseconds, shortest first, and how many datagrams had it.
     fn bins(&self, lag: Lag) -> impl Iterator<Item = (f64, u64)> {
-        let length_ms = |bin: usize| ((bin as f64 / BINS_PER_DOUBLING).exp2() - 1.0) * UNIT_US / 1e3;
-        (0..BINS).map(move |bin| (length_ms(bin), self.0[COUNTS + lag as usize * BINS + bin]))
+        (0..BINS).map(move |bin| (length_us(bin as f64) / 1e3, self.0[COUNTS + lag as usize * BINS + bin]))
     }
 
     pub fn datagrams(&self, lag: Lag) -> u64 {
@@ -143,5 +157,24 @@ impl Readings {
             left <= 0.0
         });
         reached.map_or(0.0, |(ms, _)| ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lag_goes_in_the_nearest_bin_and_reaches_the_machines_gauges_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let (gauges, mut own) = (Gauges::open(&folder.path().join("map")).unwrap(), Readings::default());
+        for micros in (0..2_000).chain([10_000, 1_000_000, u64::MAX]) {
+            let before = gauges.read();
+            own.note(Lag::Waking, Duration::from_micros(micros));
+            gauges.take(&mut own);
+            let nearest = ((micros as f64 / UNIT_US + 1.0).log2() * BINS_PER_DOUBLING).round() as usize;
+            let counts = Vec::from_iter(gauges.read().since(&before).bins(Lag::Waking).map(|it| it.1));
+            assert!(counts.into_iter().eq((0..BINS).map(|bin| u64::from(bin == nearest.min(BINS - 1)))));
+        }
     }
 }

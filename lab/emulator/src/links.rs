@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 use crate::city_link::{CityLink, Direction, admit};
 use crate::config::LabConfig;
 use crate::delay_line::DelayLine;
-use crate::gauges::{Count, Gauges, Lag};
+use crate::gauges::{Count, Gauges, Lag, Readings};
 use crate::header::Header;
 use crate::schedule::{FOLLOW_INTERVAL, Faults, Map};
 
@@ -45,6 +45,9 @@ const SEGMENT_TIME: Duration = Duration::from_micros(1);
 /// A network card spaces a run of datagrams without the processor. Waking for every few would charge a node for work
 /// that it does not do when deployed, and break its trains up. So a run leaves with its last, up to this much late.
 const RUN_WAIT: Duration = Duration::from_micros(500);
+/// The same holds for a run that waits in its receiver. Its datagrams are this far apart at most: the time to send one
+/// to each of a relay's children, and the jitter.
+const RUN_GAP: Duration = Duration::from_micros(200);
 
 /// A network card gathers a stream of datagrams for about so long before it interrupts.
 const BULK_WAIT: Duration = Duration::from_micros(500);
@@ -72,6 +75,8 @@ pub(crate) struct EmulatedLinks {
     machine: IpAddr,
     absorb_transit: bool,
     gauges: Gauges,
+    /// What this thread has yet to add to the gauges.
+    readings: Readings,
     /// Where the headers are, in the batch, of the datagrams for other machines.
     unstamped: Vec<(usize, SocketAddr)>,
     healthy: Links,
@@ -81,6 +86,7 @@ pub(crate) struct EmulatedLinks {
     next_follow: Time,
     /// From the clock, no earlier than this turn began.
     last_read: Time,
+    last_arrived: Time,
     random: fastrand::Rng,
     /// When it is free. Both threads send on it.
     own_link: Arc<AtomicU64>,
@@ -112,6 +118,7 @@ impl EmulatedLinks {
             machine: address.ip(),
             absorb_transit: lab.absorb_transit,
             gauges: Gauges::open(map)?,
+            readings: Readings::default(),
             unstamped: Vec::new(),
             links: healthy.clone(),
             healthy,
@@ -119,6 +126,7 @@ impl EmulatedLinks {
             faults_file,
             next_follow: Time::ZERO,
             last_read: Time::ZERO,
+            last_arrived: Time::ZERO,
             random: fastrand::Rng::new(),
             own_link: Arc::default(),
             is_for_bulk: false,
@@ -176,13 +184,13 @@ impl EmulatedLinks {
         batch.push(to, start..batch.bytes.len());
         if header.crosses_machines {
             self.unstamped.push((start, to));
-            self.gauges.count(Count::DatagramsSent, 1);
-            self.gauges.count(Count::BytesSent, datagram.len());
+            self.readings.add(Count::DatagramsSent, 1);
+            self.readings.add(Count::BytesSent, datagram.len());
         }
     }
 
     /// What is left of the link's delay when a datagram from another machine arrives.
-    fn delay_after_transit(&self, arrived: Time, header: Header) -> Duration {
+    fn delay_after_transit(&mut self, arrived: Time, header: Header) -> Duration {
         // Clocks err, so it can seem to arrive before it left. It then waits for that as well.
         let transit_us = self.gauges.stamp(arrived).wrapping_sub(header.stamp) as i32;
         let [transit, early] =
@@ -203,13 +211,13 @@ impl EmulatedLinks {
     }
 
     /// The gauges show what the machines add to the push.
-    fn note(&self, lag: Lag, length: Duration) {
+    fn note(&mut self, lag: Lag, length: Duration) {
         if !self.is_for_bulk {
-            self.gauges.note(lag, length);
+            self.readings.note(lag, length);
         }
     }
 
-    fn note_taken(&self, datagram: &[u8], late: Duration) {
+    fn note_taken(&mut self, datagram: &[u8], late: Duration) {
         self.note(if is_patient(datagram) { Lag::Resting } else { Lag::Waking }, late);
     }
 
@@ -234,6 +242,7 @@ impl Transport for EmulatedLinks {
             return;
         }
         self.next_follow = real + FOLLOW_INTERVAL;
+        self.gauges.take(&mut self.readings);
         if self.faults_file.changed()
             && let Err(error) = Faults::read(&self.faults_file.path).and_then(|faults| self.adopt(faults))
         {
@@ -246,9 +255,9 @@ impl Transport for EmulatedLinks {
         if self.is_for_bulk {
             return self.prompt.deadline() + BULK_WAIT;
         }
-        let patient = if is_resting { Time::NEVER } else { self.patient.deadline() };
+        let patient = if is_resting { Time::NEVER } else { self.patient.end_of_run(RUN_GAP, RUN_WAIT) };
         let run_ends = self.outgoing.last_deadline().min(self.outgoing.deadline() + RUN_WAIT);
-        run_ends.min(self.prompt.deadline()).min(patient)
+        run_ends.min(self.prompt.end_of_run(RUN_GAP, RUN_WAIT)).min(patient)
     }
 
     fn send(&mut self, real: Time, to: &[SocketAddr], datagram: &[u8], batch: &mut SendBatch) {
@@ -282,7 +291,7 @@ impl Transport for EmulatedLinks {
         while let Some((due, peer, datagram)) =
             self.outgoing.pop(if self.holding { real } else { Time::NEVER })
         {
-            self.gauges.note(Lag::Sending, real - due);
+            self.readings.note(Lag::Sending, real - due);
             if real - due > CROWDED_AFTER {
                 self.crowded_until = real + CROWDED_FOR;
             }
@@ -305,11 +314,13 @@ impl Transport for EmulatedLinks {
         let Some((header, datagram)) = Header::split(datagram) else { return Some((arrived, datagram)) };
         let mut due = arrived + header.delay;
         if header.crosses_machines {
-            self.gauges.count(Count::BytesReceived, datagram.len());
+            self.readings.add(Count::BytesReceived, datagram.len());
             due = arrived + self.delay_after_transit(arrived, header);
         }
-        // Only the gauges need to know how late it is. But a reading of the clock costs less than holding it does.
-        if !self.is_for_bulk || !header.crosses_cities && due > self.last_read {
+        // Only the gauges need to know how late it is, and one reading serves a train. But a reading of the clock costs
+        // less than holding it does.
+        let begins_train = std::mem::replace(&mut self.last_arrived, arrived) != arrived;
+        if begins_train && !self.is_for_bulk || !header.crosses_cities && due > self.last_read {
             self.last_read = boot_time();
         }
         let real = self.last_read;
