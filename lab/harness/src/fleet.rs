@@ -65,6 +65,7 @@ impl Fleet {
         raise_open_file_limit()?;
         blueprint.write()?;
         let (publisher, states) = watch::channel(vec![State::Starting; blueprint.local.len()]);
+        let is_small_part = blueprint.local.len() < blueprint.world.nodes().len().min(64);
         let supervise = |(slot, (&node, site)): (usize, (&usize, Option<_>))| {
             let role = blueprint.world.nodes()[node].role;
             // An edge keeps nothing on disk.
@@ -75,8 +76,8 @@ impl Fleet {
                 Supervisor::new(
                     program,
                     blueprint.daemon(node),
-                    // They would make an idle edge four times as large, and a machine holds hundreds.
-                    role == Role::Intake || blueprint.filled.contains(&node),
+                    // They would make an idle edge four times as large, and a lone machine holds hundreds.
+                    role == Role::Intake || blueprint.filled.contains(&node) || is_small_part,
                     files,
                     site.map(CacheProcess::new),
                     keep_backups,
