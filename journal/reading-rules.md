@@ -29,5 +29,4 @@ while the old intakes purged by the old ones. Read next after the upgrade, it wa
 reader's keys and reads the headers again, until a new body replaces it. That was not timed. A refactoring of the hashed files also asks for a higher number.
 
 **Left.** A copy whose fault left no trace in its stored headers, such as a trailer that called it private. The changelog names those.
-And a model tester showed the twin one level up: an agent and a module that both start on a later release while the intakes still have 0.5.1. They agree, so what they fetch has the new keys.
-Naming the gate's rules only at its first confirmation would mend that, but would make every fetch dead after a boot in a split. A checkpoint does not say which rules it had.
+A model tester showed [the twin one level up](bugs/a-server-upgraded-before-its-intakes-kept-a-page.md).

@@ -106,6 +106,19 @@ class Modules(Upgrade):
         self.assert_keeps_only_sound_copies(*pages)
         self.assertEqual(self.body(unread), 2)
 
+    def test_the_server_is_restarted_before_the_intakes(self) -> None:
+        pages = self.store_misread_pages(PRIVATE)
+        self.stop("agent", signal.SIGTERM)
+        self.start_agent()
+        eventually("the agent answers", self.details)
+        self.restart_cache()
+        early = f"/{self.id()}/early?_rsc=1a2b3"
+        self.assertEqual(self.body(early), 1)
+        self.change_by_url(early, early)
+        self.restart_nodes()
+        self.assert_keeps_only_sound_copies(*pages)
+        self.assertEqual(self.body(early), 2)
+
 
 class Nginx(Modules):
     cache = "nginx"

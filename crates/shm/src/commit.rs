@@ -51,8 +51,8 @@ impl Sheet {
 #[derive(Serialize, Deserialize)]
 pub struct CheckpointCommit {
     pub(crate) format: u32,
-    /// The index of format 1 had a fixed size.
-    pub(crate) former_slots: u64,
+    /// A shared gate's agreed rules of reading. Releases up to 0.6.0 wrote zero, and format 1 the size of its index.
+    pub(crate) agreed_rules: u64,
     pub(crate) network: u64,
     pub(crate) nobody: [u64; 2],
     pub(crate) positions: Vec<u64>,
@@ -64,7 +64,7 @@ impl CheckpointCommit {
     /// Begins a checkpoint of tables that have every purge up to these positions.
     pub fn new(tables: &Tables, network: u64, positions: Vec<u64>) -> Self {
         let ancestors = tables.epochs().to_inherit(boot_time());
-        Self { format: FORMAT, former_slots: 0, network, nobody: [0; 2], positions, table: 0, ancestors }
+        Self { format: FORMAT, agreed_rules: 0, network, nobody: [0; 2], positions, table: 0, ancestors }
     }
 }
 

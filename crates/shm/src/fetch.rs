@@ -28,6 +28,8 @@ pub struct SharedFetch {
     /// `None` if there is no agent.
     pub(crate) region: Option<Arc<Region>>,
     epoch: Option<u64>,
+    /// See [`Region::has_agreed_rules`]. It is read as the fetch begins.
+    had_agreed_rules: bool,
     pub(crate) began: Time,
     digests: Option<Digests>,
     pub(crate) asked: RequestKeys,
@@ -111,6 +113,7 @@ pub fn is_late_header(name: &[u8]) -> bool {
 impl SharedFetch {
     pub(crate) fn new(region: Option<Arc<Region>>, request: &CacheRequest<'_>) -> Self {
         let epoch = region.as_ref().map(|region| region.epochs().epoch());
+        let had_agreed_rules = region.as_deref().is_some_and(Region::has_agreed_rules);
         let began = boot_time();
         // The keys are read after `began`, so that any later change to one of their hosts overtakes the fetch.
         let asked = region.as_ref().map(|region| request.keys(region)).unwrap_or_default();
@@ -119,6 +122,7 @@ impl SharedFetch {
         }
         Self {
             epoch,
+            had_agreed_rules,
             began,
             digests: region.as_ref().map(|region| request.digests(region)),
             child: ChildRequest::new(region.as_ref().map(|region| request.page(region))),
@@ -224,7 +228,7 @@ impl SharedFetch {
         let Some(region) = self.region.as_deref() else { return stamp.to_text() };
         let keys = match renewal {
             // The purges that come meanwhile may have other keys than this module would give the copy.
-            None if !region.has_own_rules() => None,
+            None if !self.had_agreed_rules || !region.has_agreed_rules() => None,
             None => Some(self.keys_of_new_copy(region, &stamp)),
             Some(renewal) => self.renew(region, &mut stamp, renewal),
         };

@@ -108,6 +108,8 @@ pub struct SharedConfirmation {
     pub until: AtomicU64,
     /// The agent's [`READING_RULES`]. Under others a module could look for a purge by the wrong key.
     rules: AtomicU64,
+    /// Those of the last agent that the intakes confirmed. Until they have, they may be of a release with other keys.
+    pub agreed_rules: AtomicU64,
 }
 
 /// A reader that meets half of a new key makes one proof that is refused.
@@ -397,6 +399,15 @@ impl Region {
     /// Whether the gate's agent reads URLs and headers as this process does.
     pub fn has_own_rules(&self) -> bool {
         self.header().confirmation.rules.load(Acquire) == READING_RULES.into()
+    }
+
+    /// Whether purges come under the keys that this process would give a copy.
+    pub fn has_agreed_rules(&self) -> bool {
+        self.has_own_rules() && self.header().confirmation.agreed_rules.load(Acquire) == READING_RULES.into()
+    }
+
+    pub fn agree_on_rules(&self) {
+        self.header().confirmation.agreed_rules.store(READING_RULES.into(), Release);
     }
 
     /// For a new agent. It withdraws any confirmation that was given under other rules.

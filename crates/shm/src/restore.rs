@@ -97,7 +97,7 @@ impl SavedGate {
             _ => None,
         });
         let last = commits.last().filter(|(_, commit, _)| commit.format <= FORMAT);
-        let (count, commit, closing) =
+        let (count, mut commit, closing) =
             last.ok_or_else(|| io::Error::other("it is damaged, or in another format"))?;
         file.rewind()?;
         chunks::check_magic(&file)?;
@@ -107,6 +107,7 @@ impl SavedGate {
         }
         if commit.format < FORMAT {
             sheets.upgrade(&commit);
+            commit.agreed_rules = 0;
         }
         Ok(Self { commit, closing, sheets, shelf: VolumeFolder::beside(path) })
     }
@@ -129,6 +130,7 @@ impl SavedGate {
         }
         fill(region.open_former_words(sheets.get(Sheet::FormerIndex).len())?, sheets.get(Sheet::FormerIndex));
         fill(&header.nobody, &commit.nobody);
+        header.confirmation.agreed_rules.store(commit.agreed_rules, Relaxed);
         header.skipped_until.store(closing.skipped_until.as_nanos(), Relaxed);
         header.bookmark.set_positions(self.restore_tables(&region.tables, layout).iter().copied());
         header.bookmark.table.store(commit.table, Relaxed);

@@ -142,6 +142,7 @@ impl GateWriter {
         let mut commit = CheckpointCommit {
             nobody: header.nobody.each_ref().map(|word| word.load(Relaxed)),
             table: header.bookmark.table.load(Relaxed),
+            agreed_rules: header.confirmation.agreed_rules.load(Relaxed),
             ..CheckpointCommit::new(&self.region.tables, self.region.network(), header.bookmark.positions())
         };
         // Nothing would show whether the cache ran without its module before the next gate was made.
@@ -157,6 +158,7 @@ impl GateWriter {
         if self.is_retired {
             return;
         }
+        self.region.agree_on_rules();
         self.region.tables.lapses().confirm(self.region.confirmed_until(), as_of);
         self.region.header().confirmation.until.fetch_max(rule::confirmed_until(as_of).as_nanos(), Release);
         for (host, (_, bound)) in self.waiting.extract_if(|_, (set_at, _)| *set_at < as_of) {
@@ -412,6 +414,8 @@ fn inherit(region: &Region, layout: Layout, checkpoint: Option<&Path>) -> io::Re
         Ok(saved) => saved.restore(region, layout).map(|()| Inheritance::Checkpoint),
         Err(error) => {
             region.header().skipped_until.store(region.now().as_nanos(), SeqCst);
+            // Such a gate has no hosts, and each that comes ends its earlier copies.
+            region.agree_on_rules();
             Ok(Inheritance::Nothing(error))
         }
     }

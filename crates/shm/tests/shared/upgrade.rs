@@ -108,3 +108,31 @@ fn a_copy_from_0_4_0_obeys_purges_after_more_reboots_than_the_gate_remembers() {
     site.purge("a", false);
     assert_eq!(site.cache.verdict(&stamp), Verdict::Refetch);
 }
+
+/// Until then, the intakes may be of that release too, and purge by its keys.
+#[test]
+fn nothing_that_is_fetched_after_an_upgrade_is_kept_until_the_first_confirmation_however_many_reboots_come() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, checkpoint) = (folder.path().join("gate"), folder.path().join("checkpoint"));
+    fs::write(&checkpoint, include_bytes!("0.4.0/checkpoint")).unwrap();
+    let boot = || {
+        _ = fs::remove_file(&path);
+        let mut agent = open(&path, TINY, Some(&checkpoint)).unwrap().0;
+        assert!(agent.set_owner(&host(), keys("news"), 1));
+        (agent, Cache(SharedGate::new(path.clone())))
+    };
+    let shut_down = |agent: GateWriter| agent.checkpoints(checkpoint.clone()).save(agent.commit()).unwrap();
+    let (agent, cache) = boot();
+    let first = cache.fill("first");
+    shut_down(agent);
+
+    let (mut agent, cache) = boot();
+    let (second, slow) = (cache.fill("second"), cache.begin());
+    agent.confirm(far_ahead());
+    assert_eq!([first, second, finish(slow, "slow")].map(|it| cache.verdict(&it)), [Verdict::Refetch; 3]);
+    assert_eq!(cache.verdict(&cache.fill("later")), Verdict::Serve);
+    shut_down(agent);
+
+    let (_agent, cache) = boot();
+    assert_eq!(cache.verdict(&cache.fill("in-a-split")), UNCONFIRMED);
+}
