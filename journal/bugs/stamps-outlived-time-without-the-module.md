@@ -13,7 +13,7 @@
 
 One answered probe was meant to be enough. But Traffic Server and Varnish may accept a connection before they attend, so a restart on a busy machine could then have emptied a sound cache. Ten looks with no clock were tried next, and on an overloaded machine a test showed them missing a cache that had served for three seconds.
 
-**Cost.** All of that agent's caches give no guarded hits while one is unguarded, and then fetch their copies again. So does a sound cache that serves for five seconds without being able to open a new gate.
+**Cost.** All of that agent's caches give no guarded hits while one is unguarded, and then fetch their copies again. So did [a sound cache that could not open a new gate](a-late-permission-emptied-a-sound-cache.md).
 
 **Left.** Nothing shows a cache that is restarted without its module and again with it, if that takes about a second or no agent runs meanwhile.
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from known_issue import known_issue
 from machine import CONFIGS, Site
-from rig import PAGES, PATIENCE_S, eventually
+from rig import PAGES, PATIENCE_S, eventually, is_listening
 
 NGINX_RULES = """proxy_cache pages; proxy_cache_revalidate on;
     proxy_cache_valid 404 1h; proxy_intercept_errors on; error_page 404 http://elsewhere.example/;"""
@@ -160,17 +160,48 @@ class NginxWorkers(Mending):
         eventually("a receipt waits", lambda: self.receipt(1)["servers"].get("unguarded"))
         self.assertFalse(self.receipt()["done"])
 
-    def test_receipts_wait_for_a_worker_from_before_the_module_even_after_another_reload(self) -> None:
-        self.reload(has_module=False)
+    def connect_reader(self) -> http.client.HTTPConnection:
+        """It has yet to send its request, so its worker outlasts a graceful stop."""
         reader = http.client.HTTPConnection("127.0.0.1", self.port, PATIENCE_S)
         self.addCleanup(reader.close)
         reader.connect()
         # Connections are accepted in order.
         self.pages("later", 1)
+        return reader
+
+    def quit_and_start(self) -> None:
+        os.kill(self.master(), signal.SIGQUIT)
+        eventually("the port is free", lambda: not is_listening(self.port))
+        self.processes["former"] = self.processes.pop("cache")
+        (self.folder / "nginx.pid").unlink()
+        self.configure(has_module=True)
+        self.start_cache()
+
+    def test_receipts_wait_for_a_worker_from_before_the_module_even_after_another_reload(self) -> None:
+        self.reload(has_module=False)
+        reader = self.connect_reader()
         for _ in range(2):
             self.reload(has_module=True)
             self.assert_receipts_wait()
         reader.close()
+        self.await_receipts()
+
+    def test_receipts_wait_for_a_worker_that_was_told_to_quit_even_at_a_new_agent(self) -> None:
+        self.reload(has_module=False)
+        eventually("the agent knows", lambda: "does not consult" in self.fault())
+        reader = self.connect_reader()
+        self.quit_and_start()
+        self.assert_receipts_wait()
+        self.stop("agent", signal.SIGKILL)
+        self.start_agent()
+        self.await_agent()
+        self.assert_receipts_wait()
+        reader.close()
+        self.await_receipts()
+
+    def test_a_worker_with_the_module_that_was_told_to_quit_holds_no_receipt(self) -> None:
+        self.connect_reader()
+        self.quit_and_start()
         self.await_receipts()
 
     def test_an_error_that_such_a_worker_has_stored_ends_with_it(self) -> None:

@@ -3,7 +3,9 @@
 from pathlib import Path
 
 from machine import Site
-from rig import eventually, send
+from rig import PAGES, eventually, send
+
+UNUSED: dict[str, object] = {"tags": ["unused"]}
 
 
 class ShutOut(Site):
@@ -16,6 +18,10 @@ class ShutOut(Site):
         (self.folder / "run" / "gate").chmod(0)
         super().start_cache()
 
+    def let_in(self) -> None:
+        (self.folder / "run" / "gate").chmod(0o660)
+        eventually("it passes the health check", self.passes_health_check)
+
     def test_its_health_check_gives_the_cause_until_that_is_mended(self) -> None:
         reply = send(self.port, "GET", "/readyz", {"Host": "balancer"})
         self.assertEqual((reply.status, reply.body.strip()), (503, b"no permission to open the gate"))
@@ -24,17 +30,34 @@ class ShutOut(Site):
         readiness = send(self.admin, "GET", "/readyz", {}).body
         self.assertIn(b"cache_unseen", readiness)
         self.assertNotIn(b"cache_down", readiness)
-        (self.folder / "run" / "gate").chmod(0o660)
-        eventually("it passes the health check", self.passes_health_check)
+        self.let_in()
+
+
+class CopiesOnDisk(ShutOut):
+    def test_a_permission_that_comes_late_at_a_boot_costs_no_copy(self) -> None:
+        self.let_in()
+        self.await_caches(1)
+        paths = self.pages("kept")
+        self.await_checkpoint()
+        self.shut_down()
+        self.boot()
+        eventually("a receipt waits", lambda: self.receipt(1, UNUSED)["servers"].get("unguarded"))
+        # A cache without its module would be emptied meanwhile.
+        self.assertFalse(self.receipt(6, UNUSED)["done"])
+        self.let_in()
+        eventually("a receipt counts it", lambda: self.receipt(1, UNUSED)["servers"]["applied"])
+        for path in paths:
+            PAGES[path].text = "new"
+        self.assertEqual({reply.body for reply in self.read(paths)}, {b"1"})
 
 
 class Varnish(ShutOut):
     cache = "varnish"
 
 
-class Nginx(ShutOut):
+class Nginx(CopiesOnDisk):
     cache = "nginx"
 
 
-class TrafficServer(ShutOut):
+class TrafficServer(CopiesOnDisk):
     cache = "trafficserver"

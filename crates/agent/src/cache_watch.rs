@@ -11,7 +11,11 @@
 //!
 //! An unguarded cache keeps a copy's stamp through a 304, which may bring a tag that the stamp lacks. So no stamp outlasts
 //! such a time. A sound cache looks unguarded for a moment as it starts or finds a new gate, and must not pay that price.
+//! Nor must one that says that it cannot open the gate.
+//!
+//! An nginx that quits has readers after its sockets have closed. If those were unguarded, so are its workers until they end.
 
+mod leaving;
 mod paused;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +26,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use larkspur_runtime::boot_time;
-use larkspur_shm::{Attendance, SocketGuard};
+use larkspur_shm::{Attendance, SocketGuard, is_shut_out};
 use larkspur_types::Purge;
 
 use crate::cache_state::CacheState;
@@ -40,7 +44,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(5);
 /// A sound cache has had time to attend once its socket has been suspect for a second, and found unguarded by so many looks
 /// in a row. The time alone may have passed while the whole machine stood still.
 const LOOKS_BEFORE_SWEEP: u32 = 3;
-/// It gets longer if a new agent's first look suspects it, since it may have yet to be let into a new gate.
+/// It gets longer if a new agent's first look suspects it, since a module of 0.6.0 does not say that it is shut out.
 const FIRST_GRACE: Duration = Duration::from_secs(5);
 
 pub struct CacheWatch {
@@ -62,12 +66,25 @@ pub struct CacheWatch {
     last_look: Option<Instant>,
     /// Since when there has been a socket that is neither vouched for nor idle.
     suspected_since: Option<Instant>,
-    /// How many of the latest looks have found it unguarded.
+    /// Since when something that may serve has seemed to lack its module.
+    lacking_since: Option<Instant>,
+    /// How many of the latest looks have found that unguarded.
     unguarded_looks: u32,
+    /// The workers that were quitting when an unguarded socket closed, and that still run.
+    leaving_workers: BTreeSet<u32>,
     /// While the first look's suspicion lasts, when its grace ends.
     grace_ends: Option<Instant>,
     /// The latest look has found it unguarded for too long for a sound cache.
     is_sweeping: bool,
+}
+
+/// What one look has found at the sockets that are neither vouched for nor idle.
+#[derive(Default)]
+struct Impostors {
+    first: Option<ListenAddress>,
+    has_served: bool,
+    /// False if each says that it is only shut out of the gate.
+    lacks_module: bool,
 }
 
 impl CacheWatch {
@@ -76,6 +93,9 @@ impl CacheWatch {
     pub fn start(gate: &Arc<SharedGateOwner>, path: &Path, probes: PathBuf) -> io::Result<()> {
         let sources_file = ListFile::open(probes, "that the cache is down")?;
         let file = ListFile::open(path.into(), "where the cache listens")?;
+        // The last agent may have been waiting for them.
+        let was_unguarded = gate.writer.lock().is_unguarded();
+        let leaving_workers = if was_unguarded { leaving::workers()? } else { BTreeSet::new() };
         let mut watch = Self {
             gate: Arc::clone(gate),
             places: file.read().lines().filter_map(ListenAddress::parse).collect(),
@@ -89,7 +109,9 @@ impl CacheWatch {
             sources_file,
             last_look: None,
             suspected_since: None,
+            lacking_since: None,
             unguarded_looks: 0,
+            leaving_workers,
             grace_ends: Some(Instant::now() + FIRST_GRACE),
             is_sweeping: false,
         };
@@ -149,19 +171,29 @@ impl CacheWatch {
 
     fn look(&mut self) -> io::Result<CacheState> {
         let guards = self.refresh()?;
+        let leaver = self.find_leaving_worker()?;
         // Measured before the probes are, so that a socket is found idle before its time is up.
-        let is_overdue = self.suspected_since.is_some_and(|since| since.elapsed() > IDLE_AFTER);
-        let (impostor, has_served) = self.find_impostor(&guards);
-        self.suspected_since = impostor.as_ref().map(|_| self.suspected_since.unwrap_or_else(Instant::now));
+        let [is_overdue, has_lacked_long] = [self.suspected_since, self.lacking_since]
+            .map(|since| since.is_some_and(|since| since.elapsed() > IDLE_AFTER));
+        let Impostors { first: impostor, has_served, lacks_module } = self.find_impostor(&guards);
+        let since = |earlier: Option<Instant>| earlier.unwrap_or_else(Instant::now);
+        self.suspected_since = impostor.is_some().then(|| since(self.suspected_since));
+        self.lacking_since = (lacks_module || leaver.is_some()).then(|| since(self.lacking_since));
         let is_unguarded = impostor.is_some() && (has_served || is_overdue);
-        self.unguarded_looks = if is_unguarded { self.unguarded_looks.saturating_add(1) } else { 0 };
+        let serves_without_module = is_unguarded && lacks_module || leaver.is_some();
+        self.unguarded_looks = if serves_without_module { self.unguarded_looks.saturating_add(1) } else { 0 };
         self.grace_ends.take_if(|ends| impostor.is_none() || *ends < Instant::now());
         let is_sweeping =
-            is_overdue && self.grace_ends.is_none() && self.unguarded_looks >= LOOKS_BEFORE_SWEEP;
+            has_lacked_long && self.grace_ends.is_none() && self.unguarded_looks >= LOOKS_BEFORE_SWEEP;
         if !std::mem::replace(&mut self.is_sweeping, is_sweeping) && is_sweeping {
             tracing::warn!("a cache runs without the gate, so every copy here will be fetched again");
         }
         self.save_sources();
+        if let Some(worker) = leaver {
+            return Ok(CacheState::Unguarded(format!(
+                "nginx's worker {worker} lacks the module, has been told to quit and may have readers: let it end, or end it"
+            )));
+        }
         let writer = self.gate.writer.lock();
         // Readers hang at a socket that is frozen or idle, whatever another cache does.
         let hangs =
@@ -169,6 +201,9 @@ impl CacheWatch {
         Ok(match (writer.attendance(), impostor) {
             (Attendance::Unguarded(reason), _) => CacheState::Unguarded(reason),
             (_, Some(_)) if !is_unguarded => CacheState::Suspect,
+            (_, Some(place)) if !lacks_module => CacheState::Unguarded(format!(
+                "the cache at {place} cannot open the gate: give its user permission, or mend the gate's path in its config"
+            )),
             (_, Some(place)) => CacheState::Unguarded(format!(
                 "something listens at {place}, where a cache did, and does not consult the gate \
                  (if that is no cache, delete its line from {} and restart the agent)",
@@ -180,6 +215,16 @@ impl CacheWatch {
         })
     }
 
+    /// Call it between reading the listeners and probing them.
+    fn find_leaving_worker(&mut self) -> io::Result<Option<u32>> {
+        let has_closed = |inode: &u64| self.listeners.iter().all(|listener| listener.inode != *inode);
+        if self.unguarded_looks > 0 && self.probes.keys().any(has_closed) {
+            self.leaving_workers.extend(leaving::workers()?);
+        }
+        self.leaving_workers.retain(|&worker| leaving::is_leaving(worker));
+        Ok(self.leaving_workers.first().copied())
+    }
+
     fn save_sources(&mut self) {
         let sources =
             self.probes.iter().filter_map(|(&inode, probe)| Some((inode, probe.source()?))).collect();
@@ -189,8 +234,7 @@ impl CacheWatch {
         }
     }
 
-    /// Also returns whether any is known to have served.
-    fn find_impostor(&mut self, guards: &[SocketGuard]) -> (Option<ListenAddress>, bool) {
+    fn find_impostor(&mut self, guards: &[SocketGuard]) -> Impostors {
         let guarded = self.guarded_places(guards);
         let is_suspect = |found: &ListenAddress| {
             self.places.contains(found) || self.places.difference(&guarded).any(|place| found.overlaps(place))
@@ -201,7 +245,7 @@ impl CacheWatch {
                 suspects.entry(&listener.place).or_default().push(listener);
             }
         }
-        let (mut earlier, mut impostor, mut has_served) = (std::mem::take(&mut self.probes), None, false);
+        let (mut earlier, mut found) = (std::mem::take(&mut self.probes), Impostors::default());
         let (now, was_idle) = (Instant::now(), std::mem::take(&mut self.idle));
         let has_watched = self.last_look.replace(now).is_some_and(|last| now - last < LONGEST_GAP);
         for (place, sockets) in suspects {
@@ -216,7 +260,7 @@ impl CacheWatch {
                 }
             });
             // A socket that closes seems to answer too, so an answer counts only if the next look still finds the socket.
-            has_served |= matches!(probe, Probe::Answered);
+            found.has_served |= matches!(probe, Probe::Answered);
             let mut is_idle = probe.finds_idle(place, &sockets);
             // It may have served readers and been paused before the probe. If the agent cannot tell, receipts wait.
             if is_idle && !was_idle.contains(&inode) && paused::may_hold(inode).unwrap_or(true) {
@@ -225,11 +269,12 @@ impl CacheWatch {
             if is_idle {
                 self.idle.insert(inode);
             } else {
-                impostor.get_or_insert_with(|| place.clone());
+                found.first.get_or_insert_with(|| place.clone());
+                found.lacks_module |= !sockets.iter().all(|socket| is_shut_out(socket.inode));
             }
             self.probes.insert(inode, probe);
         }
-        (impostor, has_served)
+        found
     }
 }
 

@@ -11,6 +11,7 @@ use larkspur_clock::boot_time;
 use crate::attendance::own_sockets;
 use crate::file_id::FileId;
 use crate::region::Region;
+use crate::shut_out::ShutOutSigns;
 use crate::socket_locks;
 
 /// A cache that is starting may open its sockets one by one. Listing them takes too long to do all the time.
@@ -58,31 +59,44 @@ fn lock(file: &File, region: &Region) -> bool {
     file.try_lock_shared().is_ok()
 }
 
+/// What a cache's process holds, by which the agent knows of it.
+#[derive(Default)]
+struct CacheClaims {
+    taken: Option<Taken>,
+    signs: ShutOutSigns,
+}
+
 /// A cache's handle on the file, while it holds the lock.
 #[derive(Default)]
-pub struct CacheLock(Mutex<Option<Taken>>);
+pub struct CacheLock(Mutex<CacheClaims>);
 
 impl CacheLock {
-    fn taken(&self) -> MutexGuard<'_, Option<Taken>> {
+    fn held(&self) -> MutexGuard<'_, CacheClaims> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Locks `path`, if that is still the region's file.
-    pub fn take(&self, path: &Path, region: &Region) {
-        let is_it = |file: &File| file.metadata().is_ok_and(|file| FileId::of(&file) == region.file);
-        region.end_lease_if_long_off();
-        region.header().heartbeat.beat();
-        let mut taken = self.taken();
-        if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {
-            let file = File::open(path).ok().filter(|file| is_it(file) && lock(file, region));
-            *taken = file.map(|file| Taken { file, first_socket: None, next_listing: None, roll_calls: 0 });
+    /// Locks `path`, if that is still the region's file. If not, it says that the cache is shut out.
+    pub fn take(&self, path: &Path, region: Option<&Region>) {
+        let CacheClaims { taken, signs } = &mut *self.held();
+        if let Some(region) = region {
+            let is_it = |file: &File| file.metadata().is_ok_and(|file| FileId::of(&file) == region.file);
+            region.end_lease_if_long_off();
+            region.header().heartbeat.beat();
+            if !taken.as_ref().is_some_and(|taken| is_it(&taken.file)) {
+                let file = File::open(path).ok().filter(|file| is_it(file) && lock(file, region));
+                *taken =
+                    file.map(|file| Taken { file, first_socket: None, next_listing: None, roll_calls: 0 });
+            }
+            taken.iter_mut().for_each(|taken| taken.vouch(region));
         }
-        if let Some(taken) = taken.as_mut() {
-            taken.vouch(region);
+        if taken.is_none() || region.is_none_or(|region| region.is_lost.load(Relaxed)) {
+            signs.show();
+        } else {
+            *signs = ShutOutSigns::default();
         }
     }
 
     pub fn leave(&self) {
-        self.taken().take();
+        *self.held() = CacheClaims::default();
     }
 }

@@ -126,9 +126,9 @@ impl SharedGate {
     /// Says that this process consults the gate for every reader, or else why not. Call it every 50 ms, since a
     /// new agent may make a new file. A child of a fork would share the lock, so call it only after any fork.
     pub fn attend(&self, fault: Option<&[u8]>) {
-        let Some(region) = self.region(boot_time()).clone() else { return };
-        let Some(text) = fault else { return self.cache_lock.take(&self.path, &region) };
-        region.header().fault.report(text);
+        let region = self.region(boot_time()).clone();
+        let Some(text) = fault else { return self.cache_lock.take(&self.path, region.as_deref()) };
+        region.inspect(|region| region.header().fault.report(text));
         self.leave();
     }
 

@@ -392,6 +392,10 @@ impl GateWriter {
         self.region.header().unguarded.store(is_unguarded.into(), Relaxed);
     }
 
+    pub fn is_unguarded(&self) -> bool {
+        self.region.header().unguarded.load(Relaxed) != 0
+    }
+
     /// The inodes of the last few listening sockets that caches have named.
     pub fn cache_sockets(&self) -> Vec<u64> {
         self.region.header().cache_sockets.inodes()

@@ -19,7 +19,7 @@ pub fn may_hold(inode: u64) -> io::Result<bool> {
 }
 
 /// Unlike the namespace's own link, this is open to every user.
-fn network_of(process: &Path) -> io::Result<u64> {
+pub fn network_of(process: &Path) -> io::Result<u64> {
     Ok(fs::metadata(process.join("net/tcp"))?.ino())
 }
 
