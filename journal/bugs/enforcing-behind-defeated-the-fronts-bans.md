@@ -10,6 +10,6 @@
 
 A signed request for the tags would keep the front warm, and was not tried. It would add a header to every observed fetch, and would need this rule too, for a front that rewrites URLs.
 
-**Cost.** Such a front passes each read of a tagged page to the tier behind, as it will once it enforces. The cache behind must be of this release, and not a built-in edge.
+**Cost.** Such a front passes each read of a tagged page to the tier behind, as it will once it enforces. The server behind must be of this release. The first fix left out the built-in edge, whose replies for tagged pages now have the line too.
 
-**Test.** `test_an_observing_cache_keeps_no_page_whose_tags_a_cache_behind_has_removed`.
+**Tests.** `test_an_observing_cache_keeps_no_page_whose_tags_a_cache_behind_has_removed`, and the same for `a_built_in_edge`.

@@ -35,7 +35,6 @@ class KnownIssues(Observers):
     def test_the_switch_keeps_such_a_fronts_copies_from_plain_readers(self) -> None:
         self.assertEqual(self.bodies_after_the_switch(), {b"new"}, "they get its template")
 
-    @known_issue("it is stored with no tags")
     def test_an_observing_cache_keeps_no_page_whose_tags_a_built_in_edge_has_removed(self) -> None:
         behind = next(edge for edge in self.cluster.edges if not edge.get("cache"))
         site = self.fronts(self.caches()[0], port_of(behind))[0]

@@ -281,8 +281,11 @@ impl FetchJob {
         }
         if read.child.is_some() {
             reply.headers.extend(hidden);
-        } else if reply.shields_copy.is_some() {
-            reply.headers.insert(AGE, object.freshness.age(object.held_before).into());
+        } else {
+            fields::mark_removed_tags(&mut reply.headers, &hidden);
+            if reply.shields_copy.is_some() {
+                reply.headers.insert(AGE, object.freshness.age(object.held_before).into());
+            }
         }
         // The leader opens the body before any of it is read, so even one that overflows reaches it.
         let body = renewed_body.or_else(|| new_fill.clone()?.open());
@@ -359,7 +362,7 @@ impl FetchJob {
 
     fn unstored_response(&self, WholeReply { mut reply, renewed, .. }: WholeReply) -> Response {
         if self.read.child.is_none() {
-            fields::take_hidden(&mut reply.headers);
+            fields::hide(&mut reply.headers);
         }
         let range = late_range::range_to_cut(&self.read.headers, &reply.headers);
         let body = renewed.map_or(ProxyBody::Stream(reply.body), |(_, body)| body);

@@ -10,10 +10,9 @@ use http::header::{CONTENT_LENGTH, CONTENT_LOCATION, LOCATION, TRANSFER_ENCODING
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
-use larkspur_keys::{Tag, Url};
+use larkspur_keys::Url;
 use larkspur_policy::{Forward, Reason};
 use larkspur_service::CancellationToken;
-use larkspur_tier::marks::HIDDEN_TAGS_HEADER;
 use larkspur_types::Purge;
 
 use crate::Proxy;
@@ -83,10 +82,7 @@ async fn forward(proxy: Arc<Proxy>, read: Arc<ReaderRequest>, body: Incoming, pe
             if !read.method.is_safe() {
                 invalidate(&proxy, &read, reply.status, &reply.headers).await;
             }
-            // A cache in front may keep what was passed, and no purge of these tags could reach that copy.
-            if fields::take_hidden(&mut reply.headers).keys().any(|name| Tag::is_header(name.as_str())) {
-                reply.headers.insert(HIDDEN_TAGS_HEADER, HeaderValue::from_static("hidden"));
-            }
+            fields::hide(&mut reply.headers);
             let body = proxy.slow_readers.watch_reply(peer, &read, ProxyBody::Stream(reply.body));
             let response = reply::assemble(reply.status, reply.headers, body);
             reply::label(response, Forward::new(reason, Some(reply.status.into())))

@@ -95,6 +95,7 @@ pub fn from_object(
     let body = object.open()?;
     let mut headers = object.headers.clone();
     headers.insert(AGE, object.freshness.age(object.elapsed(now)).into());
+    fields::mark_removed_tags(&mut headers, &object.hidden);
     let mut response = if object.status.is_success() && !conditional::meets_precondition(request, &headers) {
         ErrorReply(StatusCode::PRECONDITION_FAILED, "the page does not meet the precondition").response()
     } else {

@@ -8,6 +8,7 @@ use http::header::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue};
 use larkspur_keys::Tag;
+use larkspur_policy::stacked::tags_mark;
 pub use larkspur_policy::syntax::{is_token, members, number};
 use larkspur_tier::{DEMAND_HEADER, LABEL_HEADER, marks};
 
@@ -102,6 +103,20 @@ pub fn remove_hop_by_hop(headers: &mut HeaderMap, is_kept: fn(&HeaderName) -> bo
     for name in ["keep-alive", "proxy-connection", "proxy-authentication-info"] {
         headers.remove(name);
     }
+}
+
+/// Says so if the `hidden` headers have tags. A cache in front may keep the reply, and no purge of those could reach its copy.
+pub fn mark_removed_tags(headers: &mut HeaderMap, hidden: &HeaderMap) {
+    if hidden.keys().any(|name| Tag::is_header(name.as_str())) {
+        let name = const { HeaderName::from_static(marks::HIDDEN_TAGS_HEADER) };
+        headers.insert(name, const { HeaderValue::from_static(tags_mark(true).value) });
+    }
+}
+
+/// For a reader's reply that is not stored.
+pub fn hide(headers: &mut HeaderMap) {
+    let hidden = take_hidden(headers);
+    mark_removed_tags(headers, &hidden);
 }
 
 /// Removes what readers must not see, and returns it.
