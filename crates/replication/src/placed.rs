@@ -1,9 +1,12 @@
 //! What has become of a request that had its place in a stream, for whoever keeps its record.
 
+use std::sync::Arc;
+
 use larkspur_base::NetworkId;
+use larkspur_frame::trailer::Tip;
 use larkspur_types::Time;
 use larkspur_types::position::{PerIntake, Position, Positions};
-use larkspur_wire::Branch;
+use larkspur_wire::{Branch, StreamEndings};
 
 use crate::memo::{MemoId, RequestId};
 use crate::{Framer, PurgeId, Replication};
@@ -18,9 +21,15 @@ pub struct LogProgress {
     /// All that was acknowledged before this time is within `synced`.
     pub confirmed_as_of: Option<Time>,
     branches: PerIntake<Branch>,
+    endings: Arc<Vec<StreamEndings>>,
 }
 
 impl LogProgress {
+    /// A stream's last frame, as other intakes have named it. A new disk never gets one that all have discarded.
+    pub fn copied_tip(&self, stream: u8) -> Option<Tip> {
+        self.endings.get(usize::from(stream))?.last
+    }
+
     /// Whether the ID is of another branch than the one that now has its position.
     pub fn is_abandoned(&self, id: PurgeId) -> bool {
         let present = self.branches.get(usize::from(id.stream));
@@ -36,6 +45,7 @@ impl Replication {
             saved: self.saved_here(),
             confirmed_as_of: self.quorum.confirmed_as_of(now).filter(|_| self.is_recovered()),
             branches: self.quorum.fences().iter().map(|fence| fence.branch).collect(),
+            endings: Arc::clone(&self.repeats.endings.0),
         }
     }
 

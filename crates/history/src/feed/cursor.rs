@@ -1,7 +1,7 @@
 //! How far a follower has come. It names places in the log, which every intake has.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use larkspur_protocol::{Frame, Link, NetworkId, PerIntake, Position, Positions, Span};
+use larkspur_protocol::{Frame, Link, NetworkId, PerIntake, Position, Positions, Span, Tip};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,12 +31,18 @@ impl StreamPlace {
         Self::new(frame.position, frame.borrowed().tip().link)
     }
 
-    /// The last place up to `position`. `stored` are the log's frames that overlap that.
-    pub fn at(position: Position, stored: &[Frame]) -> Self {
+    fn of_tip(tip: Tip) -> Self {
+        Self::new(tip.position, tip.link)
+    }
+
+    /// The last place up to `position`. `stored` are the log's frames that overlap that. `copied` is the stream's
+    /// [`larkspur_protocol::LogProgress::copied_tip`].
+    pub fn at(position: Position, stored: &[Frame], copied: Option<Tip>) -> Self {
         let before =
             |cover: &Frame| Self::new(cover.span().after, cover.borrowed().follows().unwrap_or_default());
         let own = stored.iter().find(|frame| frame.position == position).map(Self::of);
-        own.or(stored.first().map(before)).unwrap_or(Self::new(position, Link::default()))
+        let copied = copied.filter(|tip| tip.position == position).map(Self::of_tip);
+        own.or(stored.first().map(before)).or(copied).unwrap_or(Self::new(position, Link::default()))
     }
 
     /// The span whose frames can prove this place.
@@ -46,16 +52,17 @@ impl StreamPlace {
 
     /// Whether a log with these `stored` frames in the [`Self::surroundings`] surely has the same past. If not, the frames
     /// that it has up to here may never have been sent. A sweep makes up for that, with its flush.
-    pub fn is_among(self, stored: &[Frame]) -> bool {
+    pub fn is_among(self, stored: &[Frame], copied: Option<Tip>) -> bool {
         let here = self.position();
         let is_shown_by = |frame: &Frame| {
             Self::of(frame) == self
-                || frame.borrowed().named().is_some_and(|tip| Self::new(tip.position, tip.link) == self)
+                || frame.borrowed().named().map(Self::of_tip) == Some(self)
                 || frame.position > here && frame.is_sweep()
         };
-        // An intake that never had a stream's last frame gives out no hash, and must take its own cursors.
-        let is_unknown_to_both = self.link == [0; 4] && stored.iter().all(|frame| frame.span().after >= here);
-        is_unknown_to_both || stored.iter().any(is_shown_by)
+        let lacks_frame = stored.iter().all(|frame| frame.span().after >= here);
+        // An intake that has neither a stream's last frame nor its tip gives out no hash, and must take its own cursors.
+        let is_taken_without = self.link == [0; 4] || copied.map(Self::of_tip) == Some(self);
+        lacks_frame && is_taken_without || stored.iter().any(is_shown_by)
     }
 
     pub fn position(self) -> Position {
@@ -123,7 +130,7 @@ mod tests {
     fn a_cursor_reads_back_unless_it_is_cut_or_altered() {
         let cursor = FeedCursor::new(
             NetworkId(7),
-            [Position::new(3, 70_000), Position(0)].map(|it| StreamPlace::at(it, &[])),
+            [Position::new(3, 70_000), Position(0)].map(|it| StreamPlace::at(it, &[], None)),
         );
         let text = cursor.encode();
         assert_eq!(FeedCursor::decode(&text), Some(cursor));
@@ -146,13 +153,29 @@ mod tests {
         let [own, other] = [1, 2].map(|stamp_us| frame(9, stamp_us, Link([7; _])));
         let after = |before: &Frame| frame(10, 3, before.borrowed().tip().link);
         let place = StreamPlace::of(&own);
-        assert!(place.is_among(&[after(&own)]) && place.is_among(std::slice::from_ref(&own)));
+        assert!(place.is_among(&[after(&own)], None) && place.is_among(std::slice::from_ref(&own), None));
         for stored in [vec![], vec![after(&other)], vec![frame(10, 3, Link::default())], vec![other.clone()]]
         {
-            assert!(!place.is_among(&stored), "{stored:?}");
+            assert!(!place.is_among(&stored, None), "{stored:?}");
         }
-        let unhashed = StreamPlace::at(Position(9), &[]);
-        assert!(unhashed.is_among(&[]) && unhashed.is_among(&[after(&own)]) && !unhashed.is_among(&[other]));
-        assert!(StreamPlace::default().is_among(&[frame(1, 0, Link::default())]));
+        let unhashed = StreamPlace::at(Position(9), &[], None);
+        assert!(
+            unhashed.is_among(&[], None)
+                && unhashed.is_among(&[after(&own)], None)
+                && !unhashed.is_among(&[other], None)
+        );
+        assert!(StreamPlace::default().is_among(&[frame(1, 0, Link::default())], None));
+    }
+
+    #[test]
+    fn a_copied_tip_names_and_proves_the_place_of_a_frame_that_the_log_lacks() {
+        let [own, other] = [1, 2].map(|stamp_us| frame(9, stamp_us, Link([7; _])));
+        let [tip, others_tip] = [&own, &other].map(|frame| Some(frame.borrowed().tip()));
+        let place = StreamPlace::at(Position(9), &[], tip);
+        assert_eq!(place, StreamPlace::of(&own));
+        assert!(
+            place.is_among(&[], tip) && !place.is_among(&[], others_tip) && !place.is_among(&[other], tip)
+        );
+        assert_eq!(StreamPlace::at(Position(10), &[], tip), StreamPlace::at(Position(10), &[], None));
     }
 }

@@ -73,7 +73,9 @@ impl FeedParts {
 
     /// The cursor of all that is saved. It waits for the disk.
     pub fn end_of(&self, progress: &LogProgress) -> FeedCursor {
-        let place = |(stream, &position)| StreamPlace::at(position, &self.frames_at(stream, position));
+        let place = |(stream, &position)| {
+            StreamPlace::at(position, &self.frames_at(stream, position), progress.copied_tip(stream))
+        };
         FeedCursor::new(progress.network, (0..).zip(progress.saved.iter()).map(place))
     }
 }
@@ -162,8 +164,8 @@ impl FeedSources {
     /// Whether the log has the same past as the cursor, and the frames that follow. It waits for the disk.
     pub fn continues(&self, cursor: &FeedCursor) -> bool {
         (0..MAX_INTAKES as u8).all(|stream| {
-            let place = cursor.place(stream);
-            place.is_among(&self.parts.log.read(Read { stream, span: place.surroundings() }))
+            let (place, copied) = (cursor.place(stream), self.progress.borrow().copied_tip(stream));
+            place.is_among(&self.parts.log.read(Read { stream, span: place.surroundings() }), copied)
                 && self.read_after(stream, place, 1).is_ok()
         })
     }

@@ -73,6 +73,10 @@ fn a_new_disk_copies_a_quiet_streams_last_frame_and_keeps_it() {
     net.drop_if(|packet| packet.kind() == kind::ENDINGS);
     net.restart_process(0);
     net.settle();
+    // The feed's cursors need it too.
+    let progress = net[0].intake().unwrap().log_progress(larkspur_types::Time::ZERO);
+    let last = net[2].host.disk.frames.iter().rfind(|frame| frame.stream == 2).unwrap();
+    assert_eq!(progress.copied_tip(2), Some(last.borrowed().tip()));
     let server = add_server_beside_the_first_intake(&mut net);
     net.run_until(UNNAMED_AWAITED_FOR, |net| net.is_serving(server));
 }
