@@ -74,7 +74,8 @@ pub(crate) struct WriterShared {
     pub cap: AtomicU64,
     pub reach: Mutex<HistoryReach>,
     pub failures: AtomicU64,
-    /// How often records of its own have been dropped before they had a copy.
+    /// How often records of its own have been dropped, or left to wait for room, before they had a copy. Witnesses then
+    /// adopt them.
     pub losses: AtomicU64,
     pub is_failing: AtomicBool,
     /// See [`DiskRoom::must_wait`].
@@ -137,6 +138,8 @@ struct HistoryWriter {
     expiry: (ExpiryClock, Instant),
     next_upkeep: Instant,
     is_evicting: bool,
+    /// How many rows with records of its own the last commit has put back.
+    waiting_rows: usize,
 }
 
 pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Thread)> {
@@ -175,6 +178,7 @@ pub(crate) fn start(options: HistoryOptions) -> Result<(Arc<WriterShared>, Threa
         expiry: (ExpiryClock::at(u64::MAX), Instant::now()),
         next_upkeep: Instant::now(),
         is_evicting: false,
+        waiting_rows: 0,
     };
     let handle = thread::Builder::new().name("history".into()).spawn(move || writer.run())?;
     Ok((shared, handle.thread().clone()))
@@ -233,7 +237,7 @@ impl HistoryWriter {
     fn commit(&mut self, rows: Vec<Row>, lost_ms: Option<Range>, copied: Vec<Rows>) -> bool {
         let gaps = lost_ms.map(|times_ms| Gap { owner: owner::TAIL.into(), times_ms });
         let own = Rows { rows, gaps: gaps.into_iter().collect() };
-        let outcome = self.write(&own, &copied);
+        let (outcome, had_waiting) = (self.write(&own, &copied), std::mem::take(&mut self.waiting_rows));
         if let Err(error) = &outcome {
             let bytes: usize = own.rows.iter().map(|row| row.data.len() + size_of::<Row>()).sum();
             let may_wait = lacks_room(error) && bytes <= MEMORY_BYTES;
@@ -242,7 +246,9 @@ impl HistoryWriter {
                 |row: &Row| row.owner == owner::START || may_wait && row.stream == self.shared.options.stream;
             let mut queue = self.shared.queue.lock();
             let lost = own.rows.iter().filter(|row| row.has_own_records() && !waits(row));
-            self.shared.losses.fetch_add(lost.clone().next().is_some().into(), Relaxed);
+            self.waiting_rows = own.rows.iter().filter(|row| row.has_own_records() && waits(row)).count();
+            let has_more = lost.clone().next().is_some() || self.waiting_rows > had_waiting;
+            self.shared.losses.fetch_add(has_more.into(), Relaxed);
             lost.map(|row| row.times_ms).chain(lost_ms).for_each(|times_ms| queue.lose(times_ms));
             drop(queue);
             self.packer.put_back(own.rows.into_iter().filter(waits));

@@ -495,6 +495,24 @@ fn disks_that_are_briefly_full_at_both_keepers_cost_no_record() {
     eventually("nothing is missing", || site.history("--tag meanwhile").0 == Some(0));
 }
 
+/// Searches and the feed could otherwise not have its records until there is room.
+#[test]
+fn witnesses_adopt_the_records_that_wait_for_room_at_their_intake() {
+    let site = Site::init();
+    let token = site.add_publisher();
+    let library = site.build_library("disk/read_only.c", "REFUSAL=ENOSPC");
+    let mut london = site.command("intake --config intake-london.toml");
+    let _london = Daemon(london.env("LD_PRELOAD", library).spawn().unwrap());
+    let _daemons = [1, 2, 3].map(|machine| site.start(NODES[machine]));
+    (0..3).for_each(|machine| site.await_status(machine, |status| status["ready"] == true));
+    (0..3).for_each(|machine| site.await_refill(machine));
+    fs::write(site.path().join("data/intake-london/history/history.sqlite-wal.read-only"), "").unwrap();
+    for tag in ["first", "second"] {
+        let id = site.take(0, &token, json!({"tags": [tag]}));
+        eventually("it is found", || site.look_up(2, &token, &id) == 200);
+    }
+}
+
 #[test]
 fn history_comes_back_from_an_intake_that_is_no_longer_its_keeper() {
     let site = Site::init();
