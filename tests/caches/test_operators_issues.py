@@ -33,7 +33,6 @@ class Restores(Deployment):
         self.restore(self.newest_backup())
         self.assertFalse(within(20, lambda: self.is_ready("oslo")), "the drain has ended")
 
-    @known_issue("receipts do not outwait it")
     def test_an_intakes_own_backup_has_a_long_origin_lease(self) -> None:
         self.lay_out()
         self.configure("london", origin_lease_s=86400)

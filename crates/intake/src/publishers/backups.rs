@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use larkspur_protocol::ServerId;
+use larkspur_protocol::{IntakeConfig, ServerId};
 use larkspur_publishers::{FileRevision, Publishers, PublishersFile};
 use larkspur_runtime::Protocol;
 use larkspur_service::{LivePublishers, publishers_file};
@@ -22,18 +22,35 @@ const LEAST_PAUSE: Duration = Duration::from_secs(5);
 /// The pause after a write is this many times as long as the write, so any table takes at most 1% of a core.
 const PAUSE_PER_WRITE: u32 = 100;
 
-/// `index` is this intake's place in the roster. The latest backup is written again when servers come or go.
+/// What a backup has beside the table.
+#[derive(Clone, Default, PartialEq)]
+struct NetworkFacts {
+    servers: BTreeSet<ServerId>,
+    longest_origin_lease: Duration,
+}
+
+/// The table as a file from which a network can be restored. That network must outwait this one's origin leases.
+pub fn file_of(table: &Publishers, longest_origin_lease: Duration) -> PublishersFile {
+    let mut file = PublishersFile::of(table);
+    file.publishers.former_origin_lease_s =
+        (longest_origin_lease > IntakeConfig::ORIGIN_LEASE).then_some(longest_origin_lease.as_secs() as u32);
+    file
+}
+
+/// `index` is this intake's place in the roster. The latest backup is written again when its [`NetworkFacts`] change.
 pub async fn keep(folder: PathBuf, publishers: LivePublishers, protocol: Protocol<IntakeMachine>, index: u8) {
-    let (mut written, mut listed, mut took) = (0, BTreeSet::new(), Duration::ZERO);
+    let (mut written, mut noted, mut took) = (0, NetworkFacts::default(), Duration::ZERO);
     loop {
         sleep(LEAST_PAUSE).await;
-        let servers = protocol.call(|machine, _| machine.core().known_servers()).await;
-        let servers = servers.unwrap_or_else(|| listed.clone());
+        let facts = protocol.call(|machine, _| NetworkFacts {
+            servers: machine.core().known_servers(),
+            longest_origin_lease: machine.core().longest_origin_lease(),
+        });
+        // A backup without them could end a restored network's waits too soon.
+        let Some(facts) = facts.await.or_else(|| (written > 0).then(|| noted.clone())) else { continue };
         // A table that awaits approval may lack changes, and must not pass for the latest.
         let is_due = |table: &Publishers| {
-            (table.version() != written || servers != listed)
-                && !table.is_unused()
-                && !table.awaits_approval()
+            (table.version() != written || facts != noted) && !table.is_unused() && !table.awaits_approval()
         };
         if !is_due(&publishers.current()) {
             continue;
@@ -42,12 +59,10 @@ pub async fn keep(folder: PathBuf, publishers: LivePublishers, protocol: Protoco
         sleep(took * index.into()).await;
         let (table, folder, began) = (publishers.current().clone(), folder.clone(), Instant::now());
         if is_due(&table) {
-            match spawn_blocking(move || {
-                write(&folder, &table, &servers).map(|()| (table.version(), servers))
-            })
-            .await
+            match spawn_blocking(move || write(&folder, &table, &facts).map(|()| (table.version(), facts)))
+                .await
             {
-                Ok(Ok(saved)) => (written, listed) = saved,
+                Ok(Ok(saved)) => (written, noted) = saved,
                 Ok(Err(error)) => {
                     tracing::warn!(error = format!("{error:#}"), "cannot back up the publishers")
                 }
@@ -60,12 +75,12 @@ pub async fn keep(folder: PathBuf, publishers: LivePublishers, protocol: Protoco
 }
 
 /// It removes only backups whose changes this table has had. Those from before a restore or a loss of changes stay.
-fn write(folder: &Path, table: &Publishers, servers: &BTreeSet<ServerId>) -> Result<()> {
+fn write(folder: &Path, table: &Publishers, facts: &NetworkFacts) -> Result<()> {
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
     made.with_context(|| format!("cannot make {}", folder.display()))?;
     let path = folder.join(format!("{PREFIX}{}", FileRevision::of(table)));
-    let servers = servers.iter().copied().collect();
-    publishers_file::write(&path, &PublishersFile { servers, ..PublishersFile::of(table) })?;
+    let servers = facts.servers.iter().copied().collect();
+    publishers_file::write(&path, &PublishersFile { servers, ..file_of(table, facts.longest_origin_lease) })?;
     let (mut earlier, latest) = (Vec::new(), table.version());
     for entry in folder.read_dir()? {
         let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
@@ -103,7 +118,7 @@ mod tests {
                 let change = table.plan(request, &[Operation::Add(publisher)]).unwrap();
                 let encoded = table.encode_checked(&change).unwrap();
                 table.apply(table.version() + 1, &encoded.public, &encoded.secret).unwrap();
-                write(folder.path(), table, &BTreeSet::new()).unwrap();
+                write(folder.path(), table, &NetworkFacts::default()).unwrap();
             }
         };
         let versions = || {

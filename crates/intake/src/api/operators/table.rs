@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, StatusCode};
-use larkspur_protocol::IntakeConfig;
 use larkspur_publishers::{FileRevision, Objection, Operation, OperatorRole, Publishers, PublishersFile};
 use larkspur_service::files::MAX_INPUT_MIB;
 use serde::Deserialize;
@@ -19,7 +18,7 @@ use crate::api::common::{ApiReply, json_bytes_reply};
 use crate::body::RequestBody;
 use crate::failure::ApiError;
 use crate::publishers::messages::{CHOSEN_TOKEN, FileQuery, ListQuery, Operations};
-use crate::publishers::{EditError, on};
+use crate::publishers::{EditError, backups, on};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const UNTAKEN_EDITS: &str = "it has edits that are not in force. `larkspur publisher push --dry-run` shows them, and `pull` drops them";
@@ -69,13 +68,7 @@ pub async fn pull(visit: &OperatorRequest<'_>) -> Result<ApiReply, ApiError> {
     if query.watched {
         desk.watcher.expect_copy_of(table.version());
     }
-    let write = move |table: &Publishers| {
-        let mut file = PublishersFile::of(table);
-        file.publishers.former_origin_lease_s =
-            (term > IntakeConfig::ORIGIN_LEASE).then_some(term.as_secs() as u32);
-        file.to_text()
-    };
-    let text = on(&table, write).await?;
+    let text = on(&table, move |table| backups::file_of(table, term).to_text()).await?;
     let mut reply = json_bytes_reply(StatusCode::OK, text.into());
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; charset=utf-8"));
     Ok(reply)
