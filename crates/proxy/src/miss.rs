@@ -221,7 +221,9 @@ impl Miss {
         let arriving = held.filter(|held| held.awaits_trailers() && self.reader.may_have(&held.stamp));
         let held =
             resource.select_ready(&read.headers).filter(|it| read.allows_body(it) && self.may_open(it));
-        let hit = held.filter(|held| arriving.is_none() && held.is_hit(now));
+        let judged = held.map(|held| (&**held, held.stamp.check(now)));
+        let is_hit = judged.is_some_and(|(held, verdict)| held.is_hit_under(verdict, now));
+        let hit = held.filter(|_| arriving.is_none() && is_hit);
         if let Some(response) = self.unchecked(hit, now, reply::HIT, &proxy.metrics.hits) {
             return MissStep::Answer(response);
         }
@@ -230,7 +232,9 @@ impl Miss {
         let key = (Arc::clone(&read.key), variant);
 
         // Whether a stale copy will do is for each child's own rules to say.
-        let stale = held.filter(|_| read.child.is_none()).and_then(|held| held.serves_stale(now, false));
+        let stale = judged
+            .filter(|_| read.child.is_none())
+            .and_then(|(held, verdict)| held.serves_stale_under(verdict, now, false));
         if let Some(detail) = stale
             && let Some(response) =
                 self.unchecked(held, now, reply::stale(detail, Occasion::Revalidating), &proxy.metrics.stale)
@@ -252,7 +256,7 @@ impl Miss {
             );
         }
         if self.reason.is_none() {
-            let reason = reason(&resource, held.map(Arc::as_ref), now);
+            let reason = reason(&resource, judged.map(|(_, verdict)| verdict), is_hit);
             proxy.metrics.forwarded(reason).inc();
             self.reason = Some(reason);
         }
@@ -510,12 +514,12 @@ impl Miss {
     }
 }
 
-fn reason(resource: &Resource, held: Option<&Object>, now: Time) -> Reason {
-    match held.map(|object| object.stamp.check(now)) {
+fn reason(resource: &Resource, verdict: Option<Verdict>, is_hit: bool) -> Reason {
+    match verdict {
         None if resource.newest().is_some() => Reason::VaryMiss,
         None => Reason::UriMiss,
         // Its body is not whole yet.
-        Some(Verdict::Serve) if held.is_some_and(|object| object.is_hit(now)) => Reason::UriMiss,
+        Some(Verdict::Serve) if is_hit => Reason::UriMiss,
         Some(Verdict::Serve) => Reason::Expired,
         Some(Verdict::Refetch) => Reason::Purged,
         Some(Verdict::Revalidate(Doubt::SoftPurged)) => Reason::SoftPurged,

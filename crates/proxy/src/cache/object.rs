@@ -65,13 +65,22 @@ impl Object {
     }
 
     pub fn is_hit(&self, now: Time) -> bool {
-        self.freshness.is_fresh(self.elapsed(now)) && self.stamp.check(now) == Verdict::Serve
+        self.is_hit_under(self.stamp.check(now), now)
+    }
+
+    /// A lease or a purge may come between two checks, so whatever decides or describes one reply shares a verdict.
+    pub fn is_hit_under(&self, verdict: Verdict, now: Time) -> bool {
+        verdict == Verdict::Serve && self.freshness.is_fresh(self.elapsed(now))
     }
 
     /// The detail for `Cache-Status`, if it may be served after an error, or else while it is revalidated.
     pub fn serves_stale(&self, now: Time, on_error: bool) -> Option<&'static str> {
+        self.serves_stale_under(self.stamp.check(now), now, on_error)
+    }
+
+    pub fn serves_stale_under(&self, verdict: Verdict, now: Time, on_error: bool) -> Option<&'static str> {
         let window = self.freshness.stale_window(self.elapsed(now), on_error)?;
-        match self.stamp.check(now) {
+        match verdict {
             Verdict::Serve => Some(if on_error { "stale-if-error" } else { "stale-while-revalidate" }),
             _ => self.stamp.grace(now)?.allows(window, on_error),
         }

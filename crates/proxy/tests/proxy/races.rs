@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use crate::rig::{Asked, Rig, tag, url};
+use crate::rig::{Asked, FRESH, Rig, tag, url};
 
 #[derive(Default)]
 struct Versions {
@@ -60,4 +60,22 @@ async fn no_read_that_starts_after_a_purge_gets_an_older_version() {
     });
     try_join_all(readers).await.unwrap();
     assert!(rig.metric("cache_forwarded/purged") + rig.metric("cache_unstored/overtaken") > 0);
+}
+
+#[tokio::test]
+async fn a_lease_that_comes_and_goes_is_the_only_reason_given_for_fetching_a_fresh_copy() {
+    let rig = Arc::new(Rig::new().await);
+    rig.miss("/", FRESH, "read").await;
+    let held = Arc::downgrade(&rig);
+    std::thread::spawn(move || {
+        while let Some(rig) = held.upgrade() {
+            rig.confirm();
+            rig.gate.withdraw_confirmation();
+        }
+    });
+    for _ in 0..300 {
+        let (got, _) = rig.read("", "/", 200, FRESH).await;
+        let status = got.header("cache-status");
+        assert!(status == "larkspur; hit" || status.contains("detail=unconfirmed"), "{status}");
+    }
 }

@@ -165,3 +165,21 @@ async fn an_expired_copy_is_no_fallback_unless_the_origin_allowed_it() {
         assert_eq!(reader.await.unwrap().status, 502);
     }
 }
+
+#[tokio::test]
+async fn a_confirmation_during_a_fetch_that_fails_lets_the_fresh_copy_stand_in() {
+    for answers in [false, true] {
+        let rig = Rig::unconfirmed(EdgeSettings::default()).await;
+        rig.miss("/", FRESH, "page").await;
+        let (reader, asked) = (rig.get("/"), rig.asked().await);
+        rig.confirm();
+        if answers {
+            asked.reply(503, "", "down").await
+        } else {
+            drop(asked)
+        }
+        let got = reader.await.unwrap();
+        assert_eq!(got.body, "page");
+        assert_eq!(got.header("cache-status"), "larkspur; fwd=stale; detail=stale-if-error");
+    }
+}
