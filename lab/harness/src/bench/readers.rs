@@ -52,12 +52,36 @@ pub async fn run(stage: Arc<Stage>, fleet: Arc<Fleet>) -> Vec<Read> {
 
 fn understand(reply: &Response<Bytes>) -> Option<Reply> {
     let status = client::header(reply, "cache-status").filter(|_| reply.status().is_success())?;
-    let served = match status {
-        _ if client::is_hit(status) => Served::Hit,
-        _ if status.contains("detail=unconfirmed") => Served::Unconfirmed,
-        _ if status.contains("fwd=stale") => Served::Revalidated,
-        _ => Served::Fetched,
-    };
+    let served = served(status);
     let version = str::from_utf8(reply.body()).ok()?.parse().ok()?;
     Some(Reply { version, stamp_us: client::header(reply, STAMP_HEADER)?.parse().ok()?, served })
+}
+
+fn served(status: &str) -> Served {
+    match status {
+        _ if client::is_hit(status) => Served::Hit,
+        _ if status.contains("detail=unconfirmed") => Served::Unconfirmed,
+        // No purge has struck this copy, and the lab's never expire. So the edge was unconfirmed when the read came,
+        // and confirmed by the time that it gave up on the origin.
+        _ if status.contains("detail=stale-if-error") => Served::Unconfirmed,
+        _ if status.contains("fwd=stale") => Served::Revalidated,
+        _ => Served::Fetched,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unpurged_copy_that_stands_in_for_the_origin_is_neither_a_hit_nor_revalidated() {
+        for (status, expected) in [
+            ("larkspur; fwd=stale; detail=stale-if-error", Served::Unconfirmed),
+            ("larkspur; fwd=stale; detail=soft-purged-stale-if-error", Served::Revalidated),
+            ("larkspur; fwd=stale; detail=soft-purged; fwd-status=304; stored", Served::Revalidated),
+            ("larkspur; fwd=stale; fwd-status=304; stored", Served::Revalidated),
+        ] {
+            assert_eq!(served(status), expected, "{status}");
+        }
+    }
 }
