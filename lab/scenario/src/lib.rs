@@ -28,8 +28,8 @@ pub use plan::{ATTEMPT_TIMEOUT_US, MAX_ATTEMPTS, Plan};
 pub use progress::Progress;
 pub use readers::{Object, PlannedRead, Readers};
 pub use record::{
-    Attempt, ChangeRecord, Copies, NodeCost, Outcome, Read, Receipt, Record, Reply, Save, SavedId, Served,
-    Sighting, TokenTry, Traffic,
+    Attempt, ChangeRecord, Copies, MachineStalls, NodeCost, Outcome, Read, Receipt, Record, Reply, Save,
+    SavedId, Served, Sighting, TokenTry, Traffic,
 };
 pub use report::{Figure, Harness, Quantiles, Report};
 pub use scenario::Scenario;

@@ -1,5 +1,7 @@
 //! What clients sent and got back, on the harness's clock.
 
+use std::ops::Range;
+
 use larkspur_protocol::{PurgeId, Role};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,8 @@ pub struct Record {
     pub agents: Vec<usize>,
     /// The servers that fetch through shields.
     pub children: Vec<usize>,
+    /// Of real machines only.
+    pub stalls: Vec<MachineStalls>,
     /// The most by which two times in this record can be out with respect to each other.
     pub clock_error_us: Micros,
 }
@@ -37,9 +41,17 @@ impl Record {
         self.traffic.extend(other.traffic);
         self.agents.extend(other.agents);
         self.children.extend(other.children);
+        self.stalls.extend(other.stalls);
         self.tally.merge(other.tally);
         self.clock_error_us = self.clock_error_us.max(other.clock_error_us);
     }
+}
+
+/// When some core of a machine ran nothing of the lab's, by no fault of the plan. The spans may overlap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MachineStalls {
+    pub nodes: Vec<usize>,
+    pub spans_us: Vec<Range<Micros>>,
 }
 
 /// One request sent to one intake. A request has an attempt for each retry.

@@ -18,6 +18,7 @@ mod placement;
 mod publishers;
 mod readers;
 mod stage;
+mod stalls;
 mod team;
 mod threads;
 mod traces;
@@ -34,7 +35,9 @@ use anyhow::{Result, ensure};
 use findings::Findings;
 use futures_util::future::OptionFuture;
 use larkspur_emulator::Gauges;
-use larkspur_scenario::{Ledger, MILLISECOND, Micros, Outcome, Plan, Progress, Record, Report, SECOND};
+use larkspur_scenario::{
+    Ledger, MILLISECOND, MachineStalls, Micros, Outcome, Plan, Progress, Record, Report, SECOND,
+};
 use larkspur_world::NodeFault;
 use machine::{MachineLoad, MachineSecond, Watched};
 use operators::Operators;
@@ -275,6 +278,10 @@ async fn perform(
     team: &mut Team,
 ) -> Result<(Record, Findings, Vec<MachineSecond>)> {
     let publishers = Publishers::new(Arc::clone(stage), &fleet.blueprint);
+    // The watch for stalls ends with this future too, or a signal would have to wait for the plan's end.
+    let (performing, end_us) = (Arc::new(()), stage.to_local_us(stage.plan.end_us));
+    let watched = Arc::downgrade(&performing);
+    let is_over = move || watched.strong_count() == 0 || now_us() > end_us;
     let actors = async {
         anyhow::Ok(tokio::try_join!(
             tokio::spawn(Arc::clone(&publishers).run()),
@@ -282,11 +289,12 @@ async fn perform(
             async { Ok(census::run(stage, &fleet.blueprint).await) },
             tokio::spawn(watch),
             tokio::spawn(threads::watch(Arc::clone(stage), Arc::clone(fleet))),
+            tokio::task::spawn_blocking(|| stalls::watch(is_over)),
             tokio::spawn(OptionFuture::from(operators.map(Operators::run))),
         )?)
     };
     let (actors, ()) = tokio::join!(actors, follow_progress(stage, &publishers, team));
-    let (load, reads, mut census, machine, mut node_seconds, operated) = actors?;
+    let (load, reads, mut census, machine, mut node_seconds, stalls, operated) = actors?;
     let mut file = BufWriter::new(File::create(fleet.blueprint.folder.join("seconds.jsonl"))?);
     for (&key, second) in &mut node_seconds {
         census.complete(key, second);
@@ -313,6 +321,7 @@ async fn perform(
         agents: (0..stage.plan.world.nodes().len())
             .filter(|&node| fleet.blueprint.edges.cache(node).is_some() && target_of(node) == Target::Agent)
             .collect(),
+        stalls: vec![MachineStalls { nodes: fleet.blueprint.local.clone(), spans_us: stalls? }],
         // Two machines can err in opposite directions.
         clock_error_us: 2 * machine.clock_error_worst_us,
         ..operated.unwrap_or_default()
@@ -351,6 +360,8 @@ fn retime(record: &mut Record, to_plan: impl Fn(i64) -> Micros) {
         let saved = change.saved.iter_mut().flat_map(|saved| [&mut saved.sent_us, &mut saved.at_us]);
         saved.chain([&mut change.sent_us]).chain(&mut change.done_us).for_each(convert);
     }
+    let stalls = record.stalls.iter_mut().flat_map(|machine| &mut machine.spans_us);
+    stalls.flat_map(|span| [&mut span.start, &mut span.end]).for_each(convert);
     record.sightings.iter_mut().for_each(|sighting| convert(&mut sighting.at_us));
     record.token_tries.iter_mut().flat_map(|it| [&mut it.started_us, &mut it.ended_us]).for_each(convert);
     record.receipts.iter_mut().flat_map(|receipt| &mut receipt.done_us).for_each(convert);

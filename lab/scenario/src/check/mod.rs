@@ -23,6 +23,8 @@ mod receipt_time;
 mod refuses;
 mod revocation;
 mod saved;
+#[cfg(test)]
+mod stall_tests;
 mod table;
 #[cfg(test)]
 mod table_tests;
@@ -103,7 +105,7 @@ pub(crate) fn check_all(evidence: &Evidence) -> BTreeMap<&'static str, Verdict> 
 pub struct Verdict {
     pub examined: u64,
     pub violations: u64,
-    /// Failures that a clock's error excuses. They count as neither examined nor violations.
+    /// Failures that a clock's error or a machine's stall excuses. They count as neither examined nor violations.
     #[serde(skip_serializing_if = "is_zero")]
     pub excused: u64,
     /// The first few violations, in words.

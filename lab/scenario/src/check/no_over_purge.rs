@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashMap;
+
 use super::copies::Reread;
 use super::{Evidence, Verdict};
 use crate::schedule::{CATCH_UP_US, PROMPT_US};
-use crate::{ATTEMPT_TIMEOUT_US, Attempt, MAX_ATTEMPTS, Micros, Outcome, Served, seconds};
+use crate::{ATTEMPT_TIMEOUT_US, Attempt, Freezes, MAX_ATTEMPTS, Micros, Outcome, Served, seconds};
 
 /// A request that its publisher gave up on may sit this much longer in an overloaded intake's queues.
 const ABANDONED_US: Micros = 2 * ATTEMPT_TIMEOUT_US;
@@ -14,20 +16,23 @@ const LONGEST_REQUEST_US: Micros = MAX_ATTEMPTS as Micros * ATTEMPT_TIMEOUT_US +
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     let latest: Vec<_> =
         (0..evidence.plan.readers.objects.len()).map(|it| latest_issues(evidence, it)).collect();
-    let mut verdict = Verdict::default();
+    let (mut verdict, mut stalls) = (Verdict::default(), FxHashMap::default());
     for (reread, is_kept) in evidence.rereads.iter().filter_map(|reread| Some((reread, is_kept(reread)?))) {
         if !may_be_purged(evidence, reread, &latest[reread.read.object])
-            && !may_be_reached_late(evidence, reread)
+            && !may_be_reached_late(evidence, reread, &Freezes::default())
             && !may_be_swept(evidence, reread)
             && !may_have_outlasted_logs(evidence, reread)
             && !may_be_dated_on_arrival(evidence, reread)
         {
             let latest = &latest[reread.read.object];
-            verdict.judge(
-                is_kept,
-                || may_be_dated_late(evidence, reread),
-                || describe(evidence, reread, latest),
-            );
+            let is_excused = || {
+                let city = evidence.plan.world.nodes()[reread.read.server].city;
+                let stalls = stalls.entry(city).or_insert_with(|| stalls_on_the_way(evidence, city));
+                may_be_dated_late(evidence, reread)
+                    || may_be_reached_late(evidence, reread, stalls)
+                    || may_be_held_up(evidence, reread, stalls)
+            };
+            verdict.judge(is_kept, is_excused, || describe(evidence, reread, latest));
         }
     }
     verdict
@@ -110,17 +115,21 @@ fn may_be_purged(evidence: &Evidence, reread: &Reread, latest: &[LatestIssues]) 
 }
 
 /// A copy that was fetched while a purge was kept away keeps its body, and may be checked with the origin once. It
-/// may lose its body if the purge's own intake restarted meanwhile.
-fn may_be_reached_late(evidence: &Evidence, reread: &Reread) -> bool {
+/// may lose its body if the purge's own intake restarted meanwhile. Each wait leaves out the time in `stalls`.
+fn may_be_reached_late(evidence: &Evidence, reread: &Reread, stalls: &Freezes) -> bool {
     let (read, schedule) = (reread.read, &evidence.plan.schedule);
     let was_kept_away = |attempt: &Attempt| {
         let arrived_us = attempt.saved().map_or(attempt.sent_us, |(_, arrived_us)| arrived_us);
-        schedule.gap(read.server, attempt.intake, arrived_us).is_some_and(|gap| {
+        // A stall can keep a purge on its way until a later fault begins.
+        let resumed_us = stalls.after_running(arrived_us, PROMPT_US) - PROMPT_US;
+        let gap = |at_us| schedule.gap(read.server, attempt.intake, at_us);
+        gap(arrived_us).or_else(|| gap(resumed_us)).is_some_and(|gap| {
+            let end_us = stalls.after_running(gap.end - PROMPT_US, PROMPT_US);
             // Intakes may have much to copy before they name the purge. They have, once they acknowledge a later one.
             let saved_us = evidence.first_acknowledgement_us(attempt.intake, gap.end - PROMPT_US);
-            let named_us = saved_us.saturating_add(PROMPT_US).min(gap.end + CATCH_UP_US);
+            let named_us = stalls.after_running(saved_us, PROMPT_US).min(end_us + CATCH_UP_US);
             let until_us = match attempt.saved() {
-                Some(_) => evidence.applied_us(read, attempt).map_or(gap.end, |at_us| at_us.min(named_us)),
+                Some(_) => evidence.applied_us(read, attempt).map_or(end_us, |at_us| at_us.min(named_us)),
                 None => named_us,
             };
             let until_us = until_us + evidence.record.clock_error_us;
@@ -136,6 +145,30 @@ fn may_be_reached_late(evidence: &Evidence, reread: &Reread) -> bool {
     let attempts = purges.flat_map(|&(_, request)| evidence.attempts(request));
     let mut issued = attempts.filter(|it| latest_issue_us(it).is_some() && it.sent_us <= read.ended_us);
     reread.served() != Some(Served::Hit) && issued.any(|attempt| was_kept_away(attempt))
+}
+
+/// The measured stalls of the machines by which a city hears of a purge: its own and the intakes'.
+fn stalls_on_the_way(Evidence { plan, record, .. }: &Evidence, city: usize) -> Freezes {
+    let is_on_the_way =
+        |&node: &usize| node < plan.world.intakes().len() || plan.world.nodes()[node].city == city;
+    let machines = record.stalls.iter().filter(|machine| machine.nodes.iter().any(is_on_the_way));
+    Freezes::merge(machines.flat_map(|machine| machine.spans_us.clone()).collect())
+}
+
+/// A purge waits in receive queues while a machine stalls. A copy from that time keeps its body, and may be checked.
+fn may_be_held_up(evidence: &Evidence, reread: &Reread, stalls: &Freezes) -> bool {
+    let read = reread.read;
+    let was_held_up = |attempt: &Attempt| {
+        latest_issue_us(attempt).filter(|_| attempt.sent_us <= read.ended_us).is_some_and(|issued_us| {
+            let doubt_us = doubt_us(evidence, reread, issued_us);
+            let heard_us = stalls.after_running(issued_us, doubt_us);
+            let until_us = evidence.applied_us(read, attempt).map_or(heard_us, |at_us| at_us.min(heard_us));
+            heard_us > issued_us + doubt_us && reread.fetched_us <= until_us + evidence.record.clock_error_us
+        })
+    };
+    let purges = evidence.plan.readers.objects[read.object].purges.iter();
+    let mut attempts = purges.flat_map(|&(_, request)| evidence.attempts(request));
+    reread.served() == Some(Served::Revalidated) && attempts.any(|attempt| was_held_up(attempt))
 }
 
 /// A late purge is dated by clocks, and so kills more if its server's or its intake's has erred.

@@ -108,7 +108,11 @@ impl Report {
             let (examined, violations) = (count(verdict.examined), count(verdict.violations));
             writeln!(out, "{name:<20}{examined:>12}{violations:>12}  {}", outcome(verdict))?;
             if verdict.excused > 0 {
-                writeln!(out, "    {} more failed, as erring clocks allow", count(verdict.excused))?;
+                writeln!(
+                    out,
+                    "    {} more failed, as erring clocks or stalls allow",
+                    count(verdict.excused)
+                )?;
             }
             verdict.examples.iter().try_for_each(|example| writeln!(out, "    {example}"))?;
         }

@@ -33,7 +33,7 @@ impl Freezes {
         spans_us.into_iter().map(Self::merge).collect()
     }
 
-    fn merge(mut spans_us: Vec<Range<Micros>>) -> Self {
+    pub(crate) fn merge(mut spans_us: Vec<Range<Micros>>) -> Self {
         spans_us.retain(|span| !span.is_empty());
         spans_us.sort_by_key(|span| span.start);
         spans_us.dedup_by(|later, earlier| {
@@ -50,6 +50,18 @@ impl Freezes {
     #[inline]
     pub fn from(&self, at_us: Micros) -> &[Range<Micros>] {
         &self.0[self.0.partition_point(|span| span.end <= at_us)..]
+    }
+
+    /// When the node has run for `span_us` since `from_us`.
+    pub(crate) fn after_running(&self, from_us: Micros, span_us: Micros) -> Micros {
+        let mut until_us = from_us.saturating_add(span_us);
+        for freeze in self.from(from_us) {
+            if freeze.start >= until_us {
+                break;
+            }
+            until_us += freeze.end - freeze.start.max(from_us);
+        }
+        until_us
     }
 
     /// For how much of the span the node is frozen.
