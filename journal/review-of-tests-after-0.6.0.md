@@ -35,10 +35,6 @@ is an expected failure: 705 requests lacked service, until 7 s after the fault.
 
 ## Needless fetches on a starved machine
 
-One run, with a fifth of the processors' time stolen, failed `no-over-purge` in two benchmarks. Neither is mended. A model
-read the code, so both causes are guesses.
-
-- `nothing_is_lost_when_disks_are_wiped_…` had one revalidation, of a copy from 1.5 s after a heal. `may_be_reached_late`
-  assumes that a server hears of a late purge within 1 s of its intake's next acknowledgement, which a starved one may not.
-- `test_tiers.Outages` had two, of pages with no purge, while timers were 18 s late. The built-in edge's `reason` reads the
-  lease again after `next_step` has, so a lease that changes between them gives a wrong `Cache-Status`. One verdict should serve both.
+One run, with a fifth of the processors' time stolen, failed `no-over-purge` in two benchmarks. The checker was wrong in both. It
+[timed a machine that stood still](bugs/the-checker-timed-a-machine-that-stood-still.md), and
+[took a fallback for an over-purge](bugs/the-benchmark-took-a-fallback-for-an-over-purge.md).
