@@ -1,17 +1,21 @@
 # Servers that trade late miss the packet key
 
-**Found by** `tests/status-page/test_autoscaling.py` on a starved machine. It is **open**, and costs hits but no right answer.
+**Found by** `tests/status-page/test_autoscaling.py` on a starved machine. It cost hits, but no right answer.
 
 **Seen.** In two runs most of a city was barred from about 2.5 s after the `node revoke` that follows step 2 of `rekey --rolling`. The second had the nodes' logs, at a load average of about 680.
-Of the ten servers that stay, six fetched the new packet key within its notice, and four did not. Three of those four had taken step 2's keys only as the revocation came, or after it.
-They got the packet key 25, 42 and 53 s after the first intake. Heads changed meanwhile in both cities, and most of the servers that had the key lost their leases too.
+Of the ten servers that stay, six fetched the new packet key within its notice, and four did not. They got it 25 to 53 s after the first intake.
+Heads changed meanwhile in both cities, and most of the servers that had the key lost their leases too.
 
-**Cause.** Not shown. Two leads come from reading `crates/service/src/rekeying`.
+**Cause.** The first guess was the trade, since three of those four had taken step 2's keys only as the revocation came. But the fourth had had them for 20 s, and waited as long.
+An intake waited for its protocol thread to send each reply, and so answered one ask in each turn of that thread. Servers repeat an ask every 150 ms, under each key and through go-betweens.
+Once turns were slow, up to 4,096 asks queued. A server that was a moment late stood behind them all.
 
-- A server hears of step 2 only at its routine ask, every 10 s, and nothing makes `node revoke` wait for that. It asks under each of its keys, but `handle_grant` opens a grant only under the one in use.
-  So a late one must take an offer, save it and reload before any grant counts, while the notice lasts 3 s.
-- That does not explain the delay after the reload. An intake answers asks one at a time, each with a call to its protocol thread, and an ask is repeated every 150 ms and then through go-betweens too. A starved intake may drop most of them.
+With turns of 0.5 s, 24 edges needed 25 s to get the key. That the starved runs had such a queue is inferred, since their logs do not show it.
 
-**Fix.** None has been tried.
+**Fix.** Replies, asks and relays are queued for the thread, and nothing waits for them. Those edges now need 3.6 s. No message has changed.
 
-**Test.** None but that one, by chance. Lighter runs often had `LarkspurEdgeUnconfirmed` pending for a few looks, and it was not checked whether that was the same moment.
+**Cost.** None. The thread itself feeds the asks in, so a stalled one gathers no more replies than it has taken asks.
+
+**What remains.** A late server must still take its offer and reload before a grant counts, which uses a round trip or two of the 3 s of notice.
+
+**Test.** `a_starved_intake_gives_many_edges_the_key_in_a_few_turns`.

@@ -101,8 +101,13 @@ impl<M: Machine> Protocol<M> {
         run: impl FnOnce(&mut Driver<M>) -> T + Send + 'static,
     ) -> Option<T> {
         let (sender, receiver) = oneshot::channel();
-        self.post(Mail::Call(Box::new(|driver| _ = sender.send(run(driver)))), MAX_QUEUED, Sleep::Deep);
+        self.queue_call(|driver| _ = sender.send(run(driver)));
         receiver.await.ok()
+    }
+
+    /// Like [`Protocol::call_driver`], but it does not wait, so that many calls can share one turn of the thread.
+    pub fn queue_call(&self, run: impl FnOnce(&mut Driver<M>) + Send + 'static) {
+        self.post(Mail::Call(Box::new(run)), MAX_QUEUED, Sleep::Deep);
     }
 
     /// Runs what is queued, then [`Machine::stop`], and waits until its last datagrams have been sent.

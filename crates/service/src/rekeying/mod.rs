@@ -248,8 +248,8 @@ impl<M: Machine> Rekeyer<M> {
             self.follow_status(report.node()).await;
         }
         if !self.is_starved {
-            self.show_roster_to_a_seed().await;
-            self.call_on_silent_intakes().await;
+            self.show_roster_to_a_seed();
+            self.call_on_silent_intakes();
         }
         self.say_goodbye_if_revoked().await;
         let is_behind = self.version < self.wanted_version && !self.parts.keys.borrow().is_revoked;
@@ -264,16 +264,14 @@ impl<M: Machine> Rekeyer<M> {
         let turn = self.nonce as usize / 2 + self.unanswered;
         // The intakes may have dropped the key in use while this edge was away.
         for key in self.edge_keys().map_or(vec![key], |keys| keys.secrets.trading_keys()) {
-            self.send_unsealed(self.contacts.intake(turn), &RekeyMessage::ask(ask, &key)).await;
+            self.send_unsealed(self.contacts.intake(turn), &RekeyMessage::ask(ask, &key));
             for peer in self.contacts.go_betweens(turn).filter(|_| self.unanswered > 1) {
-                self.send_unsealed(peer, &RekeyMessage::ask(KeyRequest { via: Some(peer), ..ask }, &key))
-                    .await;
+                self.send_unsealed(peer, &RekeyMessage::ask(KeyRequest { via: Some(peer), ..ask }, &key));
             }
         }
         if let Some((network, signed)) = self.roster.clone().filter(|_| edge.is_some() && self.unanswered > 1)
         {
-            self.send_unsealed(self.contacts.intake(turn), &RekeyMessage::Roster(network, Box::new(signed)))
-                .await;
+            self.send_unsealed(self.contacts.intake(turn), &RekeyMessage::Roster(network, Box::new(signed)));
         }
         self.unanswered += 1;
         if is_behind { RETRY_INTERVAL } else { REVIEW_INTERVAL }
@@ -288,27 +286,27 @@ impl<M: Machine> Rekeyer<M> {
                 self.protocol.call_driver(move |driver| driver.give_up_leases(edge)).await
         {
             let goodbye = RekeyMessage::Goodbye((edge, incarnation), key.mac(GOODBYE, &(edge, incarnation)));
-            self.send_unsealed(self.contacts.intake(random_u64() as usize), &goodbye).await;
+            self.send_unsealed(self.contacts.intake(random_u64() as usize), &goodbye);
         }
     }
 
     /// After a restore the intakes may have new addresses and an earlier key, and no edge could hear of them otherwise.
-    async fn show_roster_to_a_seed(&self) {
+    fn show_roster_to_a_seed(&self) {
         if let (Credentials::Intake(_), Some((network, signed))) = (self.credentials(), &self.roster)
             && let Some(seed) = in_turn(&self.parts.seeds, random_u64() as usize)
         {
-            self.send_unsealed(seed, &RekeyMessage::Roster(*network, Box::new(signed.clone()))).await;
+            self.send_unsealed(seed, &RekeyMessage::Roster(*network, Box::new(signed.clone())));
         }
     }
 
     /// One may lack the key and reach no other intake. An ask is all that it can check, and shows it whom to ask through.
-    async fn call_on_silent_intakes(&self) {
+    fn call_on_silent_intakes(&self) {
         let (edge, key) = self.own_key();
         for &intake in self.contacts.silent_intakes.iter().filter(|_| !self.revoked.is_empty()) {
             // No grant is wanted, and none counts with this nonce.
             let ask =
                 KeyRequest { edge, nonce: random_u64(), from: self.parts.address, via: None, bid: None };
-            self.send_unsealed(intake, &RekeyMessage::ask(ask, &key)).await;
+            self.send_unsealed(intake, &RekeyMessage::ask(ask, &key));
         }
     }
 
@@ -340,17 +338,17 @@ impl<M: Machine> Rekeyer<M> {
         match RekeyMessage::decode(message) {
             Some(RekeyMessage::Ask(ask, mac)) => {
                 self.note_asker(ask, mac);
-                self.handle_ask(ask, mac, Vec::new()).await
+                self.handle_ask(ask, mac, Vec::new())
             }
             Some(RekeyMessage::PassOn { ask, mac, trail }) if *has_packet_key => {
-                self.handle_ask(ask, mac, trail).await
+                self.handle_ask(ask, mac, trail)
             }
             Some(RekeyMessage::Grant(sealed)) => {
                 self.handle_offer(&sealed);
                 self.handle_grant(&sealed)
             }
             Some(RekeyMessage::PassBack { to, grant, trail }) if *has_packet_key => {
-                self.pass_back(to, grant, trail).await
+                self.pass_back(to, grant, trail)
             }
             Some(RekeyMessage::Goodbye(process @ (edge, incarnation), mac)) => {
                 if let Credentials::Intake(keys) = self.credentials()
@@ -366,7 +364,7 @@ impl<M: Machine> Rekeyer<M> {
                 if let (Credentials::Intake(keys), Some(source)) = (self.credentials(), *source)
                     && let Some(answer) = whereabouts::seen_at(source.ip(), (edge, nonce, mac), &keys)
                 {
-                    self.send_unsealed(source, &answer).await;
+                    self.send_unsealed(source, &answer);
                 }
             }
             Some(RekeyMessage::Roster(network, signed)) if self.is_starved => {
@@ -376,7 +374,7 @@ impl<M: Machine> Rekeyer<M> {
         }
     }
 
-    async fn handle_ask(&self, ask: KeyRequest, mac: Mac, mut trail: Vec<SocketAddr>) {
+    fn handle_ask(&self, ask: KeyRequest, mac: Mac, mut trail: Vec<SocketAddr>) {
         // Another intake may have told it of a key whose table it lacks, and so it would not know who is barred from it.
         let table = self.table();
         let knows_revoked = self.version > 0 && (ask.edge.is_none() || table.version() >= self.version);
@@ -391,22 +389,22 @@ impl<M: Machine> Rekeyer<M> {
                 let is_current = knows_revoked && !self.is_starved;
                 let offer = is_current.then(|| trade::offer(&ask, &mac, &keys, revoked)).flatten();
                 for reply in offer.into_iter().chain(self.grant(ask, mac, &keys, revoked)) {
-                    self.pass_back(ask.from, reply, trail.clone()).await;
+                    self.pass_back(ask.from, reply, trail.clone());
                 }
             }
             _ if trail.len() < MOST_HOPS && (ask.via == Some(self.parts.address) || !trail.is_empty()) => {
                 trail.push(self.parts.address);
                 let next = self.contacts.next_hop(|hop| hop != ask.from && !trail.contains(&hop));
-                self.send_sealed(next, &RekeyMessage::PassOn { ask, mac, trail }).await;
+                self.send_sealed(next, &RekeyMessage::PassOn { ask, mac, trail });
             }
             _ => {}
         }
     }
 
-    async fn pass_back(&self, to: SocketAddr, grant: Vec<u8>, mut trail: Vec<SocketAddr>) {
+    fn pass_back(&self, to: SocketAddr, grant: Vec<u8>, mut trail: Vec<SocketAddr>) {
         match trail.pop() {
-            Some(next) => self.send_sealed(next, &RekeyMessage::PassBack { to, grant, trail }).await,
-            None => self.send_unsealed(to, &RekeyMessage::Grant(grant)).await,
+            Some(next) => self.send_sealed(next, &RekeyMessage::PassBack { to, grant, trail }),
+            None => self.send_unsealed(to, &RekeyMessage::Grant(grant)),
         }
     }
 
@@ -464,14 +462,15 @@ impl<M: Machine> Rekeyer<M> {
         }
     }
 
-    async fn send_sealed(&self, to: SocketAddr, message: &RekeyMessage) {
+    /// No send waits for the protocol's thread. A starved one would answer a single ask in each turn, while all were repeated.
+    fn send_sealed(&self, to: SocketAddr, message: &RekeyMessage) {
         let message = message.encode();
-        self.protocol.call_driver(move |driver| driver.outbox().send(&[to], &message)).await;
+        self.protocol.queue_call(move |driver| driver.outbox().send(&[to], &message));
     }
 
-    async fn send_unsealed(&self, to: SocketAddr, message: &RekeyMessage) {
+    fn send_unsealed(&self, to: SocketAddr, message: &RekeyMessage) {
         let message = message.encode();
-        self.protocol.call_driver(move |driver| driver.outbox().send_unsealed(to, &message)).await;
+        self.protocol.queue_call(move |driver| driver.outbox().send_unsealed(to, &message));
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Relay {
     pub servers: Vec<Vec<ServerStatus>>,
     pub alarm: Time,
     pub farewell: Vec<SocketAddr>,
+    /// How long each turn of its thread takes, as on a starved machine.
+    pub turn: Duration,
 }
 
 impl Machine for Relay {
@@ -75,6 +77,7 @@ impl Machine for Relay {
     }
 
     fn poll(&mut self, now: Time, outbox: &mut SocketOutbox) -> Time {
+        std::thread::sleep(self.turn);
         if now >= self.alarm {
             self.alarm = Time::NEVER;
             self.handle_message(now, now, b"alarm", outbox);
@@ -134,8 +137,14 @@ impl Running {
         let mut node = BoundNode::start(config, seams).unwrap();
         let (sender, heard) = mpsc::unbounded_channel();
         let report = CoreReport::Edge(node_status(confirmation_age_ms));
-        let relay =
-            Relay { heard: sender, report, servers: Vec::new(), alarm: Time::NEVER, farewell: Vec::new() };
+        let relay = Relay {
+            heard: sender,
+            report,
+            servers: Vec::new(),
+            alarm: Time::NEVER,
+            farewell: Vec::new(),
+            turn: Duration::ZERO,
+        };
         let protocol = node.run(relay, Admin::default()).unwrap();
         Self { node, protocol, address: config.address, admin: config.admin, heard }
     }

@@ -9,7 +9,7 @@ use larkspur_runtime::CoreReport;
 use larkspur_service::{IntakeEntry, NodeConfig, RoleSettings, Secrets};
 use serde::{Deserialize, Serialize};
 
-use crate::fixture::{Files, Running, free_address};
+use crate::fixture::{Files, PATIENCE, Running, free_address};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct IntakeSettings {}
@@ -127,4 +127,23 @@ async fn an_edge_that_missed_a_revocation_hears_the_revoked_one_until_it_has_rea
     new.status_when(|status| status.packet_keys == keys_id).await;
     revoked.say(&new, b"another");
     assert!(tokio::time::timeout(Duration::from_secs(2), new.hear()).await.is_err(), "it still hears it");
+}
+
+/// With one answer in each turn, the edges' repeated asks would queue for longer than the test waits.
+#[tokio::test]
+async fn a_starved_intake_gives_many_edges_the_key_in_a_few_turns() {
+    let files = Files::new();
+    let intake = intake(&files).await;
+    let (intakes, keys_id) =
+        (vec![IntakeEntry::new("oslo", intake.address)], intake.node.keys.borrow().packet_keys_id());
+    intake.protocol.call(|relay, _| relay.turn = Duration::from_millis(500)).await.unwrap();
+    let edges = Vec::from_iter(
+        (0..40).map(|_| Running::start(&NodeConfig { intakes: intakes.clone(), ..files.config() })),
+    );
+    let all_have_it = async {
+        for edge in &edges {
+            edge.node.keys.clone().wait_for(|keys| keys.packet_keys_id() == keys_id).await.unwrap();
+        }
+    };
+    tokio::time::timeout(PATIENCE, all_have_it).await.expect("some edge lacks the key");
 }
