@@ -10,6 +10,6 @@
 
 Two rules were declined. Waiting until the purge is applied would no longer test that a grant dates a purge which catch-up brings later. Asking the server when it heard would believe the system under test.
 
-**Cost.** 50 wake-ups a second on each core. A stall of any core counts for all of that machine's nodes. One process that is stopped alone is not seen. Neither is a sweep excused that follows when a stall restarts the intakes over 3 s apart, which probably failed one run whose timers were 4.7 s late.
+**Cost.** 50 wake-ups a second on each core. A stall of any core counts for all of that machine's nodes, also if those nodes overbooked it themselves. One process that is stopped alone is not seen. Neither is a sweep excused that follows when a stall restarts the intakes over 3 s apart, which probably failed one run whose timers were 4.7 s late.
 
 **Test.** `lab/scenario/src/check/stall_tests.rs`.

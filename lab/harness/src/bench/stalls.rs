@@ -1,7 +1,7 @@
 //! When this machine held up whatever ran on one of its cores.
 //!
-//! A thread on each core does nothing but sleep. The kernel runs such a thread ahead of a busy one, so its lateness
-//! measures the machine, and a node that is merely slow cannot cause it.
+//! A thread on each core does nothing but sleep, so it is late only if the core is taken away or overbooked. A node
+//! that is slow on a machine with time to spare cannot cause that.
 
 use std::ops::Range;
 use std::time::Duration;
