@@ -35,7 +35,7 @@ pub use report::{Figure, Harness, Quantiles, Report};
 pub use scenario::Scenario;
 pub use schedule::{Freezes, Schedule, ScheduledFault};
 pub use table::{Change, Content, Edit, OPERATOR_GAP_US, Owner, Ownership, Table, Tokens, Wish};
-pub use workload::{PUBLISHERS, Request, Requests};
+pub use workload::{PUBLISHERS, Recipe, Request, Requests};
 
 /// A time on the harness's clock, or a length of time, in microseconds. The load starts at zero.
 pub type Micros = i64;

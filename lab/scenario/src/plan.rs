@@ -220,6 +220,10 @@ impl Plan {
         self.workload.requests(&self.world, from_city)
     }
 
+    pub fn remake(&self, recipe: crate::Recipe) -> Option<crate::Request> {
+        self.workload.remake(recipe)
+    }
+
     /// The order in which a publisher in this city tries the intakes.
     pub fn intakes_by_distance(&self, city: usize) -> &[usize] {
         &self.nearest_intakes[city]

@@ -7,6 +7,7 @@ mod ballast;
 mod census;
 mod clocks;
 mod connections;
+mod errands;
 mod findings;
 mod incidents;
 mod lags;
@@ -138,7 +139,7 @@ async fn take_part(
     (plan, mut notes): (Plan, Vec<String>),
     folder: PathBuf,
     started: &mut Option<Arc<Fleet>>,
-    Part { number, cores, clocks, key, addresses, machines, nodes, ports: _ports }: Part,
+    Part { number, cores, clocks, key, addresses, machines, nodes, ports: _ports, errands }: Part,
     team: &mut Team,
 ) -> Result<ExitCode> {
     let stage = Arc::new(Stage::new(plan, clocks));
@@ -181,13 +182,15 @@ async fn take_part(
     if let Some(operators) = &operators {
         operators.prepare().await?;
     }
+    let publishers = Publishers::start(Arc::clone(&stage), &fleet.blueprint, errands).await?;
     ballast::load(&stage, fleet).await?;
     team.barrier().await?;
     stage.set_zero(team.spread(Some(now_us() + LEAD_US - plan.start_us)).await?);
     notes.extend(schedule_faults(&stage, fleet)?);
 
     let watch = machine::watch(Arc::clone(&stage), gauges, number);
-    let (record, mut findings, seconds) = perform(&stage, fleet, operators, watch, team).await?;
+    let (record, mut findings, seconds) =
+        perform(&stage, fleet, (publishers, operators), watch, team).await?;
     std::fs::write(fleet.blueprint.folder.join("machine.json"), serde_json::to_vec(&seconds)?)?;
     findings.machines.iter_mut().for_each(|machine| machine.cores = cores);
     let lost_parts = finish(team, fleet).await?;
@@ -273,11 +276,10 @@ async fn follow_progress(stage: &Stage, publishers: &Publishers, team: &mut Team
 async fn perform(
     stage: &Arc<Stage>,
     fleet: &Arc<Fleet>,
-    operators: Option<Operators>,
+    (publishers, operators): (Arc<Publishers>, Option<Operators>),
     watch: impl Future<Output = Result<Watched>> + Send + 'static,
     team: &mut Team,
 ) -> Result<(Record, Findings, Vec<MachineSecond>)> {
-    let publishers = Publishers::new(Arc::clone(stage), &fleet.blueprint);
     // The watch for stalls ends with this future too, or a signal would have to wait for the plan's end.
     let (performing, end_us) = (Arc::new(()), stage.to_local_us(stage.plan.end_us));
     let watched = Arc::downgrade(&performing);

@@ -8,6 +8,7 @@ use larkspur_scenario::Plan;
 use larkspur_service::SecretKey;
 
 use super::clocks::Clocks;
+use super::errands::Venue;
 use super::team::Team;
 use super::{BenchArgs, placement};
 use crate::blueprint::{Addresses, RootKey};
@@ -27,6 +28,8 @@ pub struct Part {
     /// The nodes that this part runs.
     pub nodes: Vec<usize>,
     pub ports: Option<Reservation>,
+    /// Only a part that runs an intake, beside other parts, has one.
+    pub errands: Option<Venue>,
 }
 
 impl Part {
@@ -66,8 +69,9 @@ impl Part {
         };
         let nodes = (0..places.len()).filter(|&node| places[node] == number).collect();
         let addresses = placement::addresses(&places, &parts)?;
+        let errands = errand_venue(plan, (number, &parts), &places, &key)?;
         let machines = if plan.group > 1 { planned_machines(plan) } else { places };
-        Ok((Self { number, cores, clocks, key, addresses, machines, nodes, ports: None }, team))
+        Ok((Self { number, cores, clocks, key, addresses, machines, nodes, ports: None, errands }, team))
     }
 
     fn alone(plan: &Plan, cores: usize) -> Result<Self> {
@@ -81,8 +85,35 @@ impl Part {
             machines: planned_machines(plan),
             nodes: (0..plan.world.nodes().len()).collect(),
             ports: Some(ports),
+            errands: None,
         })
     }
+}
+
+/// A part takes errands at the port after its nodes'.
+fn errand_venue(
+    plan: &Plan,
+    (number, parts): (usize, &[SocketAddr]),
+    places: &[usize],
+    key: &RootKey,
+) -> Result<Option<Venue>> {
+    let address = |part: usize| {
+        let nodes = places.iter().filter(|&&it| it == part).count();
+        let port = u16::try_from(usize::from(parts[part].port()) + 2 * nodes + 1);
+        anyhow::Ok(SocketAddr::new(
+            parts[part].ip(),
+            port.with_context(|| format!("too few ports follow {}", parts[part]))?,
+        ))
+    };
+    let intakes = &places[..plan.world.intakes().len()];
+    if !intakes.contains(&number) {
+        return Ok(None);
+    }
+    Ok(Some(Venue {
+        listener: larkspur_service::http::listen(address(number)?)?,
+        addresses: intakes.iter().map(|&part| address(part)).collect::<Result<_>>()?,
+        greeting: key.derive("errands"),
+    }))
 }
 
 fn planned_machines(plan: &Plan) -> Vec<usize> {

@@ -1,6 +1,7 @@
 //! The publishers: an open-loop load over HTTP, with retries and receipts.
 //!
-//! A part sends for the cities whose nearest intake it runs, so a first attempt stays on its machine.
+//! A part sends for the cities whose nearest intake it runs, so a first attempt stays on its machine. A retry is an
+//! [errand](super::errands) for the part that runs the next intake.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::connections::{Connections, Failure};
+use super::errands::{self, Ending, Errand, ErrandLink, Venue};
 use super::stage::Stage;
 use crate::blueprint::Blueprint;
 use crate::client;
@@ -47,6 +49,8 @@ pub struct Publishers {
     stage: Arc<Stage>,
     connections: Connections,
     is_ours: Vec<bool>,
+    /// For each intake that another part runs. Where the links are real, a retry must cross them.
+    links: Vec<Option<ErrandLink>>,
     /// For each site, of its first owner and of the heir.
     tokens: Vec<[String; 2]>,
     emulate_links: bool,
@@ -75,10 +79,20 @@ impl Answer {
 }
 
 impl Publishers {
-    pub fn new(stage: Arc<Stage>, blueprint: &Blueprint) -> Arc<Self> {
-        let intakes = blueprint.world.intakes().len();
-        Arc::new(Self {
+    pub async fn start(stage: Arc<Stage>, blueprint: &Blueprint, venue: Option<Venue>) -> Result<Arc<Self>> {
+        let (intakes, mut links) = (blueprint.world.intakes().len(), Vec::new());
+        for intake in 0..intakes {
+            links.push(
+                match venue.as_ref().filter(|_| blueprint.emulate_links && !blueprint.local.contains(&intake))
+                {
+                    Some(venue) => Some(ErrandLink::connect(venue.addresses[intake], venue.greeting).await?),
+                    None => None,
+                },
+            );
+        }
+        let publishers = Arc::new(Self {
             stage,
+            links,
             connections: Connections::new(blueprint.addresses[..intakes].iter().map(|it| it.service)),
             is_ours: (0..intakes).map(|intake| blueprint.local.contains(&intake)).collect(),
             tokens: (0..blueprint.publishers as u32)
@@ -87,7 +101,30 @@ impl Publishers {
             emulate_links: blueprint.emulate_links,
             notes: Mutex::default(),
             purges_acknowledged: AtomicU64::new(0),
-        })
+        });
+        if let Some(Venue { listener, greeting, .. }) = venue {
+            let own = Arc::clone(&publishers);
+            tokio::spawn(errands::serve(listener, greeting, move |errand| {
+                Arc::clone(&own).run_errand(errand)
+            }));
+        }
+        Ok(publishers)
+    }
+
+    async fn run_errand(self: Arc<Self>, Errand { recipe, intake, sent_us }: Errand) -> Ending {
+        let Some(request) = self.stage.plan.remake(recipe) else { return (sent_us, Outcome::Unsent, None) };
+        let zero_us = self.stage.to_local_us(0);
+        shifted(self.attempt(&request, intake, zero_us + sent_us).await, -zero_us)
+    }
+
+    /// As [`Self::attempt`], on the intake's own machine if it can be.
+    async fn attempt_nearby(&self, request: &Request, intake: usize, sent_us: i64) -> Ending {
+        let zero_us = self.stage.to_local_us(0);
+        if let Some((link, recipe)) = self.links[intake].as_ref().zip(request.recipe) {
+            let ending = link.run(Errand { recipe, intake, sent_us: sent_us - zero_us }).await;
+            return ending.map_or_else(|| (now_us(), Outcome::Unreachable, None), |it| shifted(it, zero_us));
+        }
+        self.attempt(request, intake, sent_us).await
     }
 
     pub async fn run(self: Arc<Self>) -> Result<Notes> {
@@ -107,11 +144,9 @@ impl Publishers {
     }
 
     async fn publish(&self, request: Request) {
-        let order = Order { urls: &request.urls, tags: &request.tags, soft: request.soft };
-        let body = Bytes::from(serde_json::to_vec(&order).expect("lists of text serialise"));
         let mut sent_us = self.stage.to_local_us(request.at_us);
         for &intake in self.stage.plan.intakes_by_distance(request.city).iter().take(MAX_ATTEMPTS) {
-            let (ended_us, outcome, id) = self.attempt(&request, intake, body.clone(), sent_us).await;
+            let (ended_us, outcome, id) = self.attempt_nearby(&request, intake, sent_us).await;
             self.notes.lock().attempts.push(Attempt::new(&request, intake, sent_us, ended_us, outcome));
             let token = self.token(&request, std::mem::replace(&mut sent_us, ended_us));
             let Some(id) = id else { continue };
@@ -125,14 +160,10 @@ impl Publishers {
         }
     }
 
-    /// When the publisher learns the outcome, the outcome, and the purge's ID if it was saved.
-    async fn attempt(
-        &self,
-        request: &Request,
-        intake: usize,
-        body: Bytes,
-        sent_us: i64,
-    ) -> (i64, Outcome, Option<String>) {
+    /// Its times are on this machine's clock.
+    async fn attempt(&self, request: &Request, intake: usize, sent_us: i64) -> Ending {
+        let order = Order { urls: &request.urls, tags: &request.tags, soft: request.soft };
+        let body = Bytes::from(serde_json::to_vec(&order).expect("lists of text serialise"));
         let plan_us = sent_us - self.stage.to_local_us(0);
         if !self.reaches(request.city, intake, plan_us) {
             return (sent_us, Outcome::Unreachable, None);
@@ -217,4 +248,11 @@ impl Publishers {
         let world = &self.stage.plan.world;
         if self.emulate_links { (world.one_way_ms(city, world.intakes()[intake]) * 1e3) as Micros } else { 0 }
     }
+}
+
+fn shifted((ended_us, mut outcome, id): Ending, by_us: i64) -> Ending {
+    if let Outcome::Saved { arrived_us, .. } = &mut outcome {
+        *arrived_us += by_us;
+    }
+    (ended_us + by_us, outcome, id)
 }

@@ -134,7 +134,8 @@ fn parse(text: &str, id: u64, cities: &FxHashMap<String, usize>, previous_us: Mi
         bail!("`publisher` is from p0 to p{}, not `{}`", MAX_PUBLISHERS - 1, line.publisher);
     };
     let (urls, tags) = (line.urls.unwrap_or_default(), line.tags.unwrap_or_default());
-    let request = Request { id, at_us, city, publisher, urls, tags, soft: line.soft.unwrap_or(false) };
+    let request =
+        Request { id, at_us, city, publisher, urls, tags, soft: line.soft.unwrap_or(false), recipe: None };
     let purges = request.purges();
     ensure!(
         (1..=MAX_REQUEST_PURGES).contains(&purges),

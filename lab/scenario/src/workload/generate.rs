@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use larkspur_world::mix;
+use serde::{Deserialize, Serialize};
 
 use super::Request;
 use crate::Micros;
@@ -15,6 +16,22 @@ const KEYS_PER_PUBLISHER: u32 = 1_000_000;
 const TAG_SHARE: f64 = 0.3;
 const SOFT_SHARE: f64 = 0.2;
 const SEQUENCE_BITS: u32 = 40;
+
+/// All that it takes to make a request again, from the same plan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recipe {
+    id: u64,
+    at_us: Micros,
+    seed: u64,
+}
+
+impl Recipe {
+    pub(super) fn make(self, sources: &[Source]) -> Option<Request> {
+        let source = sources.get((self.id >> SEQUENCE_BITS) as usize)?.clone();
+        let (random, next_id, next_us) = (Rng::with_seed(self.seed), self.id, self.at_us as f64);
+        Some(Source { random, next_id, next_us, ..source }.take())
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Source {
@@ -61,7 +78,8 @@ impl Source {
     }
 
     fn take(&mut self) -> Request {
-        let (id, random) = (self.next_id, &mut self.random);
+        let (id, at_us, random) = (self.next_id, self.next_us as Micros, &mut self.random);
+        let recipe = Some(Recipe { id, at_us, seed: random.get_seed() });
         let publisher = match self.load.publishers {
             Some(heavy) => self.usual_publishers + random.u32(..heavy),
             None => zipf(random, self.usual_publishers),
@@ -78,10 +96,9 @@ impl Source {
             })
             .collect();
         let (urls, tags) = if by_tag { (Vec::new(), keys) } else { (keys, Vec::new()) };
-        let at_us = self.next_us as Micros;
         self.next_id += 1;
         self.advance();
-        Request { id, at_us, city: self.city, publisher, urls, tags, soft }
+        Request { id, at_us, city: self.city, publisher, urls, tags, soft, recipe }
     }
 }
 
@@ -110,6 +127,15 @@ pub(super) fn merge(mut sources: Vec<Source>, until_us: Micros) -> impl Iterator
 mod tests {
     use super::*;
     use crate::PUBLISHERS;
+
+    #[test]
+    fn a_recipe_makes_its_request_again() {
+        let plan =
+            crate::Plan::new(&crate::Args { servers: Some(10), ..crate::Args::scenario("burst") }).unwrap();
+        for request in plan.requests(|_| true).unwrap().take(2000).map(Result::unwrap) {
+            assert_eq!(plan.remake(request.recipe.unwrap()), Some(request));
+        }
+    }
 
     #[test]
     fn ranks_fall_off_as_zipf_says() {

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 pub(crate) use files::read_faults;
+pub use generate::Recipe;
 pub(crate) use generate::Source;
 use larkspur_world::World;
 
@@ -27,6 +28,8 @@ pub struct Request {
     pub urls: Vec<String>,
     pub tags: Vec<String>,
     pub soft: bool,
+    /// Only a generated request has one.
+    pub recipe: Option<Recipe>,
 }
 
 impl Request {
@@ -45,6 +48,11 @@ pub(crate) enum Workload {
 }
 
 impl Workload {
+    pub fn remake(&self, recipe: Recipe) -> Option<Request> {
+        let Self::Generated { sources, .. } = self else { return None };
+        recipe.make(sources)
+    }
+
     pub fn requests(&self, world: &World, from_city: impl Fn(usize) -> bool) -> Result<Requests> {
         Ok(match self {
             Self::Generated { sources, until_us } => {
