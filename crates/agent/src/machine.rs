@@ -113,6 +113,10 @@ impl Machine for EdgeMachine {
         self.core.rests_until()
     }
 
+    fn role(&self) -> larkspur_protocol::Role {
+        self.core.role()
+    }
+
     fn events(&self) -> Option<&Events> {
         Some(self.core.events())
     }

@@ -512,6 +512,10 @@ impl Machine for IntakeMachine {
         deadline.min(self.next_state_check)
     }
 
+    fn role(&self) -> larkspur_protocol::Role {
+        larkspur_protocol::Role::Intake
+    }
+
     fn turn_spacing(&self) -> Duration {
         self.intake.turn_spacing()
     }

@@ -367,9 +367,8 @@ impl Node {
         head: Option<SocketAddr>,
         parents: Vec<SocketAddr>,
     ) -> NodeStatus {
-        let subscribers = self.multicast.subscribers();
         NodeStatus {
-            role: if role == Role::Leaf && subscribers > 0 { Role::Relay } else { role },
+            role,
             network: self.network(),
             table_claim: None,
             symptoms: Vec::new(),
@@ -385,7 +384,7 @@ impl Node {
             silent_intakes: Vec::new(),
             roster: self.cx.roster().clone(),
             signed_roster: self.signed_roster().cloned(),
-            subscribers,
+            subscribers: self.multicast.subscribers(),
             state_bytes: self.streams.bytes() + self.catch_up.bytes() + self.table.bytes(),
             largest_digest_bytes: self.largest_digest_bytes,
             clock_disagreements: self.clocks.disagreements(now),

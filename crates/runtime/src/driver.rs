@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_protocol::{
-    EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, ServerId, ServerStatus, SignedRoster, is_patient,
+    EdgeKeys, Events, MAX_DATAGRAM_BYTES, NetworkId, Role, ServerId, ServerStatus, SignedRoster, is_patient,
 };
 use larkspur_types::Time;
 use larkspur_types::work::Totals;
@@ -52,6 +52,11 @@ pub trait Machine: Send + Sized + 'static {
     /// For how long after the start of a turn no input wakes it.
     fn turn_spacing(&self) -> Duration {
         Duration::ZERO
+    }
+
+    /// It decides the protocol thread's priority.
+    fn role(&self) -> Role {
+        Role::Leaf
     }
 
     /// What the protocol thread should log.

@@ -14,6 +14,7 @@ mod driver;
 mod event_log;
 mod mailbox;
 mod outbox;
+mod priority;
 mod report;
 mod rest;
 mod seal;

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use larkspur_base::timing::{FEEDER_RESTS_FOR, FRAMES_KEPT_BRIEFLY, FRAMES_KEPT_LONG, TICK, nearest_beat};
 use larkspur_base::{Config, Counters, Events, Skip};
 use larkspur_delivery::courier::{Courier, Schedule};
-use larkspur_delivery::{Membership, courier, forward};
+use larkspur_delivery::{Membership, Role, courier, forward};
 use larkspur_lease::OwnOriginLease;
 use larkspur_push::PullSource;
 use larkspur_streams::{Bookmark, Landmark, Start};
@@ -375,6 +375,13 @@ impl Server {
         node.catch_up.tick(now, around, &node.streams, &node.cx);
     }
 
+    pub fn role(&self) -> Role {
+        match self.city.role() {
+            Role::Leaf if self.node.multicast.subscribers() > 0 => Role::Relay,
+            role => role,
+        }
+    }
+
     pub fn status(&self, now: Time) -> NodeStatus {
         NodeStatus {
             symptoms: self.symptoms(),
@@ -388,7 +395,7 @@ impl Server {
                 .overlay()
                 .map(|overlay| overlay.silent_intakes(now))
                 .unwrap_or_default(),
-            ..self.node.status(now, self.city.role(), self.city.head(), self.city.parents())
+            ..self.node.status(now, self.role(), self.city.head(), self.city.parents())
         }
     }
 
