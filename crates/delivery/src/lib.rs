@@ -3,7 +3,7 @@
 //! - [`Overlay`] chooses who feeds whom between cities, and [`Membership`] does so inside one.
 //! - [`Multicast`] pushes new frames along those links, and pulls the ones that were lost.
 //! - A [`courier`] carries many servers' asks for leases to an intake in one datagram, and hands out the grants.
-//! - [`Meter`] and [`PushCapacity`] slow the intakes down when the push begins to queue.
+//! - [`Meter`] and [`PushCapacity`] hold the intakes to what the push can carry in time.
 //!
 //! Invariant: this crate can lose, delay, repeat or misdirect messages, as the network itself can, and nothing more.
 //! It is lent the streams only to read, and does not depend on the crates that acknowledge purges or grant leases. Nor
@@ -15,5 +15,5 @@ pub mod courier;
 mod lag;
 mod multicast;
 
-pub use backpressure::{Meter, PushCapacity};
+pub use backpressure::{Allowance, Meter, PushCapacity};
 pub use multicast::{Detour, DueAsk, Membership, Multicast, Overlay, Role, forward, send_to_intake};

@@ -548,6 +548,11 @@ fn messages() -> Vec<(&'static str, Body, Vec<u8>)> {
         .chain(debt_messages().map(|(name, body)| (name, body, Vec::new())))
         .chain(departure_messages().map(|(name, body)| (name, body, Vec::new())))
         .chain(endings_messages(1, (5, SPAN)).map(|(name, body)| (name, body, Vec::new())))
+        .chain([(
+            "capacity",
+            Body::Capacity(crate::CityCapacity { purges_per_s: 150_000, servers: 44 }),
+            Vec::new(),
+        )])
         .collect()
 }
 

@@ -76,8 +76,8 @@ pub use origins::{
 };
 pub use outbox::Outbox;
 pub use overlay::{
-    Following, MAX_SITES, MAX_TRANSIT_CITIES, OverlayMessage, OverlayRole, OverlaySite, Profile, Queueing,
-    Rank, Route,
+    CityCapacity, Following, MAX_SITES, MAX_TRANSIT_CITIES, OverlayMessage, OverlayRole, OverlaySite,
+    Profile, Queueing, Rank, Route,
 };
 pub use pieces::PieceDecoder;
 pub use report::{AppliedReport, DiskStanding, RecoveryReport, Report};

@@ -22,7 +22,7 @@ use crate::heartbeats::Heartbeats;
 use crate::lease::{CourierReply, CourierRequest, GrantBatch};
 use crate::network::{Blank, FormerTable, Introduction};
 use crate::origins::OriginMessage;
-use crate::overlay::{OverlayMessage, Queueing};
+use crate::overlay::{CityCapacity, OverlayMessage, Queueing};
 use crate::report::{AppliedReport, Report};
 
 #[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -89,6 +89,7 @@ pub enum Body {
     /// A piece of a batch of the history's records follows, encrypted, or the answer to such a batch.
     Witness,
     Endings(Box<EndingsMessage>),
+    Capacity(CityCapacity),
     /// Any kind that a later release has added. New kinds go just above it, and it is never sent.
     #[serde(other, skip_serializing)]
     Unknown,

@@ -82,6 +82,13 @@ pub struct Queueing {
     pub is_behind: bool,
 }
 
+/// A head whose datagrams wait for its processor tells the intakes what it could carry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CityCapacity {
+    pub purges_per_s: u32,
+    pub servers: u16,
+}
+
 /// How a stream reaches the sender.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Route {

@@ -50,7 +50,8 @@ impl Admission {
         let (ticket, publisher, purges) =
             (submission.ticket, submission.sender.id(), submission.purges.len());
         self.open += 1;
-        self.rates.set_capacity(intake.allowance(self.limits.total_purges_per_s));
+        let allowance = intake.allowance(self.limits.total_purges_per_s);
+        self.rates.set_capacity(allowance.per_s, allowance.spare_per_s);
         let verdict = self.rates.charge(now, &publisher, self.limits.publisher_purges_per_s, purges);
         if !verdict.admitted || !self.shares.admit(now, backlog, &publisher, purges, purges * KEY_LETTERS) {
             return host.complete(REFUSAL_PAUSE.as_nanos() as u64, Input::Reply { ticket, id: None });

@@ -18,7 +18,23 @@ pub const QUEUEING_SEVERE: Duration = ms(50);
 pub const BASE_DELAY_WINDOW: Duration = secs(5);
 /// Until this long after an intake has slowed down, cities still report the old queue.
 pub const BACKPRESSURE_LAG: Duration = ms(300);
+/// Purges stay on time while datagrams wait no longer for a feeder's processor, on average. A purge passes several
+/// feeders and relays, and the waits that decide its p95 are several times their mean.
+pub const PROCESSOR_WAIT_TARGET: Duration = Duration::from_micros(500);
+/// Waking a thread takes about this long on an idle machine too, and so is no part of that wait.
+pub const WAKING_TAKES: Duration = Duration::from_micros(100);
+/// With a shorter wait, a server has room for nearly all that the intakes would admit.
+pub const PROCESSOR_WAIT_NEGLIGIBLE: Duration = Duration::from_micros(25);
+/// A longer wait counts as this much, or one stall would outweigh all other waits.
+pub const PROCESSOR_WAIT_COUNTED: Duration = ms(8);
+/// The present wait is an average over the first, and the usual one over the second.
+pub const PROCESSOR_WAIT_AVERAGED_OVER: Duration = ms(250);
+pub const USUAL_WAIT_AVERAGED_OVER: Duration = secs(2);
+/// How often a head tells its capacity under a light load, and how long an intake goes by that.
+pub const CAPACITY_INTERVAL: Duration = secs(1);
+pub const CAPACITY_STANDS_FOR: Duration = ms(2500);
 
+fits!(CAPACITY_INTERVAL, CAPACITY_INTERVAL, LOAD_INTERVAL => CAPACITY_STANDS_FOR);
 fits!(QUEUEING_TARGET => QUEUEING_SEVERE);
 fits!(LOAD_INTERVAL, LOAD_INTERVAL => BACKPRESSURE_LAG);
 

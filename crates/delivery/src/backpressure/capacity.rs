@@ -6,11 +6,12 @@ use larkspur_base::timing::{
 };
 use larkspur_types::position::{PerIntake, widen};
 use larkspur_types::{Time, water_level};
-use larkspur_wire::{MAX_SITES, Queueing};
+use larkspur_wire::{CityCapacity, MAX_SITES, Queueing};
 use rustc_hash::FxHashMap;
 
 use super::LEAST_CAPACITY;
 use super::meter::Load;
+use super::processors::ProcessorReports;
 
 /// The estimate's growth in each interval while no queue is reported. An overshoot shows only three intervals
 /// later, so this sets how long a queue gets.
@@ -28,6 +29,14 @@ const BEHIND_ONE_IN: usize = 8;
 const LINK_BYTES_FOR_A_PURGE: u32 = 84;
 /// The usual load is never slowed, however thin the links.
 const LEAST_ROOM: u32 = 5_000;
+
+/// How fast an intake may take purges.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    pub per_s: u32,
+    /// What the other intakes leave of the network's capacity just now. Only that can take a bunch.
+    pub spare_per_s: u32,
+}
 
 /// In purges a second.
 #[derive(Clone, Copy, Default)]
@@ -51,7 +60,11 @@ impl CarriedRate {
 /// the number of frames far more than that of purges, so a lack of processor time takes away only what is above it.
 pub struct PushCapacity {
     own_stream: usize,
+    /// By the queues on the way to the median city.
     purges_per_s: u32,
+    processors: ProcessorReports,
+    /// By those reports.
+    processors_per_s: u32,
     /// What each stream has brought lately. It falls slowly, or all intakes would fill the same lull at once.
     rates: PerIntake<u32>,
     /// The same over seconds, which is how far apart large requests leave on thin links.
@@ -75,6 +88,8 @@ impl PushCapacity {
         Self {
             own_stream: own_stream.into(),
             purges_per_s: u32::MAX,
+            processors: ProcessorReports::default(),
+            processors_per_s: u32::MAX,
             rates: (0..intakes).map(|_| 0).collect(),
             peaks: (0..intakes).map(|_| 0).collect(),
             mean_rate: 0,
@@ -91,6 +106,15 @@ impl PushCapacity {
         if self.reports.len() < MAX_SITES {
             self.reports.insert(head, report);
         }
+    }
+
+    pub fn hear_capacity(&mut self, now: Time, head: SocketAddr, report: CityCapacity) {
+        self.processors.hear(now, head, report);
+    }
+
+    /// Follows what the heads of a fleet of so many servers have said of their processors.
+    pub fn review_processors(&mut self, now: Time, servers: usize) {
+        self.processors_per_s = self.processors.capacity(now, servers);
     }
 
     /// Takes the capacity of the median intake's link, if that is thin. Such links lengthen routes before any queue
@@ -142,9 +166,15 @@ impl PushCapacity {
 
     fn grow(&mut self, now: Time) -> f64 {
         let (present, (since, least)) = (self.present_rate(), self.calm);
+        // One interval's dip says nothing. Nor is a rate beyond the processors' capacity healthy, although no queue stands yet.
+        let carried =
+            present.total.max(self.mean_rate.into()).min(f64::from(self.processors_per_s) / HEADROOM);
+        let present = present.times(carried / present.total.max(1.0));
         let least = CarriedRate { total: least.total.min(present.total), own: least.own.min(present.own) };
         self.calm = (since, least);
-        if now - since >= HEALTHY_AFTER {
+        if f64::from(self.processors_per_s) < self.healthy.total.min(self.mean_rate.into()) {
+            self.calm = (now, CarriedRate::UNBOUNDED);
+        } else if now - since >= HEALTHY_AFTER {
             let former = self.healthy.times(1.0 - HEALTHY_AFTER.div_duration_f64(PEAK_LOAD_FADES_OVER));
             let newest = least.times(HEADROOM);
             self.healthy =
@@ -177,9 +207,15 @@ impl PushCapacity {
 
     /// This intake's max-min fair share of the estimate, or of `limit` if that is lower. What other intakes take never
     /// costs it a healthy load within the promised rate.
-    pub fn allowance(&self, limit: u32) -> u32 {
+    pub fn allowance(&self, limit: u32) -> Allowance {
+        let processors = self.processors_per_s.max(self.healthy.total as u32).max(LEAST_CAPACITY);
+        let capacity = self.purges_per_s.min(processors).min(limit);
         let kept = (self.healthy.own as u32).min(LEAST_CAPACITY).min(limit);
-        self.share(self.purges_per_s.min(limit), &self.rates).max(kept).min(self.room.unwrap_or(u32::MAX))
+        let CarriedRate { total, own } = self.present_rate();
+        Allowance {
+            per_s: self.share(capacity, &self.rates).max(kept).min(self.room.unwrap_or(u32::MAX)),
+            spare_per_s: capacity.saturating_sub((total - own) as u32).max(kept),
+        }
     }
 }
 
@@ -201,7 +237,7 @@ mod tests {
             let load = Load { purges_per_s: [rate].into_iter().collect(), delay: None };
             capacity.review(Time::ZERO + BACKPRESSURE_LAG, &load, 10, false);
         }
-        capacity.allowance(600_000)
+        capacity.allowance(600_000).per_s
     }
 
     #[test]
@@ -219,9 +255,9 @@ mod tests {
         let interval = |(offered, report): (u32, Option<Queueing>)| {
             now = now + larkspur_base::timing::LOAD_INTERVAL;
             report.into_iter().for_each(|it| capacity.hear(([127, 0, 0, 1], 1).into(), it));
-            let purges_per_s = [offered.min(capacity.allowance(600_000))].into_iter().collect();
+            let purges_per_s = [offered.min(capacity.allowance(600_000).per_s)].into_iter().collect();
             capacity.review(now, &Load { purges_per_s, delay: None }, 1, false);
-            capacity.allowance(600_000)
+            capacity.allowance(600_000).per_s
         };
         intervals.map(interval).collect()
     }

@@ -6,6 +6,7 @@ use larkspur_types::Time;
 use larkspur_types::position::{PerIntake, Position};
 
 use super::LEAST_CAPACITY;
+use super::headroom::Headroom;
 
 /// What the streams brought in one interval.
 pub struct Load {
@@ -31,6 +32,7 @@ struct StreamMeter {
 }
 
 pub struct Meter {
+    pub headroom: Headroom,
     streams: PerIntake<StreamMeter>,
     interval_began: Time,
     window_began: Time,
@@ -45,7 +47,12 @@ impl Meter {
             mark: (Position(0), now),
             heard_at: now,
         };
-        Self { streams: (0..intakes).map(|_| idle).collect(), interval_began: now, window_began: now }
+        Self {
+            headroom: Headroom::new(now),
+            streams: (0..intakes).map(|_| idle).collect(),
+            interval_began: now,
+            window_began: now,
+        }
     }
 
     /// Makes room for intakes that have been added.
@@ -60,7 +67,9 @@ impl Meter {
         }
         let meter = &mut self.streams[usize::from(frame.stream)];
         let transit_us = (now.as_nanos() / 1_000).wrapping_sub(frame.stamp_us) as i64;
-        meter.purges += frame.borrowed().purges().len() as u64;
+        let purges = frame.borrowed().purges().len();
+        meter.purges += purges as u64;
+        self.headroom.count(purges);
         meter.base_us[0] = meter.base_us[0].min(transit_us);
         let held = &streams.get(frame.stream).held;
         // A full link lets some frames through. The gap after a long silence is a split's, and repair has yet to try it.

@@ -42,13 +42,16 @@ pub type CallerShare = pool::PoolShare<String>;
 pub struct Allowance {
     limit_per_s: u32,
     per_s: AtomicU32,
+    spare_per_s: AtomicU32,
     backlog: AtomicU32,
 }
 
 impl Allowance {
     pub fn follow(&self, intake: &Intake, records: &WitnessSender) {
         self.backlog.store(Backlog::of(intake, records).0.to_bits(), Ordering::Relaxed);
-        self.per_s.store(intake.allowance(self.limit_per_s), Ordering::Relaxed);
+        let allowance = intake.allowance(self.limit_per_s);
+        self.per_s.store(allowance.per_s, Ordering::Relaxed);
+        self.spare_per_s.store(allowance.spare_per_s, Ordering::Relaxed);
     }
 
     pub fn per_s(&self) -> u32 {
@@ -93,7 +96,12 @@ impl Admission {
     pub fn new(limits: &IntakeLimits, clock: Clock) -> Self {
         let limit_per_s = limits.total_purges_per_s;
         Self {
-            allowance: Arc::new(Allowance { limit_per_s, per_s: limit_per_s.into(), backlog: 0.into() }),
+            allowance: Arc::new(Allowance {
+                limit_per_s,
+                per_s: limit_per_s.into(),
+                spare_per_s: limit_per_s.into(),
+                backlog: 0.into(),
+            }),
             clock,
             default_purges_per_s: limits.publisher_purges_per_s,
             rates: Mutex::new(RateLimiter::within(limits)),
@@ -185,7 +193,7 @@ impl Admission {
         let (now, limit_per_s) =
             (self.clock.now(), publisher.purges_per_s.unwrap_or(self.default_purges_per_s));
         let mut rates = self.rates.lock();
-        rates.set_capacity(self.allowance.per_s());
+        rates.set_capacity(self.allowance.per_s(), self.allowance.spare_per_s.load(Ordering::Relaxed));
         rates.charge(now, &publisher.account(), limit_per_s, purges)
     }
 }

@@ -20,10 +20,15 @@ const DEMAND_FADES_IN: Duration = Duration::from_secs(1);
 const LEAST_DEMAND_PER_S: f64 = 100.0;
 /// The intake as a whole may run ahead of its allowance by this much. It becomes a queue in the push.
 const TOTAL_BURST: Duration = Duration::from_millis(50);
-/// Up to this total rate, the intake may burst as far as one publisher may. The push carries that easily, and a sender
+/// Up to this total rate, the intake may burst as far as one publisher may, if the other intakes leave room. So a sender
 /// that keeps to the promised rate can still stall and catch up.
 const MODEST_PER_S: u32 = 50_000;
 const MODEST_BURST: Duration = Duration::from_millis(1000 * MAX_BURST_PURGES as u64 / MODEST_PER_S as u64);
+
+/// A publisher that has sent this share of a second's allowance without a pause is heavy, within these limits. A flood
+/// comes to each intake in turn, and gets so much at once from each.
+const HEAVY_FROM_ONE_IN: u32 = 16;
+const HEAVY_FROM_PURGES: [u32; 2] = [2_000, 10_000];
 
 /// A publisher that sends more requests than this in a window counts as busy.
 const QUIET_REQUESTS: u32 = 32;
@@ -87,11 +92,13 @@ impl RateLimiter {
         }
     }
 
-    /// Follows what the push can carry.
-    pub fn set_capacity(&mut self, capacity_per_s: u32) {
+    /// Follows what the push can carry, and what other intakes leave of that.
+    pub fn set_capacity(&mut self, capacity_per_s: u32, spare_per_s: u32) {
         self.capacity_per_s = capacity_per_s;
         self.total.set_rate(capacity_per_s.into(), TOTAL_BURST);
-        self.modest.set_rate(capacity_per_s.min(MODEST_PER_S).into(), MODEST_BURST);
+        let modest_per_s = capacity_per_s.min(MODEST_PER_S);
+        let burst = MODEST_BURST * spare_per_s.min(modest_per_s) / modest_per_s.max(1);
+        self.modest.set_rate(modest_per_s.into(), burst);
     }
 
     pub fn fair_share_per_s(&self) -> u32 {
@@ -120,8 +127,9 @@ impl RateLimiter {
         }
         // Only heavy publishers are refused while the intake's allowance is overdrawn. A publisher that sends less than
         // its rate in one bunch each second has a full bucket before the next, and so is never heavy.
-        // Where the allowance is small, one that has taken a large part of it is heavy before any share has followed.
-        let large_part = self.capacity_per_s.max(MAX_BURST_PURGES) / 4;
+        // One that has taken a large part of the allowance is heavy before any share has followed.
+        let large_part =
+            (self.capacity_per_s / HEAVY_FROM_ONE_IN).clamp(HEAVY_FROM_PURGES[0], HEAVY_FROM_PURGES[1]);
         let is_heavy = account.purges_unpaused >= purges_per_s.min(large_part).into();
         let is_modest = self.modest.is_ready(now);
         let must_give_way = !is_modest && !self.total.is_ready(now) && is_heavy;
@@ -284,7 +292,7 @@ mod tests {
     #[test]
     fn bunches_within_the_promised_rate_pass_at_the_least_allowance() {
         let mut rates = rates();
-        rates.set_capacity(50_000);
+        rates.set_capacity(50_000, 50_000);
         // 40,000 a second, from a sender that stalls for 0.4 s at a time.
         for ms in (0..20_000).step_by(400) {
             assert!((0..16).all(|_| rates.charge(at_ms(ms), "site", 50_000, 1_000).admitted), "at {ms} ms");
@@ -292,10 +300,22 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_that_other_intakes_have_refused_gets_no_large_bunch_here() {
+        let bunch = |spare_per_s| {
+            let mut rates = rates();
+            rates.set_capacity(40_000, spare_per_s);
+            let offers = (0..50).flat_map(|ms| ["a", "b", "c"].map(|flood| (ms, flood)));
+            250 * offers.filter(|&(ms, flood)| rates.charge(at_ms(ms), flood, 50_000, 250).admitted).count()
+        };
+        let bunches = [0, 40_000].map(bunch);
+        assert!(bunches[0] <= 10_000 && bunches[1] >= 16_000, "{bunches:?}");
+    }
+
+    #[test]
     fn a_lower_capacity_holds_at_once() {
         let mut rates = rates();
         let mut admitted = |seconds: std::ops::Range<u64>, capacity| {
-            rates.set_capacity(capacity);
+            rates.set_capacity(capacity, capacity);
             let offers = (seconds.start * 1_000..seconds.end * 1_000)
                 .flat_map(|ms| ["a", "b", "c"].map(|it| (ms, it)));
             offers.filter(|&(ms, flood)| rates.charge(at_ms(ms), flood, 50_000, 250).admitted).count() * 250

@@ -33,7 +33,7 @@ use std::time::Duration;
 use larkspur_base::timing::{FRAMES_KEPT_LONG, HAND_OVER_TIMEOUT, TICK, TURN_SPACING, nearest_beat};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, Network, Roster, Standing};
 use larkspur_delivery::courier::GOODBYES;
-use larkspur_delivery::{DueAsk, Overlay, PushCapacity, Role, courier, forward};
+use larkspur_delivery::{Allowance, DueAsk, Overlay, PushCapacity, Role, courier, forward};
 use larkspur_frame::Frame;
 use larkspur_lease::{Aliases, EarlyClaims, Granter, OriginLeases, Receipts, Succession, Unguarded};
 use larkspur_replication::{PurgeId, Read, Recovery, Refusal, Replication, Stored, VoteRecord};
@@ -213,6 +213,7 @@ impl Intake {
             Body::LeaseGrants(batch) => _ = courier::pass_down(batch, &mut node.cx, host),
             Body::Overlay(message) => overlay.handle(now, came, from, message, &mut node.cx, host),
             Body::Queueing(report) => self.capacity.hear(from, report),
+            Body::Capacity(report) => self.capacity.hear_capacity(now, from, report),
             Body::Forward { intake, hops_left } => {
                 forward(now, overlay, intake, hops_left, tail, &mut node.cx.outbox, host)
             }
@@ -552,6 +553,7 @@ impl Intake {
         self.tick_departures(now, host);
         self.tick_receipt_blocks(now);
         self.table.repeat_offers(now, &self.overlay, &mut self.node, host);
+        self.capacity.review_processors(now, self.fleet.count());
         if let Some(load) = self.node.meter.as_mut().and_then(|meter| meter.take_load(now)) {
             self.overlay.hear_load(now, &load.purges_per_s);
             self.replication.pace_frames(self.capacity.hear_link(self.overlay.majoritys_link_bytes_per_s()));
@@ -622,7 +624,7 @@ impl Intake {
     }
 
     /// How many purges a second to submit at most, if all intakes together may take `limit`.
-    pub fn allowance(&self, limit: u32) -> u32 {
+    pub fn allowance(&self, limit: u32) -> Allowance {
         self.capacity.allowance(limit)
     }
 

@@ -112,6 +112,9 @@ impl Server {
     pub fn handle_message(&mut self, now: Time, came: Time, message: &[u8], host: &mut impl ServerHost) {
         self.node.cx.input.hear(came, message);
         self.city.hear_input(now, &self.node.cx.input);
+        if let Some(meter) = &mut self.node.meter {
+            meter.headroom.hear_input(now, &self.node.cx.input);
+        }
         let decoded = self.node.decode(now, message, host);
         if self.follow_roster(now) {
             self.node.spread_roster([].into_iter(), host);

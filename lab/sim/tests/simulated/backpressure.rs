@@ -98,6 +98,30 @@ fn servers_that_all_run_short_of_processor_time_get_nobodys_usual_load_refused()
     assert_eq!(refusals(&run).len(), 0);
 }
 
+/// Twenty servers share each machine, which carries about half of what the intakes would admit. Release 0.6.0 fails it.
+#[test]
+fn a_flood_on_crowded_machines_makes_no_server_late_and_no_other_publisher_wait() {
+    let world = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/catch-up/world");
+    let run = Trial::lasting(7)
+        .args(|args| (args.world, args.servers, args.settle) = (Some(world.into()), Some(45), Some(0.0)))
+        .args(|args| (args.group, args.cores) = (Some(20), Some(2.0)))
+        .and_load("purges_per_s = 3000")
+        .and_load(
+            "purges_per_s = 1000000, batch = 250, from = 'washington', publishers = 3, from_s = 2, to_s = 5",
+        )
+        .lossy(0.0..7.0)
+        .run();
+    assert!(refusals(&run).iter().all(|attempt| attempt.publisher >= PUBLISHERS));
+    assert!(run.passes(&["fast", "accepts"]).report.purges_acknowledged > 3 * 120_000, "{}", run.report);
+}
+
+#[test]
+fn one_city_that_is_short_of_processors_slows_nobody() {
+    let run =
+        flood(4).fault("stalls", 0.0..4.0, "where = 'tokyo', role = 'edge', percent = 0, cores = 0.15").run();
+    assert_eq!(refusals(run.passes(&["accepts"])).len(), 0);
+}
+
 #[test]
 fn one_bad_region_slows_nobody() {
     let trial = flood(4).fault("bandwidth", 0.0..4.0, "where = 'sa', mbit_s = 5");

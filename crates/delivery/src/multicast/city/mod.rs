@@ -89,6 +89,11 @@ impl Membership {
         self.tree().is_some()
     }
 
+    /// How many servers the city has, if this is its head.
+    pub fn members(&self) -> Option<usize> {
+        Some(self.tree()?.addresses().len())
+    }
+
     pub fn is_feeder(&self) -> bool {
         self.overlay.is_some()
     }
