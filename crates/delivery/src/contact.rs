@@ -7,19 +7,49 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use larkspur_base::timing::{BEAT, Cadence, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR};
+use larkspur_base::timing::{
+    BEAT, Cadence, LONGEST_QUEUE, LONGEST_ROUND_TRIP_ALLOWANCE, ROUND_TRIPS_KEPT_FOR,
+};
 use larkspur_push::PullSource;
 use larkspur_types::Time;
 use larkspur_wire::Pulse;
 
-/// Even at 30% loss each way, this many failures in a row are one in a thousand.
+/// At 10% loss each way, this many failures in a row are one in ten million.
 const TRIES_BEFORE_LOST: u32 = 10;
+/// At 30% they are one in a thousand, and a city asks thousands of times a minute. So under heavy loss a contact gets
+/// more tries, until chance fails them all only this often, but no more than the most.
+const FALSE_VERDICTS: f32 = 1e-6;
+const MOST_TRIES: u32 = 30;
+/// The share of lost answers is an average over about so many.
+const ANSWERS_AVERAGED: f32 = 32.0;
 /// Any one round trip may include a stall, so the least of this many is taken, however old they are.
 const SAMPLES_KEPT: usize = 3;
+
+/// The share of asks that get no answer from nodes that are alive.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LostShare(pub f32);
+
+impl LostShare {
+    /// Takes an answer to an ask that was sent at `asked`, before the contact does. Both together `waited` so long in sockets.
+    pub fn hear_answer(&mut self, now: Time, contact: &Contact, asked: Time, waited: Duration) {
+        // An ask from before the last answer shows nothing. The end of a split is no heavy loss, and nor is what a full
+        // socket drops.
+        let is_telling = contact.has_answered() && !contact.is_lost(now) && waited < LONGEST_QUEUE;
+        if let Some(first_asked) = contact.waiting_since.filter(|&since| since <= asked && is_telling) {
+            self.0 += (f32::from(first_asked < asked) - self.0) / ANSWERS_AVERAGED;
+        }
+    }
+
+    fn tries_before_lost(self) -> u32 {
+        (FALSE_VERDICTS.log(self.0) as u32).clamp(TRIES_BEFORE_LOST, MOST_TRIES)
+    }
+}
 
 /// A node that this one asks again and again. Only answers show that both directions work.
 pub(crate) struct Contact {
     pub address: SocketAddr,
+    /// What the asker loses to all its contacts of this kind, if it measures that.
+    pub usual_loss: LostShare,
     last_asked: Option<Time>,
     /// When the first ask since the last answer was sent.
     waiting_since: Option<Time>,
@@ -40,6 +70,7 @@ impl Contact {
     pub fn new(address: SocketAddr) -> Self {
         Self {
             address,
+            usual_loss: LostShare::default(),
             last_asked: None,
             waiting_since: None,
             tries: 0,
@@ -97,11 +128,6 @@ impl Contact {
         self.last_asked
     }
 
-    /// Whether the answer to this ask shows that an earlier one was lost. An ask from before the last answer shows nothing.
-    pub fn shows_loss(&self, asked: Time) -> Option<bool> {
-        self.waiting_since.filter(|&since| since <= asked).map(|since| since < asked)
-    }
-
     pub fn ask_soon(&mut self) {
         self.last_asked = None;
     }
@@ -109,8 +135,8 @@ impl Contact {
     /// Whether to ask now. If so, the ask counts as sent. `queue` is how long datagrams wait for this node.
     pub fn take_turn(&mut self, now: Time, cadence: Cadence, queue: Duration) -> bool {
         let is_try = now - self.last_try >= queue;
-        let retrying =
-            is_try && self.is_overdue(now, cadence.retry / 2 + queue) && self.tries < TRIES_BEFORE_LOST;
+        let has_tries = self.lost_at == Time::NEVER;
+        let retrying = is_try && self.is_overdue(now, cadence.retry / 2 + queue) && has_tries;
         let wait = if retrying { cadence.retry } else { cadence.interval };
         // Ticks are not exact, and a wait that just misses one would take a whole tick longer.
         let is_turn = self.last_asked.is_none_or(|asked| now - asked + cadence.retry / 4 >= wait);
@@ -120,7 +146,7 @@ impl Contact {
         }
         if is_turn && is_try {
             (self.tries, self.last_try) = (self.tries.saturating_add(1), now);
-            if self.tries == TRIES_BEFORE_LOST {
+            if has_tries && self.tries >= self.usual_loss.tries_before_lost() {
                 self.lost_at = now + self.allowance + cadence.retry + queue;
             }
         }
@@ -188,6 +214,18 @@ mod tests {
         let mut contact = contact();
         assert!(contact.take_turn(at(0), CADENCE, NONE) && contact.take_turn(at(60_000), CADENCE, NONE));
         assert!(!contact.is_doubtful() && !contact.is_lost(at(60_001)));
+    }
+
+    #[test]
+    fn only_heavy_loss_earns_a_silent_node_more_tries() {
+        let lost_after_ms = |lost_share| {
+            let mut contact = Contact { usual_loss: LostShare(lost_share), ..contact() };
+            (0..2000).step_by(20).find(|&ms| {
+                contact.take_turn(at(ms), CADENCE, NONE);
+                contact.is_lost(at(ms))
+            })
+        };
+        assert_eq!([0.0, 0.19, 0.51, 0.99].map(lost_after_ms), [420, 420, 820, 1220].map(Some));
     }
 
     #[test]

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use larkspur_base::timing::Cadence;
 use larkspur_types::Time;
+use larkspur_wire::GossipAnswer;
 
-use crate::contact::Contact;
+use crate::contact::{Contact, LostShare};
 
 #[derive(Default)]
 pub(super) struct CityContacts {
@@ -15,6 +16,7 @@ pub(super) struct CityContacts {
     pub spared: Option<(SocketAddr, Duration)>,
     /// How long their answers wait to be read.
     pub queue: Duration,
+    loss: LostShare,
 }
 
 impl CityContacts {
@@ -24,6 +26,15 @@ impl CityContacts {
 
     pub fn get_mut(&mut self, address: SocketAddr) -> Option<&mut Contact> {
         self.all.iter_mut().find(|contact| contact.address == address)
+    }
+
+    /// A server's answers to itself cross no network, and so say nothing of its loss.
+    pub fn hear_answer(&mut self, now: Time, from: SocketAddr, answer: &GossipAnswer, is_own: bool) {
+        let Some(contact) = self.all.iter_mut().find(|contact| contact.address == from) else { return };
+        if !is_own {
+            self.loss.hear_answer(now, contact, answer.nonce.sent, answer.waited());
+        }
+        contact.answered(now, answer.nonce.sent, answer.waited(), answer.pulse);
     }
 
     pub fn ask_soon(&mut self, address: SocketAddr) {
@@ -50,6 +61,7 @@ impl CityContacts {
         }
         let is_due = |contact: &mut Contact| {
             let spared = self.spared.filter(|&(head, _)| head == contact.address);
+            contact.usual_loss = self.loss;
             contact.take_turn(
                 now,
                 spared.map_or(cadence, |(_, interval)| Cadence { interval, ..cadence }),

@@ -114,8 +114,8 @@ impl Membership {
             // Otherwise a head that has restarted would go on answering for ever, and place nobody.
             _ => !is_from_head,
         };
-        if let Some(contact) = self.contacts.get_mut(from).filter(|_| is_sign_of_life) {
-            contact.answered(now, answer.nonce.sent, answer.waited(), answer.pulse);
+        if is_sign_of_life {
+            self.contacts.hear_answer(now, from, answer, from == self.address);
         }
     }
 

@@ -12,14 +12,12 @@ use larkspur_base::timing::{
 use larkspur_types::{Time, TokenBucket};
 
 use super::train::{CAR_BYTES, LEAST_CARS, MOST_CARS, PacketTrain};
-use crate::contact::Contact;
+use crate::contact::{Contact, LostShare};
 
 /// A link is thin once so many trains in a row say so, since each may have met its sender's link instead. The fastest
 /// counts, unless it is far faster than the others. Jitter may have scattered that one.
 const TRAINS_KEPT: usize = 3;
 
-/// The share of lost answers is an average over about so many.
-const ANSWERS_AVERAGED: f32 = 32.0;
 /// A link is lossy from the first of these shares until it is back under the second. At 10% loss each way a fifth of
 /// the answers is lost, and at 30% half.
 const LOSSY_SHARES: [f32; 2] = [0.4, 0.28];
@@ -48,7 +46,7 @@ pub(super) struct SiteLink {
     was_cut_short: bool,
     /// The last answer.
     was_late: bool,
-    lost_share: f32,
+    lost_share: LostShare,
     pub is_lossy: bool,
 }
 
@@ -69,7 +67,7 @@ impl SiteLink {
             train_budget: TokenBucket::new(1, 8 * TRAIN_INTERVAL),
             was_cut_short: false,
             was_late: false,
-            lost_share: 0.0,
+            lost_share: LostShare::default(),
             is_lossy: false,
         }
     }
@@ -80,13 +78,8 @@ impl SiteLink {
         if !contact.has_answered() {
             return;
         }
-        // The end of a split is no heavy loss, and nor is what a full socket drops.
-        if let Some(was_lost) =
-            contact.shows_loss(asked).filter(|_| !contact.is_lost(now) && waited < LONGEST_QUEUE)
-        {
-            self.lost_share += (f32::from(was_lost) - self.lost_share) / ANSWERS_AVERAGED;
-            self.is_lossy = self.lost_share > LOSSY_SHARES[usize::from(self.is_lossy)];
-        }
+        self.lost_share.hear_answer(now, contact, asked, waited);
+        self.is_lossy = self.lost_share.0 > LOSSY_SHARES[usize::from(self.is_lossy)];
         // This site's own queue delays every answer.
         let is_late = now - asked > contact.round_trip() + waited + LATE_AFTER;
         if std::mem::replace(&mut self.was_late, is_late) && is_late {
@@ -199,11 +192,11 @@ impl SiteLink {
 
     /// Whether so many answers are lost that more asks should settle if the link is lossy.
     pub fn may_be_lossy(&self) -> bool {
-        !self.is_lossy && self.lost_share > LOSSY_SHARES[1]
+        !self.is_lossy && self.lost_share.0 > LOSSY_SHARES[1]
     }
 
     /// Each way, if both lose alike.
     pub fn loss_percent(&self) -> f32 {
-        100.0 * (1.0 - (1.0 - self.lost_share).sqrt())
+        100.0 * (1.0 - (1.0 - self.lost_share.0).sqrt())
     }
 }

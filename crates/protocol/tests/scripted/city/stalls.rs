@@ -123,29 +123,18 @@ fn in_a_city_of_two_or_three_the_healthy_one_ends_as_head_and_stays() {
     }
 }
 
-fn keeps_its_places(percent: u64, delays_ms: std::ops::Range<u64>) {
-    let (mut net, city @ [head, ..]) = deep_city::<10>();
-    let (mut random, before) = (fastrand::Rng::with_seed(percent), tree(&net, &city));
-    net.filter(move |packet| match city.iter().any(|&server| packet.involves(server)) {
-        true if random.u64(..100) < percent => Fate::Drop,
-        true => Fate::Delay(ms(random.u64(delays_ms.clone()))),
-        false => Fate::Deliver,
-    });
-    net.run_while(secs(30), |net| net.is_head(head) && tree(net, &city) == before);
-}
-
 #[test]
 fn no_place_changes_when_the_whole_city_is_lossy_slow_or_jittery() {
-    for (percent, delays_ms) in [(10, 0..1), (10, 20..21), (0, 0..10), (0, 0..60)] {
-        keeps_its_places(percent, delays_ms);
+    for (percent, delays_ms) in [(10, 0..1), (30, 0..1), (10, 20..21), (0, 0..10), (0, 0..60)] {
+        let (mut net, city @ [head, ..]) = deep_city::<10>();
+        let (mut random, before) = (fastrand::Rng::with_seed(percent), tree(&net, &city));
+        net.filter(move |packet| match city.iter().any(|&server| packet.involves(server)) {
+            true if random.u64(..100) < percent => Fate::Drop,
+            true => Fate::Delay(ms(random.u64(delays_ms.clone()))),
+            false => Fate::Deliver,
+        });
+        net.run_while(secs(30), |net| net.is_head(head) && tree(net, &city) == before);
     }
-}
-
-/// At this loss, ten asks in a row go unanswered about once in a thousand, and a city asks thousands of times.
-#[test]
-#[should_panic(expected = "the condition ended early")]
-fn known_issue_heavy_loss_in_a_whole_city_changes_places() {
-    keeps_its_places(30, 0..1);
 }
 
 #[test]
