@@ -1,5 +1,7 @@
 //! Pull repair. Each script shows what one of its rules gains.
 
+use std::time::Duration;
+
 use larkspur_protocol::{Position, Tuning};
 use larkspur_push::batch::whole_frames;
 use larkspur_types::span::Span;
@@ -7,12 +9,16 @@ use larkspur_wire::{Body, Message, Outbox, Pull};
 
 use crate::network::{Fate, Net, NodeId, address, kind, ms, secs};
 
-/// An intake that is 40 ms from two neighbouring cities, each with it as its only parent.
 fn far_pair() -> (Net, [NodeId; 2]) {
-    let tuning = Tuning { parents: 1, city_spacing_us: 4000, ..Tuning::default() };
+    pair_at(ms(40))
+}
+
+/// An intake that is this far from two neighbouring cities, each with it as its only parent.
+fn pair_at(delay: Duration) -> (Net, [NodeId; 2]) {
+    let tuning = Tuning { parents: 1, ..Tuning::default() };
     let mut net = Net::starting(1, tuning);
     let heads = ["north", "south"].map(|city| net.add_city::<1>(city)[0]);
-    heads.iter().for_each(|&head| net.set_delay(0, head, ms(40)));
+    heads.iter().for_each(|&head| net.set_delay(0, head, delay));
     net.run(secs(6));
     net.run_with_purges(secs(1), 0, ms(2));
     (net, heads)
@@ -26,14 +32,26 @@ fn drop_gossip(net: &mut Net) {
     net.drop_if(|packet| matches!(packet.kind(), kind::ASK | kind::ANSWER));
 }
 
+/// A site's spacing follows from its distance: it is the longest at 40 ms, and 4 ms at 129. The loss outlasts two
+/// spacings, so that it takes a push and its sum wherever in a window it begins.
 #[test]
 fn a_gap_is_filled_from_a_neighbour_before_a_far_parent_could_answer() {
-    let (mut net, [north, _]) = far_pair();
-    drop_gossip(&mut net);
-    let until = net.now() + ms(14);
-    net.drop_if(move |packet| packet.to == north && packet.kind() == kind::PUSH && packet.sent < until);
-    let lost = net.run_with_purges(ms(80), 0, ms(2))[0];
-    assert!(!net.lacks(north, lost) && pulls(&net, north) > 0);
+    for (delay, loss, limit) in [(40, 100, 3 * 40 - 2), (129, 14, 129 + 40)] {
+        for phase in (0..32).step_by(4) {
+            let (mut net, [north, south]) = pair_at(ms(delay));
+            net.run_with_purges(ms(phase), 0, ms(2));
+            drop_gossip(&mut net);
+            let until = net.now() + ms(loss);
+            net.drop_if(move |packet| {
+                packet.to == north && packet.kind() == kind::PUSH && packet.sent < until
+            });
+            let mut purges = Vec::new();
+            let sent = net.record(|net| purges = net.run_with_purges(ms(limit), 0, ms(2)));
+            let is_repaired =
+                sent.iter().any(|it| (it.from, it.to, it.kind()) == (south, north, kind::REPAIR));
+            assert!(!net.lacks(north, purges[0]) && is_repaired, "{delay} ms away, {phase} ms into a window");
+        }
+    }
 }
 
 #[test]

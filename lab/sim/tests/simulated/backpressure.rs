@@ -40,7 +40,7 @@ fn large_requests_on_very_thin_links_leave_other_publishers_their_purges_and_hit
     let light = run.outcome.record.attempts.iter().filter(|attempt| attempt.publisher < PUBLISHERS);
     let refused = light.clone().filter(|attempt| attempt.saved().is_none()).count();
     assert!(
-        20 * refused < light.clone().count(),
+        100 * refused < light.clone().count(),
         "{refused} of {} requests of others were refused",
         light.count()
     );
