@@ -17,7 +17,8 @@ use crate::queue::{Conditions, QueuedFrame, SendQueue};
 use crate::room::{Inflow, PUSH_SHARE, Room, StreamRates, WITH_SUMS, on_the_wire};
 use crate::subscription::{Feed, Spacing, Subscription};
 use crate::timing::{
-    BEAT, CROWDED_AFTER, CROWDED_FOR, FEEDER_RESTS_FOR, LEAST_SPACING, SECOND_WAYS_PAUSE_FOR,
+    BEAT, CROWDED_AFTER, CROWDED_FOR, FEEDER_RESTS_FOR, LEAST_SPACING, LONGEST_QUEUE, RATE_KEPT_FOR,
+    SECOND_WAYS_PAUSE_FOR,
 };
 
 const MAX_SUBSCRIBERS: usize = 1024;
@@ -32,6 +33,8 @@ const BYTES_BETWEEN_DATAGRAMS: f32 = 6000.0;
 /// A stream's frames wait until they fill this much at most. Urgent frames may have to queue behind a train for each child.
 const TRAIN_BYTES: f32 = 24_000.0;
 const THIN_TRAIN_BYTES: f32 = 4800.0;
+/// After a lull each batch has a sum, and both go in fragments with parity until their path has been probed.
+const COPIES_AS_A_BURST_BEGINS: f32 = 3.0;
 
 /// It decides which packets wake a subscriber.
 #[derive(Clone, Copy, PartialEq)]
@@ -115,7 +118,7 @@ impl SubscriberGroup {
             return feeds;
         }
         if !self.pacer.admits(now, Precedence::SecondWay) || !site.admits(now, Precedence::SecondWay) {
-            self.paused_until = now + SECOND_WAYS_PAUSE_FOR;
+            self.paused_until = self.paused_until.max(now + SECOND_WAYS_PAUSE_FOR);
         }
         let Inflow { rates, fits, copies } = Inflow::new(&self.wants, self.loss_percent(), rates);
         let (mut rooms, mut taken) = ([0.0; 2], [0.0; 2]);
@@ -170,7 +173,9 @@ pub struct PushSender {
     /// The stream that this node writes, if it is an intake.
     pub own_stream: Option<u8>,
     /// What its site's link to other cities has for the push, unless that is ample.
-    pub site_bytes_per_s: Option<u32>,
+    site_bytes_per_s: Option<u32>,
+    /// What the site's nodes were to send across that link at the last review, without sums.
+    outflow_bytes_per_s: f32,
     /// For each stream, how many other cities the site's other feeder and its intake feed across that link.
     pub fed_by_others: [u16; MAX_INTAKES],
     /// This node's share of that link, which repairs draw on too.
@@ -190,6 +195,7 @@ impl PushSender {
             rates: StreamRates::default(),
             own_stream: None,
             site_bytes_per_s: None,
+            outflow_bytes_per_s: 0.0,
             fed_by_others: [0; _],
             site: Pacer::default(),
             crowded_until: Time::ZERO,
@@ -346,8 +352,9 @@ impl PushSender {
         let others = rates.iter().zip(self.fed_by_others);
         let others_load: f32 =
             others.map(|(&rate, fed)| on_the_wire(rate, Spacing::new(BEAT)) * f32::from(fed)).sum();
+        self.outflow_bytes_per_s = own_load + others_load;
         let site = PUSH_SHARE * self.site_bytes_per_s.unwrap_or(USUAL_LINK_BYTES_PER_S) as f32;
-        self.site.set_rate(site, (own_load / (own_load + others_load)).max(LEAST_SHARE));
+        self.site.set_rate(site, (own_load / self.outflow_bytes_per_s).max(LEAST_SHARE));
         let (links, mut taken) =
             ([PUSH_SHARE * USUAL_LINK_BYTES_PER_S as f32, self.site.bytes_per_s()], [1.0; 2]);
         // A stream must get out of its intake however thin the link, and elsewhere if it would fit alone.
@@ -370,6 +377,22 @@ impl PushSender {
             let ours = (0..=usize::from(group.is_far)).map(|at| links[at] / taken[at] - 1.0);
             group.room.most_sums =
                 if has_room { ours.fold(group.room.most_sums, f32::min).max(0.0) } else { 0.0 };
+        }
+    }
+
+    /// What the site pushes to other cities just now, without sums.
+    pub fn outflow_bytes_per_s(&self, now: Time) -> f32 {
+        let is_current = self.next_review == Time::ZERO || now - self.next_review < RATE_KEPT_FOR;
+        if is_current { self.outflow_bytes_per_s } else { 0.0 }
+    }
+
+    /// Takes what the site's link has for the push, unless that is ample. A link that is found thin in a burst may hold
+    /// a queue that no pacer has counted, so an intake's second ways pause until that has drained.
+    pub fn set_site_link(&mut self, now: Time, bytes_per_s: Option<u32>) {
+        let was_ample = std::mem::replace(&mut self.site_bytes_per_s, bytes_per_s).is_none();
+        let most_sent = COPIES_AS_A_BURST_BEGINS * self.outflow_bytes_per_s(now);
+        if was_ample && self.own_stream.is_some() && bytes_per_s.is_some_and(|link| most_sent > link as f32) {
+            self.groups.iter_mut().for_each(|group| group.paused_until = now + LONGEST_QUEUE);
         }
     }
 

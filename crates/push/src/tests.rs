@@ -215,7 +215,7 @@ fn a_stream_that_a_link_surely_cannot_carry_is_left_out_until_it_fits() {
 #[test]
 fn a_crowd_of_new_subscribers_gets_only_the_room_that_is_left() {
     let mut hop = Hop::new(FIRST, None);
-    hop.sender.site_bytes_per_s = Some(10_000_000);
+    hop.sender.set_site_link(Time::ZERO, Some(10_000_000));
     hop.run(500, 100, 0);
     let (mut frame, now) = (hop.sealed[499].clone(), Time::ZERO + Duration::from_millis(501));
     for port in 2..50 {

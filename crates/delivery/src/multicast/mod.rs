@@ -142,6 +142,7 @@ impl Multicast {
                 frames = backlog.max(frames);
             }
             overlay.hear_frames(now, new_frames);
+            overlay.hear_outflow(now, self.push.outflow_bytes_per_s(now));
             if let Some(bytes_per_s) = self.overflow.review(now) {
                 overlay.hear_overflow(now, bytes_per_s);
             }
@@ -163,7 +164,7 @@ impl Multicast {
         }
         self.push.own_stream = overlay.and_then(|overlay| overlay.own_stream);
         let link = overlay.and_then(Overlay::push_bytes_per_s);
-        self.push.site_bytes_per_s = link;
+        self.push.set_site_link(now, link);
         self.push.fed_by_others = overlay.map(|it| it.fed_by_site(now)).unwrap_or_default();
         self.puller.is_in_overlay = overlay.is_some();
         // Elsewhere a delay is more likely a path that has grown.

@@ -188,8 +188,7 @@ fn a_seed_replays_exactly_on_any_number_of_threads() {
 
 /// Half the cities would take the stream straight from the intake, if they chose by speed alone.
 #[test]
-#[should_panic(expected = "the burst is late")]
-fn known_issue_a_burst_queues_on_a_thin_link_at_its_intake() {
+fn a_burst_fits_through_a_thin_link_at_its_intake() {
     let run = small("thin-hub", 200, 1.0, 40_000.0);
     let latency = &run.report.latency;
     assert!(latency.latency_ms.p95.0 <= latency.floor_ms.p95.0 + 8.0, "the burst is late:\n{}", run.report);

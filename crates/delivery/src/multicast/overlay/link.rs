@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use larkspur_base::timing::{
-    LATE_AFTER, LEAST_TRAIN_SPREAD, LONGEST_QUEUE, PEER_STALE_AFTER, TICK, TRAIN_INTERVAL, TRAIN_TIME,
+    BEAT, LATE_AFTER, LEAST_TRAIN_SPREAD, LONGEST_QUEUE, PEER_STALE_AFTER, TICK, TRAIN_INTERVAL, TRAIN_TIME,
 };
 use larkspur_types::{Time, TokenBucket};
 
@@ -21,6 +21,10 @@ const TRAINS_KEPT: usize = 3;
 /// A link is lossy from the first of these shares until it is back under the second. At 10% loss each way a fifth of
 /// the answers is lost, and at 30% half.
 const LOSSY_SHARES: [f32; 2] = [0.4, 0.28];
+/// A burst lasts from when the site pushes the first of these, an eighth of the least ample link, until it is under the second.
+const BURST_BYTES_PER_S: [f32; 2] = [3_125_000.0, 781_250.0];
+/// About how long the last child's copy of a burst's frame waits for the others' on a thin link.
+const BURST_QUEUE: Duration = BEAT.saturating_mul(2);
 
 pub(super) struct SiteLink {
     /// Who was asked for a train lately, and when. The latest is last.
@@ -46,6 +50,7 @@ pub(super) struct SiteLink {
     was_cut_short: bool,
     /// The last answer.
     was_late: bool,
+    is_in_burst: bool,
     lost_share: LostShare,
     pub is_lossy: bool,
 }
@@ -67,6 +72,7 @@ impl SiteLink {
             train_budget: TokenBucket::new(1, 8 * TRAIN_INTERVAL),
             was_cut_short: false,
             was_late: false,
+            is_in_burst: false,
             lost_share: LostShare::default(),
             is_lossy: false,
         }
@@ -85,6 +91,19 @@ impl SiteLink {
         if std::mem::replace(&mut self.was_late, is_late) && is_late {
             self.hear_queue(now);
         }
+    }
+
+    /// The link is measured as a burst begins. Late answers would show that it has shrunk only once its queue is long.
+    pub fn hear_outflow(&mut self, now: Time, bytes_per_s: f32) {
+        let is_in_burst = bytes_per_s > BURST_BYTES_PER_S[usize::from(self.is_in_burst)];
+        if !std::mem::replace(&mut self.is_in_burst, is_in_burst) && is_in_burst {
+            self.hear_queue(now);
+        }
+    }
+
+    /// How long frames are taken to wait on their way out. Far sites then spend less of their time on waits of their own.
+    pub fn outward_queue(&self) -> Duration {
+        BURST_QUEUE * u32::from(self.is_in_burst && self.bytes_per_s.is_finite())
     }
 
     /// A link that seemed ample may have shrunk.
@@ -113,9 +132,16 @@ impl SiteLink {
 
     pub fn hear_car(&mut self, now: Time, came: Time, from: SocketAddr) {
         let Some(index) = self.arriving.iter().position(|train| train.from == from) else { return };
-        if self.arriving[index].cars.try_push(came).is_err() || self.arriving[index].cars.is_full() {
+        let train = &mut self.arriving[index];
+        let is_whole = train.cars.try_push(came).is_err() || train.cars.is_full();
+        if is_whole || self.warns_burst(&self.arriving[index]) {
             self.judge(now, index);
         }
+    }
+
+    /// A burst cannot wait for cars that may be lost, or for other trains. Those put it right if the thin link was the sender's.
+    fn warns_burst(&self, train: &PacketTrain) -> bool {
+        self.is_in_burst && self.bytes_per_s.is_infinite() && train.is_exact()
     }
 
     fn judge(&mut self, now: Time, train: usize) {
@@ -139,12 +165,13 @@ impl SiteLink {
         let mut rates = self.rates;
         rates.sort_by(|a, b| b.total_cmp(a));
         let is_outlier = rates[0] > 2.0 * rates[1] || train.is_exact();
-        let most = rates[usize::from(self.bytes_per_s.is_finite() && is_outlier)];
+        let is_warning = self.warns_burst(&train);
+        let most = rates[usize::from(self.bytes_per_s.is_finite() && is_outlier || is_warning)];
         if most != self.bytes_per_s && !(0.95..1.1).contains(&(most / self.bytes_per_s)) {
             (self.bytes_per_s, self.has_changed) = (most, true);
         }
         self.is_certain = self.is_certain && rates[TRAINS_KEPT - 1].is_finite() || train.is_exact();
-        if rate == self.bytes_per_s || (0.7..1.4).contains(&(rate / self.bytes_per_s)) {
+        if !is_warning && (rate == self.bytes_per_s || (0.7..1.4).contains(&(rate / self.bytes_per_s))) {
             let wait = match (rate.is_infinite(), self.is_certain) {
                 (true, _) => TRAIN_INTERVAL,
                 (false, true) => self.thin_interval,
@@ -198,5 +225,33 @@ impl SiteLink {
     /// Each way, if both lose alike.
     pub fn loss_percent(&self) -> f32 {
         100.0 * (1.0 - (1.0 - self.lost_share.0).sqrt())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends the train that the link asks for on a tick, with this gap between its cars.
+    fn send_train(link: &mut SiteLink, tick: u16, gap_us: u64) {
+        let (now, sender) = (Time::ZERO + TICK * tick.into(), ([127, 0, 0, 1], tick).into());
+        assert!(link.wants_train(now), "no train is wanted on tick {tick}");
+        for car in 0..link.expect_train(now, sender) {
+            link.hear_car(now, now + Duration::from_micros(gap_us * u64::from(car)), sender);
+        }
+    }
+
+    #[test]
+    fn a_burst_heeds_its_first_thin_train_and_the_next_ones_can_overrule_that() {
+        let mut link = SiteLink::new(Time::ZERO, true);
+        send_train(&mut link, 1, 1);
+        link.hear_outflow(Time::ZERO + TICK, 1e6);
+        assert!(!link.wants_train(Time::ZERO + 2 * TICK));
+        link.hear_outflow(Time::ZERO + 2 * TICK, 1e7);
+        send_train(&mut link, 2, 29);
+        assert_eq!(link.bytes_per_s().map(|it| it / 125_000), Some(150));
+        assert_eq!(link.outward_queue(), BURST_QUEUE);
+        (3..5).for_each(|tick| send_train(&mut link, tick, 1));
+        assert_eq!((link.bytes_per_s(), link.outward_queue()), (None, Duration::ZERO));
     }
 }

@@ -315,6 +315,13 @@ impl Overlay {
         }
     }
 
+    /// Takes what the site pushes to other cities. Only an intake acts on it, since no route avoids its link.
+    pub(crate) fn hear_outflow(&mut self, now: Time, bytes_per_s: f32) {
+        if self.own_stream.is_some() {
+            self.link.hear_outflow(now, bytes_per_s);
+        }
+    }
+
     /// Frames have been late for some time.
     pub(crate) fn hear_queue(&mut self, now: Time) {
         if !self.is_behind(now) {

@@ -94,8 +94,9 @@ impl Overlay {
             let own = ways.iter().find_map(ParentChoice::route).cloned();
             // While a feeder seeks a parent, its fellow passes it every frame, and its children need not move.
             let borrowed = || Some(Route { is_borrowed: true, ..self.fellows_route(stream)?.clone() });
-            let route =
-                if self.own_stream == Some(stream) { Route::default() } else { own.or_else(borrowed)? };
+            let start =
+                || Route { cost_us: self.link.outward_queue().as_micros() as u32, ..Route::default() };
+            let route = if self.own_stream == Some(stream) { start() } else { own.or_else(borrowed)? };
             let (children, places_x8) = (self.children[usize::from(stream)], self.places_x8(stream));
             let is_dry = route.is_dry || self.flows[usize::from(stream)].is_dry();
             // No way avoids the stream's own intake.

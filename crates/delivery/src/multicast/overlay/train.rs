@@ -80,6 +80,9 @@ impl PacketTrain {
         if spread >= LEAST_TRAIN_SPREAD {
             return (gaps.len() >= 2).then(|| gaps.len() as f32 * CAR_BYTES / spread.as_secs_f32());
         }
+        if let Some(gap) = self.even_gap() {
+            return Some(CAR_BYTES / gap.as_secs_f32());
+        }
         if gaps.len() >= usize::from(MOST_CARS) / 2 {
             return Some(f32::INFINITY);
         }
