@@ -1,0 +1,29 @@
+# A burst queued on a thin link at its intake
+
+**Found by** a review of the tests. `a_burst_fits_through_a_thin_link_at_its_intake` had passed, and became an expected failure with [waiting by slack](../waiting-by-slack.md).
+
+**Seen.** In `thin-hub` on 200 servers for 1 s, the p95 was 11.6, 7.2, 9.0, 10.1, 9.7 and 8.3 ms over the floor in seeds 0 to 5, on a limit of 8. Six servers missed in seed 0.
+
+**Cause.** There were two.
+
+- A burst after a lull begins dear. Each batch has a sum, and by the bytes both still go in fragments, since no path has been probed. The link of 150 Mbit/s was offered 208 in the first 50 ms, and about 130 later. Only answers that were 20 ms late led to a train, so the link was found thin after 420 ms.
+- Far sites spend their slack on waits. With no thin link at all, seed 0 was 7.9 ms over the floor, so any queue broke the limit.
+
+**Fix.** An intake asks for a train when its site's push passes 25 Mbit/s, and believes the first exact one until others overrule it. The link was then found after 32 ms.
+Its second ways pause for 250 ms, since no pacer has counted the queue. While the burst lasts, the stream's routes begin at a cost of 8 ms, which narrows the far sites' spacings.
+
+The six seeds now give 7.4, 6.2, 7.1, 7.8, 7.5 and 6.2, and no server misses. The margin is small.
+
+| Tried, with ms over the floor from seed 0 on | |
+|---|---|
+| Only a train at the start of the burst, judged as before | 11.7 |
+| Only sealing a frame as soon as it is full, since sums are as long as the longer of two uneven frames | 9.8, with as many bytes of sums |
+| Only a cost of 16 ms, and the most urgent children served first | 10.8 |
+| The first train and the pause, the urgent first, and no cost | 8.1, 7.5, 7.7 |
+| And sums capped at 40% | 7.7, 7.6, 7.8 |
+| The fix, with the urgent first | 6.9, 6.5, 6.7 |
+| The fix, but waiting for a second train | 7.8, 6.2, 7.2, 8.1 |
+
+**Cost.** One train for each intake and burst. In a burst over a thin link far sites wake more often, and their smaller datagrams fill more of that link. If the first train's sender has the thin link, the intake is wrong for two more trains, and second ways pause needlessly.
+
+**Test.** That test, with its former limit, and `a_burst_heeds_its_first_thin_train_and_the_next_ones_can_overrule_that`.
