@@ -26,4 +26,7 @@ The six seeds now give 7.4, 6.2, 7.1, 7.8, 7.5 and 6.2, and no server misses. Th
 
 **Cost.** One train for each intake and burst. In a burst over a thin link far sites wake more often, and their smaller datagrams fill more of that link. If the first train's sender has the thin link, the intake is wrong for two more trains, and second ways pause needlessly.
 
+`an_intake_on_a_thin_link_feeds_fewer_cities` then failed. Its rig's steps of 1 ms hid the link from every train, so it had passed on a moment in which children had left, before all nine came back.
+It now takes steps of 100 µs, and the children must stay away. Three or fewer are left after 0.3 s, and without the fix after 0.8.
+
 **Test.** That test, with its former limit, and `a_burst_heeds_its_first_thin_train_and_the_next_ones_can_overrule_that`.

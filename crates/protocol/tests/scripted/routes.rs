@@ -360,8 +360,13 @@ fn an_intake_on_a_thin_link_feeds_fewer_cities() {
     net.run(secs(3));
     let mut world = World { net, hub: far[0], bypass: far[1], far };
     assert!(world.fed_by(0) >= 6);
+    // The cars of a train are 260 µs apart on this link, which whole milliseconds would hide.
+    world.net.step = Duration::from_micros(100);
     world.net.throttle(0, 16.0);
-    world.burst_until(|world| (1..=3).contains(&world.fed_by(0)));
+    let feeds_few = |world: &World| (1..=3).contains(&world.fed_by(0));
+    world.burst_until(feeds_few);
+    world.burst(ms(200));
+    assert!(feeds_few(&world));
 }
 
 #[test]
