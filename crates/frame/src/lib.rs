@@ -105,7 +105,7 @@ impl<P: AsRef<[u8]>> Frame<P> {
     #[inline]
     pub fn memos(&self) -> Option<&[u8]> {
         let (mark, memos) = self.words().split_first()?;
-        (*mark == MEMOS_MARK).then(|| memos.as_flattened())
+        (*mark == MEMOS_MARK).then_some(memos.as_flattened())
     }
 
     /// The payload without its trailer: either purges or memos.

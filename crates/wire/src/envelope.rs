@@ -65,13 +65,13 @@ impl<'a, Body: Deserialize<'a>> Envelope<'a, Body> {
 }
 
 pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(value, Appender(bytes)).expect("a Vec takes any write");
+    postcard::serialize_with_flavor(value, VecFlavor(bytes)).expect("a Vec takes any write");
 }
 
 /// Through `io::Write`, each single byte would cost a call to copy it.
-struct Appender<'a>(&'a mut Vec<u8>);
+struct VecFlavor<'a>(&'a mut Vec<u8>);
 
-impl postcard::ser_flavors::Flavor for Appender<'_> {
+impl postcard::ser_flavors::Flavor for VecFlavor<'_> {
     type Output = ();
 
     #[inline]

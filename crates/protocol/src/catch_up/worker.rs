@@ -265,7 +265,7 @@ impl ChunkWorker {
                 authenticate(chunk, &signatures, signer, pool)
             });
             *malformed_messages += u64::from(checked.is_none());
-            checked.as_ref().map(|checked| Chunk::clone(checked))
+            checked.as_ref().map(|checked| checked.chunk.chunk.clone())
         };
         let mut sender =
             WorkerOutlet { outbox: &mut self.outbox, network, signer, signatures, piece_bytes: bytes_sent };
