@@ -85,6 +85,15 @@ impl BulkWork {
             bulk,
         )
     }
+
+    fn deliver(&mut self) {
+        if self.worker.has_chunks() {
+            self.worker.deliver(self.clock.now(), |frames, dates| {
+                let host = self.host.as_mut();
+                host.expect("a node that has its worker apply frames has a host for it").apply(frames, dates);
+            });
+        }
+    }
 }
 
 impl BulkMachine for BulkWork {
@@ -96,23 +105,21 @@ impl BulkMachine for BulkWork {
             outbox.flush();
         } else {
             self.worker.handle_message(came, message, outbox);
+            // A chunk that has just been checked is still in the processor's cache.
+            self.deliver();
         }
     }
 
     fn poll(&mut self, outbox: &mut SocketOutbox) -> Time {
         self.reader.poll(self.clock.now(), outbox);
-        let Self { worker, host, clock, .. } = self;
         for input in self.inputs.try_iter() {
             match input {
-                Input::Brief(brief) => worker.handle_brief(clock.now(), brief),
-                Input::SpoolRead { offset, bytes } => worker.handle_spool_read(offset, bytes),
+                Input::Brief(brief) => self.worker.handle_brief(self.clock.now(), brief),
+                Input::SpoolRead { offset, bytes } => self.worker.handle_spool_read(offset, bytes),
             }
         }
-        worker.deliver(clock.now(), |frames, dates| {
-            host.as_mut()
-                .expect("a node that has its worker apply frames has a host for it")
-                .apply(frames, dates);
-        });
+        self.deliver();
+        let Self { worker, host, clock, .. } = self;
         let now = clock.now();
         let flush = |outbox: &mut SocketOutbox| {
             outbox.flush();

@@ -274,6 +274,12 @@ impl ChunkWorker {
         }
     }
 
+    /// Whether [`Self::deliver`] has anything to do.
+    #[inline]
+    pub fn has_chunks(&self) -> bool {
+        !self.undelivered.is_empty()
+    }
+
     /// Hands over the chunks that have come. On a server it first calls `apply` for most of their frames, which must do
     /// as [`crate::ServerHost::apply_all`] does. This is the bulk of the work, so read the clock again afterwards.
     pub fn deliver(&mut self, now: Time, mut apply: impl FnMut(&[FrameRef<'_>], Dates)) {
