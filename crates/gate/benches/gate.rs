@@ -74,7 +74,7 @@ fn catch_up(gates: usize, has_ledger: bool, chunks: usize) {
 }
 
 fn main() {
-    for (gates, has_ledger, chunks) in [(1, false, 1), (10, false, 1), (10, false, 16), (2, true, 1)] {
+    for (gates, has_ledger, chunks) in [(1, false, 1), (10, false, 1), (10, false, 16), (4, true, 1)] {
         catch_up(gates, has_ledger, chunks);
     }
     if std::env::args().any(|it| it == "catch-up") {
