@@ -16,7 +16,7 @@ use super::round::{PullReason, PullRound, PullSource};
 use crate::pacer::Precedence;
 use crate::stock::{FrameStock, LONG_GAP_FRAMES, SHORT_GAP_FRAMES, has_long_gap};
 use crate::subscription::Spacing;
-use crate::timing::{LEAST_SPACING, LONGEST_QUEUE, OTHER_WAY_AWAITED_FOR};
+use crate::timing::{LEAST_SPACING, OTHER_WAY_AWAITED_FOR};
 
 const MAX_WANTS: usize = 512;
 
@@ -89,6 +89,8 @@ impl Gaps {
                 .max(self.newest_stale[usize::from(stream)]),
             false => Position(0),
         };
+        // What a node found missing in its socket after a pause is as old as the rest, and no peer holds it any more.
+        self.wants.retain(|want| state.is_confirmed || want.stream != stream || want.span.through > left);
         let (due, settled) =
             (earliest + spacing.min(OTHER_WAY_AWAITED_FOR).max(spacing * 3 / 5), self.wanted(stream));
         let lacking = stock.holes(stream, span).into_iter().flat_map(|hole| settled.gaps(hole));
@@ -119,7 +121,8 @@ impl Gaps {
         }
     }
 
-    pub fn pull(&mut self, round: &mut PullRound<impl FrameStock>) {
+    /// The newest part of a backlog is asked for again after `backlog_retry` at the soonest.
+    pub fn pull(&mut self, round: &mut PullRound<impl FrameStock>, backlog_retry: Duration) {
         let PullRound { now, read_through, stock, source, .. } = *round;
         self.wants.retain(|want| {
             !stock.held(want.stream).contains(want.span)
@@ -179,8 +182,7 @@ impl Gaps {
             // A far source is not waited for if the next is nearer, unless it has said that it holds the frames.
             let next = source(need, want.tries).filter(|_| !is_offered && link.is_none());
             let round_trip = next.map_or(asked.round_trip, |next| next.round_trip.min(asked.round_trip));
-            // A whole region pulls its backlog at once, and may share a link on which the answers queue.
-            let least = if want.is_backlog { LONGEST_QUEUE } else { Duration::ZERO };
+            let least = if want.is_backlog { backlog_retry } else { Duration::ZERO };
             want.due = now
                 + queue.unwrap_or_default()
                 + round.backoff.timeout(round_trip, want.tries - 1).max(least);

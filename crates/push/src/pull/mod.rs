@@ -195,7 +195,8 @@ impl Puller {
             prober.probe(stream, is_left_out, &mut round);
         }
         round.backoff.ordered_frames += round.pulls.len();
-        gaps.pull(&mut round);
+        // A whole region pulls its backlog at once, and may share a link on which the answers queue. Members share none.
+        gaps.pull(&mut round, if self.is_in_overlay { LONGEST_QUEUE } else { LONGEST_QUEUE / 4 });
         if round.link.is_some() && self.next_order <= now {
             self.next_order = next_beat(now);
             // A lease needs every stream, so a few frames of one must not wait for the whole backlog of another.

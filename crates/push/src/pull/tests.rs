@@ -121,3 +121,18 @@ fn nothing_is_pulled_while_the_frames_may_lie_unread() {
     // The gap is due first. Its retry then waits for the answer to be read, while the two probes go.
     assert_eq!([spans(200, 100), spans(205, 105), spans(250, 150), spans(300, 200)], [0, 1, 2, 0]);
 }
+
+#[test]
+fn a_member_that_wakes_pulls_only_the_newest_frames_and_soon_tries_again() {
+    let (at, stock) = (|ms| Time::ZERO + Duration::from_millis(ms), SpanSet::through(Position(10)));
+    let parent = PullSource { address: ([127, 0, 0, 1], 1).into(), round_trip: LEAST_SPACING };
+    let mut puller = Puller::default();
+    // Its socket shows a loss from before the pause, and then a digest shows how far the stream has come.
+    puller.hear_pushed(at(0), parent.address, 0, Span { after: Position(10), through: Position(20) }, &stock);
+    puller.hear_offer(at(100), parent, 0, Span { after: Position(9_000), through: Position(10_000) }, &stock);
+    for ms in [110, 200] {
+        let pulls = puller.take_due(at(ms), &stock, |_, _| Some(parent));
+        let spans = &pulls[&parent.address];
+        assert!(spans.iter().all(|(_, span)| span.after >= Position(9_000)), "{spans:?}");
+    }
+}
