@@ -18,6 +18,7 @@ use larkspur_scenario::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::connections::{Connections, Failure};
 use super::errands::{self, Ending, Errand, ErrandLink, Venue};
@@ -30,6 +31,8 @@ use crate::machine_time::{from_us, now_us, sleep_until};
 const MAX_IN_PROGRESS: u32 = 100_000;
 /// After this long without `done`, the next intake is asked, since any must answer truly.
 const RECEIPT_WAIT_S: u64 = 2;
+/// The other part ends every attempt well before this, unless it hangs or is gone.
+const ERRAND_TIMEOUT: Duration = Duration::from_micros(2 * ATTEMPT_TIMEOUT_US as u64);
 const RECEIPT_RETRY_GAP: Duration = Duration::from_millis(100);
 
 /// Times are on this machine's clock, except the plan's own `due_us`.
@@ -121,8 +124,12 @@ impl Publishers {
     async fn attempt_nearby(&self, request: &Request, intake: usize, sent_us: i64) -> Ending {
         let zero_us = self.stage.to_local_us(0);
         if let Some((link, recipe)) = self.links[intake].as_ref().zip(request.recipe) {
-            let ending = link.run(Errand { recipe, intake, sent_us: sent_us - zero_us }).await;
-            return ending.map_or_else(|| (now_us(), Outcome::Unreachable, None), |it| shifted(it, zero_us));
+            let errand = link.run(Errand { recipe, intake, sent_us: sent_us - zero_us });
+            return match timeout(ERRAND_TIMEOUT, errand).await {
+                Ok(Some(ending)) => shifted(ending, zero_us),
+                // The intake may have taken the request, as when a connection breaks.
+                _ => (now_us().max(sent_us), Outcome::TimedOut, None),
+            };
         }
         self.attempt(request, intake, sent_us).await
     }
@@ -140,6 +147,8 @@ impl Publishers {
             });
         }
         let _all = slots.acquire_many(MAX_IN_PROGRESS).await?;
+        // Other parts' errands go on until the plan ends, and are noted here.
+        self.stage.sleep_until(plan.end_us).await;
         Ok(std::mem::take(&mut self.notes.lock()))
     }
 
