@@ -17,6 +17,7 @@ fn at_a_tenth_lost_nearly_every_record_takes_one_round_trip_and_none_a_second() 
     // The larger is 500,000 keys a second that do not compress.
     for (bytes, requests) in [(64, 1), (4_000, 4)] {
         let waits = &Links::across_an_ocean().run(5, |_| vec![bytes; requests])[&bytes];
+        assert_eq!(waits.len(), 5_000 * requests, "some were refused");
         assert!(
             percentile(waits, 0.99) < 160 && waits[waits.len() - 1] < 1000,
             "{bytes}: {:?}",
