@@ -15,5 +15,5 @@ pub mod courier;
 mod lag;
 mod multicast;
 
-pub use backpressure::{Allowance, Meter, PushCapacity};
+pub use backpressure::{Meter, PushAllowance, PushCapacity};
 pub use multicast::{Detour, DueAsk, Membership, Multicast, Overlay, Role, forward, send_to_intake};

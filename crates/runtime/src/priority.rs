@@ -7,13 +7,13 @@ use larkspur_protocol::Role;
 use rustix::process::{getpriority_process, setpriority_process};
 
 /// Linux keeps a niceness for each thread, so only the thread that made it may use it.
-pub(crate) struct Priority {
+pub(crate) struct ThreadPriority {
     /// What the process was started with.
     usual: i32,
     niceness: i32,
 }
 
-impl Priority {
+impl ThreadPriority {
     pub fn of_this_thread() -> Self {
         let usual = getpriority_process(None).unwrap_or(0);
         Self { usual, niceness: usual }
@@ -42,7 +42,7 @@ mod tests {
         let niceness = || getpriority_process(None).unwrap();
         let usual = niceness();
         let may = std::thread::spawn(move || setpriority_process(None, usual - 10).is_ok()).join().unwrap();
-        let mut priority = Priority::of_this_thread();
+        let mut priority = ThreadPriority::of_this_thread();
         for (role, lead) in [(Role::Feeder, 10), (Role::Relay, 5), (Role::Leaf, 0)] {
             priority.follow(role);
             assert_eq!(niceness(), if may { (usual - lead).max(-20) } else { usual });

@@ -15,7 +15,7 @@ use crate::driver::{Driver, Machine};
 use crate::event_log::EventLog;
 use crate::mailbox::{Mail, Protocol, Sleep};
 use crate::outbox::{SocketOutbox, Wire};
-use crate::priority::Priority;
+use crate::priority::ThreadPriority;
 use crate::rest::{LONGEST_SLEEP, Rest};
 use crate::seal::{Keyring, Unsealed};
 use crate::seams::Seams;
@@ -83,7 +83,7 @@ pub fn spawn<M: Machine>(
 
 fn run<M: Machine>(mut driver: Driver<M>, protocol: &Protocol<M>) {
     let (mut inbox, mut jobs, mut event_log) = (ReceiveBatch::new(), Vec::new(), EventLog::default());
-    let (mut ready, mut priority) = (Ready::default(), Priority::of_this_thread());
+    let (mut ready, mut priority) = (Ready::default(), ThreadPriority::of_this_thread());
     loop {
         driver.outbox.wire.traffic.protocol_wakeups += 1;
         protocol.take(&mut jobs);

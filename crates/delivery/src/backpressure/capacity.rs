@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::LEAST_CAPACITY;
 use super::meter::Load;
-use super::processors::ProcessorReports;
+use super::reports::ProcessorReports;
 
 /// The estimate's growth in each interval while no queue is reported. An overshoot shows only three intervals
 /// later, so this sets how long a queue gets.
@@ -32,7 +32,7 @@ const LEAST_ROOM: u32 = 5_000;
 
 /// How fast an intake may take purges.
 #[derive(Clone, Copy, Debug)]
-pub struct Allowance {
+pub struct PushAllowance {
     pub per_s: u32,
     /// What the other intakes leave of the network's capacity just now. Only that can take a bunch.
     pub spare_per_s: u32,
@@ -207,12 +207,12 @@ impl PushCapacity {
 
     /// This intake's max-min fair share of the estimate, or of `limit` if that is lower. What other intakes take never
     /// costs it a healthy load within the promised rate.
-    pub fn allowance(&self, limit: u32) -> Allowance {
+    pub fn allowance(&self, limit: u32) -> PushAllowance {
         let processors = self.processors_per_s.max(self.healthy.total as u32).max(LEAST_CAPACITY);
         let capacity = self.purges_per_s.min(processors).min(limit);
         let kept = (self.healthy.own as u32).min(LEAST_CAPACITY).min(limit);
         let CarriedRate { total, own } = self.present_rate();
-        Allowance {
+        PushAllowance {
             per_s: self.share(capacity, &self.rates).max(kept).min(self.room.unwrap_or(u32::MAX)),
             spare_per_s: capacity.saturating_sub((total - own) as u32).max(kept),
         }

@@ -6,7 +6,7 @@ use larkspur_types::Time;
 use larkspur_types::position::{PerIntake, Position};
 
 use super::LEAST_CAPACITY;
-use super::headroom::Headroom;
+use super::processor::ProcessorMeter;
 
 /// What the streams brought in one interval.
 pub struct Load {
@@ -32,7 +32,7 @@ struct StreamMeter {
 }
 
 pub struct Meter {
-    pub headroom: Headroom,
+    pub processor: ProcessorMeter,
     streams: PerIntake<StreamMeter>,
     interval_began: Time,
     window_began: Time,
@@ -48,7 +48,7 @@ impl Meter {
             heard_at: now,
         };
         Self {
-            headroom: Headroom::new(now),
+            processor: ProcessorMeter::new(now),
             streams: (0..intakes).map(|_| idle).collect(),
             interval_began: now,
             window_began: now,
@@ -69,7 +69,7 @@ impl Meter {
         let transit_us = (now.as_nanos() / 1_000).wrapping_sub(frame.stamp_us) as i64;
         let purges = frame.borrowed().purges().len();
         meter.purges += purges as u64;
-        self.headroom.count(purges);
+        self.processor.count(purges);
         meter.base_us[0] = meter.base_us[0].min(transit_us);
         let held = &streams.get(frame.stream).held;
         // A full link lets some frames through. The gap after a long silence is a split's, and repair has yet to try it.

@@ -4,11 +4,11 @@
 //! the intakes, with what their processors could carry, and each intake's [`PushCapacity`] follows both. No promise of safety rests on it.
 
 mod capacity;
-mod headroom;
 mod meter;
-mod processors;
+mod processor;
+mod reports;
 
-pub use capacity::{Allowance, PushCapacity};
+pub use capacity::{PushAllowance, PushCapacity};
 pub use meter::Meter;
 
 /// The network is never held below this many purges a second, so nothing is reported below it either. It is a

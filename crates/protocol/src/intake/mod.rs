@@ -33,7 +33,7 @@ use std::time::Duration;
 use larkspur_base::timing::{FRAMES_KEPT_LONG, HAND_OVER_TIMEOUT, TICK, TURN_SPACING, nearest_beat};
 use larkspur_base::{Config, Event, Events, IntakeConfig, IntakeState, Network, Roster, Standing};
 use larkspur_delivery::courier::GOODBYES;
-use larkspur_delivery::{Allowance, DueAsk, Overlay, PushCapacity, Role, courier, forward};
+use larkspur_delivery::{DueAsk, Overlay, PushAllowance, PushCapacity, Role, courier, forward};
 use larkspur_frame::Frame;
 use larkspur_lease::{Aliases, EarlyClaims, Granter, OriginLeases, Receipts, Succession, Unguarded};
 use larkspur_replication::{PurgeId, Read, Recovery, Refusal, Replication, Stored, VoteRecord};
@@ -624,7 +624,7 @@ impl Intake {
     }
 
     /// How many purges a second to submit at most, if all intakes together may take `limit`.
-    pub fn allowance(&self, limit: u32) -> Allowance {
+    pub fn allowance(&self, limit: u32) -> PushAllowance {
         self.capacity.allowance(limit)
     }
 

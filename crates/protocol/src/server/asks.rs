@@ -27,7 +27,7 @@ impl Server {
             return;
         };
         let meter = self.node.meter.get_or_insert_with(|| Meter::new(now, self.node.streams.count()));
-        let (load, capacity) = (meter.take_load(now), meter.headroom.tick(now));
+        let (load, capacity) = (meter.take_load(now), meter.processor.tick(now));
         if let Some(load) = &load {
             overlay.hear_load(now, &load.purges_per_s);
         }

@@ -113,7 +113,7 @@ impl Server {
         self.node.cx.input.hear(came, message);
         self.city.hear_input(now, &self.node.cx.input);
         if let Some(meter) = &mut self.node.meter {
-            meter.headroom.hear_input(now, &self.node.cx.input);
+            meter.processor.hear_input(now, &self.node.cx.input);
         }
         let decoded = self.node.decode(now, message, host);
         if self.follow_roster(now) {

@@ -23,7 +23,7 @@ const MODEST_PURGES_PER_S: f32 = LEAST_CAPACITY as f32 * 1.25;
 /// Under a heavy load, a capacity that has fallen to this share of the last report is told at once.
 const NEWS_BELOW: f32 = 0.75;
 
-pub struct Headroom {
+pub struct ProcessorMeter {
     /// The sum and the number of the waits since the last tick, and the purges.
     waits: (f32, u32),
     purges: usize,
@@ -33,11 +33,12 @@ pub struct Headroom {
     purges_per_s: f32,
     /// The wait under a modest load. It is a geometric mean, so the end of an overload adds little to it.
     usual_wait_s: f32,
+    last_heavy: Time,
     /// The last report.
     told: (Time, f32),
 }
 
-impl Headroom {
+impl ProcessorMeter {
     pub(super) fn new(now: Time) -> Self {
         Self {
             waits: (0.0, 0),
@@ -46,6 +47,7 @@ impl Headroom {
             wait_s: 0.0,
             purges_per_s: 0.0,
             usual_wait_s: PROCESSOR_WAIT_NEGLIGIBLE.as_secs_f32(),
+            last_heavy: now - CAPACITY_INTERVAL,
             told: (now, f32::INFINITY),
         }
     }
@@ -85,11 +87,14 @@ impl Headroom {
         let capacity = self.purges_per_s + DOUBLING_PURGES_PER_S * (target_s / self.wait_s).log2();
 
         let (told_at, told) = self.told;
-        let is_due = match is_modest {
-            true => now - told_at >= CAPACITY_INTERVAL,
-            false => now - told_at >= LOAD_INTERVAL || capacity.max(MODEST_PURGES_PER_S) < NEWS_BELOW * told,
+        if !is_modest {
+            self.last_heavy = now;
+        }
+        // Prompt reports outlast a heavy load, or its last one would hold the intakes back for seconds.
+        let is_due = match now - self.last_heavy < CAPACITY_INTERVAL {
+            true => now - told_at >= LOAD_INTERVAL || capacity.max(MODEST_PURGES_PER_S) < NEWS_BELOW * told,
+            false => now - told_at >= CAPACITY_INTERVAL,
         };
-        // Reports go on while the last still holds the intakes back, or it would stand for seconds.
         let is_of_use = self.wait_s > negligible_s || told < self.purges_per_s + DOUBLING_PURGES_PER_S;
         (is_due && is_of_use).then(|| {
             self.told = (now, capacity);
@@ -106,11 +111,12 @@ mod tests {
 
     use super::*;
 
-    struct Head(Headroom, Time);
+    struct Head(ProcessorMeter, Time);
 
     impl Head {
         fn new() -> Self {
-            Self(Headroom::new(Time::ZERO), Time::ZERO)
+            let now = Time::ZERO + CAPACITY_INTERVAL;
+            Self(ProcessorMeter::new(now), now)
         }
 
         /// What it reports in so many ticks of this load and wait, each with the number of its tick.
@@ -163,7 +169,7 @@ mod tests {
         head.carry(500, 3000, 30.0);
         let reports = head.carry(10, 600_000, 8000.0);
         assert!(reports.iter().any(|&(tick, capacity)| tick < 3 && capacity < 100_000), "{reports:?}");
-        let reports = head.carry(150, 3000, 0.0);
-        assert!(reports.last().is_some_and(|it| it.1 > 100_000), "{reports:?}");
+        let reports = head.carry(60, 40_000, 2000.0);
+        assert!(reports.iter().filter(|it| it.1 > 100_000).count() >= 2, "{reports:?}");
     }
 }
