@@ -9,6 +9,10 @@ use super::units::{ms, secs};
 
 /// A short gap is left to pull repair, until that has brought none of it for this long.
 pub const GAP_NEEDS_CATCH_UP_AFTER: Duration = ms(300);
+/// That wait doubles, up to this, after each download that the push and repair have overtaken.
+pub const LONGEST_WAIT_FOR_REPAIR: Duration = ms(2400);
+/// It is short again when this long has passed without another.
+pub const NEEDLESS_DOWNLOAD_COUNTS_FOR: Duration = secs(10);
 /// A peer's word that frames can be had is relied on for this long. A goal may then be out of reach, as in a second
 /// split.
 pub const WORD_TRUSTED_FOR: Duration = secs(3);

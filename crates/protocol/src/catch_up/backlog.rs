@@ -1,7 +1,10 @@
 use std::time::Duration;
 
 use larkspur_base::Event;
-use larkspur_base::timing::{GAP_NEEDS_CATCH_UP_AFTER, TICK, URGENT_FOR, WORD_TRUSTED_FOR};
+use larkspur_base::timing::{
+    GAP_NEEDS_CATCH_UP_AFTER, LONGEST_WAIT_FOR_REPAIR, NEEDLESS_DOWNLOAD_COUNTS_FOR, TICK, URGENT_FOR,
+    WORD_TRUSTED_FOR,
+};
 use larkspur_push::LONG_GAP_FRAMES;
 use larkspur_streams::Streams;
 use larkspur_types::Time;
@@ -10,6 +13,8 @@ use larkspur_types::span::Span;
 
 /// While it is urgent, a gap of more is read at once. Repair would take several round trips.
 const AWAITED_GAP_FRAMES: u64 = 64;
+/// The wait for repair to go on with a long gap, or with any on a thin link.
+const STILL_AFTER: Duration = GAP_NEEDS_CATCH_UP_AFTER.saturating_mul(3);
 
 /// Decides when a node is far enough behind to read chunks.
 #[derive(Default)]
@@ -29,6 +34,39 @@ pub(crate) struct CatchUpBacklog {
     prefixes: [(Position, Option<Time>); MAX_INTAKES],
     is_long: bool,
     keeps_up: bool,
+    pub(super) patience: Patience,
+}
+
+/// Lengthens a server's wait for repair while its downloads prove needless, as TCP does after a spurious
+/// retransmission. Frames that only queue behind a busy parent would otherwise begin one download after another.
+#[derive(Default)]
+pub(super) struct Patience {
+    /// How many frames chunks have ever brought. An intake does not count them, since publishers may be waiting for it.
+    pub(super) fetched: Option<u64>,
+    /// If the present download ends with fewer, most of its gap has come another way.
+    useful_from: Option<u64>,
+    /// How many were needless in a row, and when the last ended.
+    needless: Option<(u32, Time)>,
+}
+
+impl Patience {
+    fn begin(&mut self, lacking: u64) {
+        self.useful_from = self.fetched.map(|fetched| fetched.saturating_add(lacking.div_ceil(2)));
+    }
+
+    /// No wait would have spared a download that took longer.
+    fn end(&mut self, now: Time, took: Duration) {
+        let is_needless = self.fetched < self.useful_from && took < LONGEST_WAIT_FOR_REPAIR;
+        self.needless = is_needless.then(|| (self.in_a_row(now) + 1, now));
+    }
+
+    fn in_a_row(&self, now: Time) -> u32 {
+        self.needless.filter(|&(_, ended)| now - ended < NEEDLESS_DOWNLOAD_COUNTS_FOR).map_or(0, |it| it.0)
+    }
+
+    fn lengthen(&self, now: Time, wait: Duration) -> Duration {
+        wait.saturating_mul(2_u32.saturating_pow(self.in_a_row(now))).min(LONGEST_WAIT_FOR_REPAIR)
+    }
 }
 
 /// The oldest goal that has not been reached.
@@ -93,10 +131,13 @@ impl CatchUpBacklog {
         self.compare(now, streams);
         match (before, self.catching_up_since) {
             (None, Some(_)) => Some(Event::CatchUpBegan),
-            (Some(since), None) => Some(Event::CatchUpEnded {
-                took_ms: (now - since).as_millis() as u64,
-                is_complete: self.goal.is_some(),
-            }),
+            (Some(since), None) => {
+                let is_complete = self.goal.is_some();
+                if is_complete {
+                    self.patience.end(now, now - since);
+                }
+                Some(Event::CatchUpEnded { took_ms: (now - since).as_millis() as u64, is_complete })
+            }
             _ => None,
         }
     }
@@ -105,7 +146,8 @@ impl CatchUpBacklog {
         for ((_, stream), (prefix, moved)) in streams.iter().zip(&mut self.prefixes) {
             let before = std::mem::replace(prefix, stream.held.prefix());
             // A start, or one repair after an outage, is no steady filling.
-            let is_steady = !is_still(now, *moved) || stream.held.highest().0 - prefix.0 <= LONG_GAP_FRAMES;
+            let is_steady =
+                !is_still(now, *moved, STILL_AFTER) || stream.held.highest().0 - prefix.0 <= LONG_GAP_FRAMES;
             if is_steady
                 && before > Position(0)
                 && (1..=LONG_GAP_FRAMES).contains(&prefix.0.saturating_sub(before.0))
@@ -143,23 +185,23 @@ impl CatchUpBacklog {
         }
         let is_stuck = match self.is_long {
             // A long gap that is being filled from its start is a thin link's backlog, and chunks would come no sooner.
-            true => lacked
-                .iter()
-                .zip(self.prefixes)
-                .any(|(&lacked, (_, moved))| lacked > LONG_GAP_FRAMES && is_still(now, moved)),
+            true => lacked.iter().zip(self.prefixes).any(|(&lacked, (_, moved))| {
+                lacked > LONG_GAP_FRAMES && is_still(now, moved, self.patience.lengthen(now, STILL_AFTER))
+            }),
             false => {
-                TICK * unreached.idle_ticks
-                    >= GAP_NEEDS_CATCH_UP_AFTER * if self.has_thin_link { 3 } else { 1 }
+                let wait = if self.has_thin_link { STILL_AFTER } else { GAP_NEEDS_CATCH_UP_AFTER };
+                TICK * unreached.idle_ticks >= self.patience.lengthen(now, wait)
             }
         };
-        if is_stuck || is_awaited {
-            self.catching_up_since.get_or_insert(now);
+        if (is_stuck || is_awaited) && self.catching_up_since.is_none() {
+            self.catching_up_since = Some(now);
+            self.patience.begin(lacking);
         }
     }
 }
 
-fn is_still(now: Time, moved: Option<Time>) -> bool {
-    moved.is_none_or(|moved| now - moved >= 3 * GAP_NEEDS_CATCH_UP_AFTER)
+fn is_still(now: Time, moved: Option<Time>, wait: Duration) -> bool {
+    moved.is_none_or(|moved| now - moved >= wait)
 }
 
 fn gaps(streams: &Streams, goal: &Positions) -> impl Iterator<Item = (u8, Span)> {

@@ -121,6 +121,11 @@ impl CatchUp {
         self.backlog.notice_in_touch(now, intakes);
     }
 
+    /// On a server: chunks have brought so many frames since it started.
+    pub fn notice_fetched(&mut self, frames: u64) {
+        self.backlog.patience.fetched = Some(frames);
+    }
+
     /// Begins or ends catching up.
     pub fn review(&mut self, now: Time, streams: &Streams, events: &mut Events) {
         if let Some(event) = self.backlog.review(now, streams) {

@@ -143,6 +143,7 @@ impl Server {
 
     pub(super) fn review_backlog(&mut self, now: Time, host: &mut impl ServerHost) {
         let node = &mut self.node;
+        node.catch_up.notice_fetched(node.cx.counters.frames_caught_up);
         node.catch_up.review(now, &node.streams, &mut node.cx.events);
         if let Some(target) = node.catch_up.last_resort(&node.streams).or_else(|| node.streams.unprovable()) {
             // A new server's first word can come from a node that is behind the logs, and was then no start at all.

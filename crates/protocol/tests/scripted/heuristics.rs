@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::Tuning;
+use larkspur_protocol::{Event, Tuning};
 
+use crate::events::events;
 use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
 
 fn role_changes(net: &Net, city: &[NodeId]) -> u64 {
@@ -49,6 +50,37 @@ fn the_stale_frames_of_a_long_gap_are_left_to_catch_up() {
     let (mut net, server, missed) = back_from_a_long_gap(secs(4));
     net.run(secs(3));
     assert!(net.lacks(server, missed[missed.len() - 500]));
+}
+
+#[test]
+fn frames_that_only_wait_in_a_queue_do_not_begin_one_download_after_another() {
+    let mut net = Net::new(3);
+    let [server] = net.add_city("north");
+    let mut downloads = 0;
+    for _ in 0..10 {
+        let told = events(&mut net, server, |net| {
+            net.drop_if(|packet| packet.kind() == kind::CHUNK_PIECE);
+            net.hold_if(move |packet| packet.to == server && packet.carries_frames());
+            net.run_with_purges(ms(900), 0, ms(5));
+            net.heal();
+            net.release();
+            net.run_with_purges(ms(300), 0, ms(5));
+        });
+        downloads += told.iter().filter(|&event| *event == Event::CatchUpBegan).count();
+    }
+    assert!((1..=3).contains(&downloads), "{downloads}");
+}
+
+#[test]
+fn gaps_that_only_chunks_fill_are_read_as_soon_the_tenth_time_as_the_first() {
+    let mut net = Net::new(3);
+    let [server] = net.add_city("north");
+    net.drop_if(move |packet| packet.to == server && matches!(packet.kind(), kind::PUSH | kind::REPAIR));
+    for _ in 0..10 {
+        let purge = net.acknowledged_purge(0);
+        net.run_until(ms(1200), |net| !net.lacks(server, purge));
+        net.run(ms(100));
+    }
 }
 
 #[test]
