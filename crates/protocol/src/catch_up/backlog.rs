@@ -143,11 +143,16 @@ impl CatchUpBacklog {
     }
 
     fn compare(&mut self, now: Time, streams: &Streams) {
-        for ((_, stream), (prefix, moved)) in streams.iter().zip(&mut self.prefixes) {
+        self.goal.take_if(|(_, heard)| now - *heard > WORD_TRUSTED_FOR);
+        let wait = self.patience.lengthen(now, STILL_AFTER);
+        for ((index, stream), (prefix, moved)) in streams.iter().zip(&mut self.prefixes) {
             let before = std::mem::replace(prefix, stream.held.prefix());
-            // A start, or one repair after an outage, is no steady filling.
-            let is_steady =
-                !is_still(now, *moved, STILL_AFTER) || stream.held.highest().0 - prefix.0 <= LONG_GAP_FRAMES;
+            // A start, or one repair after an outage, is no steady filling. Nor is the old content of a paused node's
+            // socket, whose highest frame is itself far behind.
+            let newest =
+                self.goal.as_ref().map(|(goal, _)| goal[usize::from(index)].max(stream.held.highest()));
+            let is_near = newest.is_some_and(|newest| newest.0 - prefix.0 <= LONG_GAP_FRAMES);
+            let is_steady = is_near || !is_still(now, *moved, wait);
             if is_steady
                 && before > Position(0)
                 && (1..=LONG_GAP_FRAMES).contains(&prefix.0.saturating_sub(before.0))
@@ -155,7 +160,6 @@ impl CatchUpBacklog {
                 *moved = Some(now);
             }
         }
-        self.goal.take_if(|(_, heard)| now - *heard > WORD_TRUSTED_FOR);
         let Some((goal, _)) = self.goal.as_ref().filter(|(goal, _)| !streams.covers(goal)) else {
             (self.unreached, self.catching_up_since, self.is_long) = (None, None, false);
             return;
@@ -185,9 +189,10 @@ impl CatchUpBacklog {
         }
         let is_stuck = match self.is_long {
             // A long gap that is being filled from its start is a thin link's backlog, and chunks would come no sooner.
-            true => lacked.iter().zip(self.prefixes).any(|(&lacked, (_, moved))| {
-                lacked > LONG_GAP_FRAMES && is_still(now, moved, self.patience.lengthen(now, STILL_AFTER))
-            }),
+            true => lacked
+                .iter()
+                .zip(self.prefixes)
+                .any(|(&lacked, (_, moved))| lacked > LONG_GAP_FRAMES && is_still(now, moved, wait)),
             false => {
                 let wait = if self.has_thin_link { STILL_AFTER } else { GAP_NEEDS_CATCH_UP_AFTER };
                 TICK * unreached.idle_ticks >= self.patience.lengthen(now, wait)

@@ -5,7 +5,7 @@ use larkspur_protocol::{Event, EventCursor, HeadCause, IntakeState, RouteCause};
 use crate::network::{Net, NodeId, address, kind, ms, secs};
 
 /// What `node` emits while the script runs.
-pub fn events(net: &mut Net, node: NodeId, script: impl FnOnce(&mut Net)) -> Vec<Event> {
+fn events(net: &mut Net, node: NodeId, script: impl FnOnce(&mut Net)) -> Vec<Event> {
     let mut cursor = EventCursor::default();
     let mut read = |net: &Net| {
         let machine = &net[node];

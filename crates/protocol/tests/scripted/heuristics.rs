@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use larkspur_protocol::{Event, Tuning};
+use larkspur_protocol::Tuning;
 
-use crate::events::events;
 use crate::network::{Net, NodeId, Ticket, kind, ms, secs};
 
 fn role_changes(net: &Net, city: &[NodeId]) -> u64 {
@@ -53,22 +52,23 @@ fn the_stale_frames_of_a_long_gap_are_left_to_catch_up() {
 }
 
 #[test]
-fn frames_that_only_wait_in_a_queue_do_not_begin_one_download_after_another() {
+fn a_crowded_city_whose_frames_only_wait_does_not_begin_one_download_after_another() {
     let mut net = Net::new(3);
-    let [server] = net.add_city("north");
-    let mut downloads = 0;
+    let city = net.add_city::<6>("north");
+    let mut downloads = [0; 6];
     for _ in 0..10 {
-        let told = events(&mut net, server, |net| {
-            net.drop_if(|packet| packet.kind() == kind::CHUNK_PIECE);
-            net.hold_if(move |packet| packet.to == server && packet.carries_frames());
-            net.run_with_purges(ms(900), 0, ms(5));
-            net.heal();
-            net.release();
-            net.run_with_purges(ms(300), 0, ms(5));
-        });
-        downloads += told.iter().filter(|&event| *event == Event::CatchUpBegan).count();
+        // The city's cores are so short that its bulk threads get none, and the push waits for one.
+        net.drop_if(|packet| packet.kind() == kind::CHUNK_PIECE);
+        net.hold_if(move |packet| city.contains(&packet.to) && packet.carries_frames());
+        net.run_with_purges(ms(900), 0, ms(5));
+        for (count, server) in downloads.iter_mut().zip(city) {
+            *count += u32::from(net.status(server).catching_up);
+        }
+        net.heal();
+        net.release();
+        net.run_with_purges(ms(300), 0, ms(5));
     }
-    assert!((1..=3).contains(&downloads), "{downloads}");
+    assert!(downloads.iter().all(|count| (1..=3).contains(count)), "{downloads:?}");
 }
 
 #[test]
@@ -81,6 +81,29 @@ fn gaps_that_only_chunks_fill_are_read_as_soon_the_tenth_time_as_the_first() {
         net.run_until(ms(1200), |net| !net.lacks(server, purge));
         net.run(ms(100));
     }
+}
+
+#[test]
+fn a_server_that_wakes_to_an_old_socket_reads_its_long_gap_at_once() {
+    let mut net = Net::new(3);
+    let [_, member] = net.add_city("north");
+    net.checks_promises = false;
+    net.run_with_purges(secs(1), 0, ms(20));
+    net[member].is_paused = true;
+    let seal = |net: &mut Net, frames| {
+        for _ in 0..frames {
+            net.submit(0, 128);
+            net.run(ms(2));
+        }
+    };
+    seal(&mut net, 5);
+    // Its socket is full.
+    net.drop_if(move |packet| packet.to == member);
+    seal(&mut net, 2000);
+    net.heal();
+    net[member].is_paused = false;
+    let took = net.run_until(secs(2), |net| net.status(member).catching_up);
+    assert!(took < ms(500), "{took:?}");
 }
 
 #[test]
