@@ -34,13 +34,13 @@ pub(crate) struct CatchUpBacklog {
     prefixes: [(Position, Option<Time>); MAX_INTAKES],
     is_long: bool,
     keeps_up: bool,
-    pub(super) patience: Patience,
+    pub(super) repair_wait: RepairWait,
 }
 
 /// Lengthens a server's wait for repair while its downloads prove needless, as TCP does after a spurious
 /// retransmission. Frames that only queue behind a busy parent would otherwise begin one download after another.
 #[derive(Default)]
-pub(super) struct Patience {
+pub(super) struct RepairWait {
     /// How many frames chunks have ever brought. An intake does not count them, since publishers may be waiting for it.
     pub(super) fetched: Option<u64>,
     /// If the present download ends with fewer, most of its gap has come another way.
@@ -49,7 +49,7 @@ pub(super) struct Patience {
     needless: Option<(u32, Time)>,
 }
 
-impl Patience {
+impl RepairWait {
     fn begin(&mut self, lacking: u64) {
         self.useful_from = self.fetched.map(|fetched| fetched.saturating_add(lacking.div_ceil(2)));
     }
@@ -134,7 +134,7 @@ impl CatchUpBacklog {
             (Some(since), None) => {
                 let is_complete = self.goal.is_some();
                 if is_complete {
-                    self.patience.end(now, now - since);
+                    self.repair_wait.end(now, now - since);
                 }
                 Some(Event::CatchUpEnded { took_ms: (now - since).as_millis() as u64, is_complete })
             }
@@ -144,7 +144,7 @@ impl CatchUpBacklog {
 
     fn compare(&mut self, now: Time, streams: &Streams) {
         self.goal.take_if(|(_, heard)| now - *heard > WORD_TRUSTED_FOR);
-        let wait = self.patience.lengthen(now, STILL_AFTER);
+        let wait = self.repair_wait.lengthen(now, STILL_AFTER);
         for ((index, stream), (prefix, moved)) in streams.iter().zip(&mut self.prefixes) {
             let before = std::mem::replace(prefix, stream.held.prefix());
             // A start, or one repair after an outage, is no steady filling. Nor is the old content of a paused node's
@@ -195,12 +195,12 @@ impl CatchUpBacklog {
                 .any(|(&lacked, (_, moved))| lacked > LONG_GAP_FRAMES && is_still(now, moved, wait)),
             false => {
                 let wait = if self.has_thin_link { STILL_AFTER } else { GAP_NEEDS_CATCH_UP_AFTER };
-                TICK * unreached.idle_ticks >= self.patience.lengthen(now, wait)
+                TICK * unreached.idle_ticks >= self.repair_wait.lengthen(now, wait)
             }
         };
         if (is_stuck || is_awaited) && self.catching_up_since.is_none() {
             self.catching_up_since = Some(now);
-            self.patience.begin(lacking);
+            self.repair_wait.begin(lacking);
         }
     }
 }

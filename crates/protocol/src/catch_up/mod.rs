@@ -123,7 +123,7 @@ impl CatchUp {
 
     /// On a server: chunks have brought so many frames since it started.
     pub fn notice_fetched(&mut self, frames: u64) {
-        self.backlog.patience.fetched = Some(frames);
+        self.backlog.repair_wait.fetched = Some(frames);
     }
 
     /// Begins or ends catching up.

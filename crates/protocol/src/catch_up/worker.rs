@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_base::timing::{BACKLOG_DATED_WITHIN, QUARANTINED_FOR, SOURCE_SILENT_AFTER};
 use larkspur_base::{Config, Network};
-use larkspur_catch_up::{Chunk, Outlet, SpoolJob, Swarm, SwarmMessage, SwarmSettings};
+use larkspur_catch_up::{Outlet, SpoolJob, Swarm, SwarmMessage, SwarmSettings};
 use larkspur_credentials::{Credentials, IntakeKeys};
 use larkspur_frame::FrameRef;
 use larkspur_frame::signature::Signer;
