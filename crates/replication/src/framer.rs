@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_base::timing::{INTAKE_DOWN_AFTER, SAVE_TIMEOUT};
+use larkspur_base::timing::{INTAKE_DOWN_AFTER, SAVE_TIMEOUT, STALLED_FRAME_SPACING};
 use larkspur_credentials::MacKey;
 use larkspur_frame::trailer::{HashedFrame, Link};
 use larkspur_frame::{Frame, MAX_FRAME_PURGES, Payload};
@@ -49,6 +49,8 @@ pub(super) struct Framer {
     pub spacing: Duration,
     /// The most that may leave, if links are thin.
     pub purges_per_s: Option<u32>,
+    /// The last request to be settled was refused for want of a majority.
+    is_stalled: bool,
     next_seal: Time,
     last_sealed: Time,
     /// No frame beyond this has been acknowledged.
@@ -82,6 +84,7 @@ impl Framer {
             sealed: Vec::new(),
             spacing: Duration::from_micros(cx.tuning().frame_spacing_us),
             purges_per_s: None,
+            is_stalled: false,
             next_seal: now,
             last_sealed: now,
             saved: opening,
@@ -208,7 +211,7 @@ impl Framer {
     /// Seals the open purges if it is time, and returns when it next will be. The log has `discarded` the stream up to there.
     pub fn poll(&mut self, now: Time, discarded: Position) -> Time {
         if !self.open.is_empty() && self.next_seal <= now {
-            self.next_seal = now + self.spacing;
+            self.next_seal = now + self.present_spacing();
             let later = self.purges_per_s.map(|purges_per_s| self.hold_back(now, purges_per_s));
             self.seal_open(now);
             self.open.extend(later.unwrap_or_default());
@@ -227,9 +230,14 @@ impl Framer {
         if self.open.is_empty() { Time::NEVER } else { self.next_seal }
     }
 
+    fn present_spacing(&self) -> Duration {
+        if self.is_stalled { self.spacing.max(STALLED_FRAME_SPACING) } else { self.spacing }
+    }
+
     /// Takes out the open purges that must wait for a later seal. Only whole frames go before them, so their IDs hold.
     fn hold_back(&mut self, now: Time, purges_per_s: u32) -> Vec<u8> {
-        let frames = 1 + (purges_per_s as f32 * self.spacing.as_secs_f32()) as usize / MAX_FRAME_PURGES;
+        let frames =
+            1 + (purges_per_s as f32 * self.present_spacing().as_secs_f32()) as usize / MAX_FRAME_PURGES;
         let purges = (frames * MAX_FRAME_PURGES).min(self.open.len() / Purge::BYTES);
         self.next_seal = self.next_seal.max(now + Duration::from_secs(purges as u64) / purges_per_s);
         self.open.split_off(purges * Purge::BYTES)
@@ -245,6 +253,7 @@ impl Framer {
             self.unsaved.pop_front_if(|request| request.id.position <= saved || request.deadline <= now)
         {
             self.unsaved_purges -= request.purges;
+            self.is_stalled = request.id.position > saved;
             settle(
                 request.ticket,
                 if request.id.position <= saved { Ok(request.id) } else { Err(Refusal::NoMajority) },
@@ -277,6 +286,7 @@ mod tests {
             sealed: Vec::new(),
             spacing: Duration::from_millis(2),
             purges_per_s: Some(7_500),
+            is_stalled: false,
             next_seal: Time::ZERO,
             last_sealed: Time::ZERO,
             saved: opening,

@@ -10,6 +10,9 @@ use super::units::{fits, ms, secs};
 pub const REPORT_INTERVAL: Duration = ms(25);
 /// However much time the farthest site has, no purge waits longer to be sealed. Its acknowledgement waits as well.
 pub const LONGEST_FRAME_SPACING: Duration = Duration::from_millis(5);
+/// The same while requests time out. The other intakes must later copy each frame before they save a new one, and pay far
+/// more for a frame than for its purges.
+pub const STALLED_FRAME_SPACING: Duration = ms(16);
 /// The least time before a report that holds a new vote. Far below a frame's spacing, or votes would fall behind.
 pub const VOTE_SPACING: Duration = Duration::from_micros(250);
 /// Beside a round trip this long, a wait for the receiver's beat is small.
