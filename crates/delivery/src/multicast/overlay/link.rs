@@ -25,6 +25,12 @@ const LOSSY_SHARES: [f32; 2] = [0.4, 0.28];
 const BURST_BYTES_PER_S: [f32; 2] = [3_125_000.0, 781_250.0];
 /// About how long the last child's copy of a burst's frame waits for the others' on a thin link.
 const BURST_QUEUE: Duration = BEAT.saturating_mul(2);
+/// No jitter makes a train seem so many times faster than the link.
+const FAR_WIDER: f32 = 16.0;
+
+fn full_train_budget() -> TokenBucket {
+    TokenBucket::new(1, 8 * TRAIN_INTERVAL)
+}
 
 pub(super) struct SiteLink {
     /// Who was asked for a train lately, and when. The latest is last.
@@ -69,7 +75,7 @@ impl SiteLink {
             is_certain: false,
             next_train: now,
             hurries_until: now,
-            train_budget: TokenBucket::new(1, 8 * TRAIN_INTERVAL),
+            train_budget: full_train_budget(),
             was_cut_short: false,
             was_late: false,
             is_in_burst: false,
@@ -158,6 +164,10 @@ impl SiteLink {
             return;
         };
         self.is_known = true;
+        // Heavy loss uses the budget up, and passes for a thin link. The trains that bear out its end must not wait.
+        if rate > FAR_WIDER * self.bytes_per_s {
+            (self.train_budget, self.hurries_until) = (full_train_budget(), now);
+        }
         for _ in 0..=usize::from(train.is_exact()) {
             self.rates.rotate_right(1);
             self.rates[0] = rate;
@@ -239,6 +249,15 @@ mod tests {
         for car in 0..link.expect_train(now, sender) {
             link.hear_car(now, now + Duration::from_micros(gap_us * u64::from(car)), sender);
         }
+    }
+
+    #[test]
+    fn a_link_that_heavy_loss_made_seem_thin_is_measured_anew_within_a_few_ticks() {
+        let mut link = SiteLink::new(Time::ZERO, true);
+        link.hear_overflow(Time::ZERO, 12_000.0);
+        link.train_budget.spend(Time::ZERO, 40);
+        (1..4).for_each(|tick| send_train(&mut link, tick, 1));
+        assert!(link.bytes_per_s().is_none_or(|it| it > 1_000_000));
     }
 
     #[test]
