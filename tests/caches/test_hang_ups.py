@@ -17,7 +17,7 @@ import sites
 import traffic_server
 from known_issue import known_issue
 from nginx_case import lines_in_manual
-from rig import PATIENCE_S, eventually, free_port, port_of, send, within
+from rig import PATIENCE_S, eventually, free_port, is_listening, port_of, send, within
 from traffic_server import PLUGIN, Config
 from traffic_server_case import PLAIN, Case
 
@@ -185,6 +185,8 @@ class HangUps(Case):
         remap = PLAIN.replace("ORIGIN", f"http://127.0.0.1:{self.cluster.origin_port}")
         Config(remap, files=files).write(site.folder, self.cluster.gate, site.port, port)
         self.enterContext(site.running(*traffic_server.command(site.folder)))
+        # Traffic Server opens its ports one after another.
+        eventually("it listens for TLS", is_listening, port)
         return [Door(site.port), Door(port, is_tls=True), Door(port, "h2", is_tls=True)]
 
     def assert_loses_none(self, start: Callable[..., list[Door]]) -> None:
