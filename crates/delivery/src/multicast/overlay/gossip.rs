@@ -203,8 +203,8 @@ impl Overlay {
                 let distance = it.round_trip().mul_f32(1.0 + 3.0 * cx.rng.f32());
                 (self.link.has_asked(it.address), profile.link_bytes_per_s.map(Reverse), distance)
             });
-            let Some((sender, _)) = sender else { break };
-            let cars = self.link.expect_train(now, sender.address);
+            let Some((sender, profile)) = sender else { break };
+            let cars = self.link.expect_train(now, sender.address, profile.link_bytes_per_s.is_some());
             cx.outbox.send(sender.address, &Body::Overlay(OverlayMessage::TrainWanted { cars }), network);
         }
         if std::mem::take(&mut self.link.has_changed) {

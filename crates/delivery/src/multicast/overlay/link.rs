@@ -145,9 +145,10 @@ impl SiteLink {
         }
     }
 
-    /// A burst cannot wait for cars that may be lost, or for other trains. Those put it right if the thin link was the sender's.
+    /// A burst cannot wait for cars that may be lost, or for other trains. Those put it right if the thin link was the sender's,
+    /// and a sender that knows its link to be thin gives no warning at all.
     fn warns_burst(&self, train: &PacketTrain) -> bool {
-        self.is_in_burst && self.bytes_per_s.is_infinite() && train.is_exact()
+        self.is_in_burst && self.bytes_per_s.is_infinite() && train.is_exact() && !train.is_sender_thin
     }
 
     fn judge(&mut self, now: Time, train: usize) {
@@ -207,7 +208,7 @@ impl SiteLink {
     }
 
     /// Returns how many cars to ask for.
-    pub fn expect_train(&mut self, now: Time, sender: SocketAddr) -> u8 {
+    pub fn expect_train(&mut self, now: Time, sender: SocketAddr, is_sender_thin: bool) -> u8 {
         // A short train cannot bear out a newer and higher rate.
         let cars = ((self.bytes_per_s.max(self.rates[0]) * TRAIN_TIME.as_secs_f32() / CAR_BYTES) as u8)
             .clamp(LEAST_CARS, if self.was_cut_short { LEAST_CARS } else { MOST_CARS });
@@ -218,7 +219,7 @@ impl SiteLink {
         self.next_train = (now + wait.min(TRAIN_INTERVAL / 5)).max(self.train_budget.ready_at());
         self.senders.push((sender, now));
         self.arriving.retain(|train| train.from != sender || !train.cars.is_empty());
-        self.arriving.push(PacketTrain { from: sender, asked: now, cars: ArrayVec::new() });
+        self.arriving.push(PacketTrain { from: sender, is_sender_thin, asked: now, cars: ArrayVec::new() });
         cars
     }
 
@@ -246,7 +247,7 @@ mod tests {
     fn send_train(link: &mut SiteLink, tick: u16, gap_us: u64) {
         let (now, sender) = (Time::ZERO + TICK * tick.into(), ([127, 0, 0, 1], tick).into());
         assert!(link.wants_train(now), "no train is wanted on tick {tick}");
-        for car in 0..link.expect_train(now, sender) {
+        for car in 0..link.expect_train(now, sender, false) {
             link.hear_car(now, now + Duration::from_micros(gap_us * u64::from(car)), sender);
         }
     }

@@ -21,6 +21,7 @@ const GAPS_AT_THE_LEAST: usize = 4;
 
 pub(super) struct PacketTrain {
     pub from: SocketAddr,
+    pub is_sender_thin: bool,
     pub asked: Time,
     /// When each reached the machine. A busy thread reads them at other intervals.
     pub cars: ArrayVec<Time, { MOST_CARS as usize }>,
@@ -114,8 +115,12 @@ mod tests {
                 *free_ns = came_ns.max(*free_ns) + CAR_BYTES as u64 * 8000 / mbit_s;
                 Some(Time::from_nanos(*free_ns))
             });
-            let train =
-                PacketTrain { from: ([127, 0, 0, 1], 1).into(), asked: Time::ZERO, cars: cars.collect() };
+            let train = PacketTrain {
+                is_sender_thin: false,
+                from: ([127, 0, 0, 1], 1).into(),
+                asked: Time::ZERO,
+                cars: cars.collect(),
+            };
             train.rate(f32::INFINITY).unwrap_or(f32::INFINITY) / 125_000.0
         };
         (0..1000).map(rate).collect()
@@ -137,7 +142,12 @@ mod tests {
         for saved in 0..=14 {
             let came_ns = |car: u64| (car * 4000).max(car.saturating_sub(saved) * gap_ns);
             let cars = (0..MOST_CARS.into()).map(came_ns).map(Time::from_nanos).collect();
-            let train = PacketTrain { from: ([127, 0, 0, 1], 1).into(), asked: Time::ZERO, cars };
+            let train = PacketTrain {
+                is_sender_thin: false,
+                from: ([127, 0, 0, 1], 1).into(),
+                asked: Time::ZERO,
+                cars,
+            };
             let mbit_s = train.rate(f32::INFINITY).unwrap() / 125_000.0;
             assert!((4.9..5.1).contains(&mbit_s), "{mbit_s} Mbit/s with tokens for {saved} cars");
         }
