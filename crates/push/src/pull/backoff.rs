@@ -48,12 +48,13 @@ impl Backoff {
     }
 
     /// Backs off while much is ordered in vain. Then nodes are slow or the link is full, and asking more makes it worse.
+    /// It goes by single steps, since half a second without a path would otherwise slow the repair after it for a whole one.
     pub fn review(&mut self) {
         self.hesitation = self.hesitation * 4 / 5;
         let [pushed, ordered, repaired] =
             [&mut self.pushed_frames, &mut self.ordered_frames, &mut self.repaired_frames]
                 .map(std::mem::take);
         let is_wasteful = ordered.saturating_sub(repaired) > usize::from(MAX_TRIES) + (pushed + repaired) / 2;
-        self.steps = if is_wasteful { MAX_STEPS.min(self.steps + 2) } else { self.steps.saturating_sub(1) };
+        self.steps = if is_wasteful { MAX_STEPS.min(self.steps + 1) } else { self.steps.saturating_sub(1) };
     }
 }
