@@ -3,6 +3,7 @@
 use larkspur_scenario::{Args, Attempt, PUBLISHERS, Plan, SECOND};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
+use crate::known_issues::UNTIL_ONE_MISSES;
 use crate::trial::{Run, Trial};
 
 fn small(scenario: &str, servers: usize, seconds: f64, rate: f64) -> Run {
@@ -198,7 +199,9 @@ fn a_burst_fits_through_a_thin_link_at_its_intake() {
 #[test]
 #[should_panic(expected = "fast did not pass")]
 fn known_issue_a_transit_city_whose_link_carries_twice_the_purges_is_late() {
-    thin_city(0).passes(&["fast"]);
+    for seed in UNTIL_ONE_MISSES {
+        thin_city(seed).passes(&["fast"]);
+    }
 }
 
 fn thin_city(seed: u64) -> Run {
