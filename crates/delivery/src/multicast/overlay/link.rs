@@ -57,6 +57,8 @@ pub(super) struct SiteLink {
     /// The last answer.
     was_late: bool,
     is_in_burst: bool,
+    /// Until then a burst has only just begun.
+    warns_until: Time,
     lost_share: LostShare,
     pub is_lossy: bool,
 }
@@ -79,6 +81,7 @@ impl SiteLink {
             was_cut_short: false,
             was_late: false,
             is_in_burst: false,
+            warns_until: Time::ZERO,
             lost_share: LostShare::default(),
             is_lossy: false,
         }
@@ -103,6 +106,7 @@ impl SiteLink {
     pub fn hear_outflow(&mut self, now: Time, bytes_per_s: f32) {
         let is_in_burst = bytes_per_s > BURST_BYTES_PER_S[usize::from(self.is_in_burst)];
         if !std::mem::replace(&mut self.is_in_burst, is_in_burst) && is_in_burst {
+            self.warns_until = now + LONGEST_QUEUE;
             self.hear_queue(now);
         }
     }
@@ -145,10 +149,13 @@ impl SiteLink {
         }
     }
 
-    /// A burst cannot wait for cars that may be lost, or for other trains. Those put it right if the thin link was the sender's,
+    /// A burst that begins cannot wait for cars that may be lost, or for other trains. Those put it right if the thin link was the sender's,
     /// and a sender that knows its link to be thin gives no warning at all.
     fn warns_burst(&self, train: &PacketTrain) -> bool {
-        self.is_in_burst && self.bytes_per_s.is_infinite() && train.is_exact() && !train.is_sender_thin
+        train.asked < self.warns_until
+            && self.bytes_per_s.is_infinite()
+            && train.is_exact()
+            && !train.is_sender_thin
     }
 
     fn judge(&mut self, now: Time, train: usize) {
