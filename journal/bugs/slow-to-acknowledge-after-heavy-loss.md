@@ -32,6 +32,14 @@ Reviewing such orders in every round made no clear difference. In one run of the
 
 **Cost.** An intake on a thin link can put up to 768 pieces from each log into its queue before it has seen it, but only for frames that no majority has.
 
+**It grew again.** In 60 seeds the mean of late purges was 252 at 0.6.0 and 400 later, and 2 and 7 seeds had 1,000. The test failed once its seeds had shifted. There were two causes.
+
+- Each intake took in 30,000 tiny frames, and its simulated protocol thread was full for up to 0.8 s. Frames are now sealed 16 ms apart while requests time out, which gave a mean of 236 in 24 seeds.
+  Purges that are acknowledged just as such a spell ends wait up to that much longer.
+- The loss had passed for a link of 96 kbit/s, and had used up the budget for trains. So one intake paced its records at that for 1.9 s more, and its seed had 2,288 late purges. A train that is 16 times faster than the estimate now renews the budget.
+
+With both, the mean is 159 in 40 seeds, and none has 1,000.
+
 **What remains.** Finding the logs again, ordering, fetching and voting take about five round trips, which from Japan is the whole second. So in some seeds the requests of the first 0.3 s are up to that much late.
 
 **Tests.** `intakes_copy_unsaved_frames_at_once_so_that_few_purges_are_late`, and for what remains `known_issue_intakes_are_slow_to_acknowledge_after_heavy_loss`, in `lab/sim/tests/simulated`.
