@@ -56,7 +56,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [a-second-way-left-unread](a-second-way-left-unread.md) | 2027-01-08 | A member reads its second way only when it is awake anyway, or the first is late. | |
 | [calm-gossip](calm-gossip.md) | 2027-01-06 | Ask few peers while all is well, and plan in steps. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): the alert. |
 | [a-million-a-second](a-million-a-second.md) | 2027-01-07 | Fit a flood to the links, and take no beat or brief gap for a queue. | |
-| [back-pressure](back-pressure.md) | 2027-01-06 | Admit no more than the push can carry, and hold back the reply, not the purge. | **Partly**, by [a-million-a-second](a-million-a-second.md): the thresholds and the limit. |
+| [back-pressure](back-pressure.md) | 2027-01-06 | Admit no more than the push can carry, and hold back the reply, not the purge. | **Partly**, by [a-million-a-second](a-million-a-second.md): the thresholds and the limit. [admitting-what-arrives-in-time](admitting-what-arrives-in-time.md) adds the processors. |
 | [small-mtu](small-mtu.md) | 2027-01-05 | Probe each path, and send fragments where it is small. | **Partly**, by [fewer-rules-between-cities](fewer-rules-between-cities.md): when probes are sent. |
 | [udp-loop](udp-loop.md) | 2027-01-05 | Run the protocol on one thread, with batched system calls and no Tokio. | |
 | [routing](routing.md) | 2027-01-05 | Route through other cities by path vectors, with two parents. | **Partly**, by [fan-out](fan-out.md): how parents are chosen. The third parent gave way to [two-ways](two-ways.md). |
@@ -72,6 +72,9 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [waiting-by-slack](waiting-by-slack.md) | 2027-01-10 | Each stream waits by its farthest site's time to spare, and is cut by its own clock. | |
 | [redundancy-by-slack](redundancy-by-slack.md) | 2027-01-10 | One rule for sums, and a second way that only announces long runs where there is time for a pull. | |
 | [where-the-cpu-went](where-the-cpu-went.md) | 2027-01-08 | An intake's rise is its commits, and a feeder's its wake-ups. Two measured changes would close most of the gap. | |
+| [admitting-what-arrives-in-time](admitting-what-arrives-in-time.md) | 2027-01-10 | Admit what nine tenths of the servers' processors can carry, by how long heads' datagrams wait. A slow start lost. | |
+| [feeders-go-first](feeders-go-first.md) | 2027-01-10 | Raise the priority of feeders' and relays' protocol threads. | |
+| [what-a-flood-costs](what-a-flood-costs.md) | 2027-01-10 | A server's profile in a flood is flat, and what could be cut was mostly the lab's. | |
 
 ## Repair and catch-up
 
@@ -81,6 +84,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [repair-under-load](repair-under-load.md) | 2027-01-10 | A late node pulls less and answers less, and a backlog stays out of the way of fresh frames. | |
 | [repair-after-a-split](repair-after-a-split.md) | 2027-01-06 | Keep the repair of a long gap from starving that of fresh frames. | |
 | [a-crowded-catch-up](a-crowded-catch-up.md) | 2027-01-10 | Sign a chunk as a whole, and space the push's turns while a download waits for cores. | |
+| [a-cheaper-catch-up](a-cheaper-catch-up.md) | 2027-01-10 | Pay once for what a chunk's frames share, and begin no download after a needless one. | |
 | [catch-up-as-a-swarm](catch-up-as-a-swarm.md) | 2027-01-08 | Readers ask who has what, and take turns at each link, so that none waits for one source. | |
 | [catch-up-on-full-cores](catch-up-on-full-cores.md) | 2027-01-08 | Tell a wait for a core from a queue, and give catch-up a share of a full machine. | **Partly**, by [who-gets-the-core](who-gets-the-core.md): the share. |
 | [a-day-away](a-day-away.md) | 2027-01-08 | Keep a day in the logs, and empty no cache for a stall. | |
@@ -250,6 +254,7 @@ An entry's decision still stands unless the last column says otherwise. Its date
 | [review-of-tests-after-the-link-layer](review-of-tests-after-the-link-layer.md) | 2027-01-10 | A model read the tests that the new link layer changed, and that layer. | |
 | [review-of-tests-for-the-release](review-of-tests-for-the-release.md) | 2027-01-10 | A model read the last changes to tests, and tried the last fixes from outside. | |
 | [review-of-tests-after-0.6.0](review-of-tests-after-0.6.0.md) | 2027-01-10 | Three simulations that a few seeds decided, the tests that became weaker, and two leads on needless fetches. | |
+| [review-of-tests-after-the-flood-work](review-of-tests-after-the-flood-work.md) | 2027-01-10 | A model read the tests and checks that the work on floods changed, and lists the weaker ones. | |
 | [testing-a-fleet-with-no-operator](testing-a-fleet-with-no-operator.md) | 2027-01-10 | Two false `done`s that a model tester got through retirements, and what held. | |
 | [dropped-errors](dropped-errors.md) | 2027-01-09 | Read each dropped error, default and debug assertion for a way to fail open. | |
 | [model-check-table](model-check-table.md) | 2027-01-05 | Search the table's real rules, with a sketch of the quorum. | |

@@ -8,20 +8,20 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 | Component | Entries | Open or partly open |
 |---|---|---|
 | [Recovery, restores and the roster](#recovery-restores-and-the-roster) | 74 | 6 |
-| [The table, tokens and keys](#the-table-tokens-and-keys) | 67 | 5 |
+| [The table, tokens and keys](#the-table-tokens-and-keys) | 67 | 4 |
 | [Leases, receipts and clocks](#leases-receipts-and-clocks) | 28 | 1 |
 | [Origin leases, graces and retirements](#origin-leases-graces-and-retirements) | 61 | 1 |
 | [Second purges](#second-purges) | 13 | 0 |
-| [The push and catch-up](#the-push-and-catch-up) | 34 | 6 |
+| [The push and catch-up](#the-push-and-catch-up) | 38 | 7 |
 | [Reading purge requests](#reading-purge-requests) | 38 | 0 |
-| [The intake and shared plumbing](#the-intake-and-shared-plumbing) | 22 | 2 |
-| [The history, `explain` and the status](#the-history-explain-and-the-status) | 66 | 2 |
-| [The shared gate and its checkpoint](#the-shared-gate-and-its-checkpoint) | 19 | 2 |
-| [The watch for unguarded caches](#the-watch-for-unguarded-caches) | 40 | 3 |
-| [The built-in edge](#the-built-in-edge) | 72 | 5 |
+| [The intake and shared plumbing](#the-intake-and-shared-plumbing) | 23 | 2 |
+| [The history, `explain` and the status](#the-history-explain-and-the-status) | 68 | 2 |
+| [The shared gate and its checkpoint](#the-shared-gate-and-its-checkpoint) | 20 | 2 |
+| [The watch for unguarded caches](#the-watch-for-unguarded-caches) | 42 | 3 |
+| [The built-in edge](#the-built-in-edge) | 73 | 5 |
 | [The caches' modules](#the-caches-modules) | 89 | 1 |
 | [Shields and stacked caches](#shields-and-stacked-caches) | 89 | 4 |
-| [The lab and the tests](#the-lab-and-the-tests) | 21 | 1 |
+| [The lab and the tests](#the-lab-and-the-tests) | 27 | 1 |
 
 ## Recovery, restores and the roster
 
@@ -105,7 +105,6 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - **Open:** [A change can take over a second between far intakes](changes-slow-between-far-intakes.md)
 - **Open:** [A dropped host empties the cache of the wildcard's owner](dropped-host-empties-wildcard-owners-cache.md)
 - **Open:** [A stolen fingerprint key finds collisions between publishers](a-stolen-fingerprint-key-finds-collisions.md)
-- **Open:** [Servers that trade late miss the packet key](late-traders-miss-the-packet-key.md)
 - **Partly open:** [A new or returning node took a replaced packet key for 2 s](late-node-keeps-a-revoked-key.md)
 - [A backup from before a revocation made the token work again](older-backup-revives-a-token.md)
 - [A backup that came after the restore revived a token](late-backup-revived-a-token.md)
@@ -168,6 +167,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [One line that no node could read back stopped the network for good](unreadable-change-stops-the-network.md)
 - [One token for a huge publisher stopped everyone's purges](one-token-stopped-everyones-purges.md)
 - [Revoking an edge named İzmir-1 ended backups](revoked-name-breaks-pull.md)
+- [Servers that trade late miss the packet key](late-traders-miss-the-packet-key.md)
 - [Three ways to have a request made twice](requests-that-could-be-made-twice.md)
 
 ## Leases, receipts and clocks
@@ -289,6 +289,8 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - **Open:** [Intakes are slow to acknowledge after heavy loss](slow-to-acknowledge-after-heavy-loss.md)
 - **Open:** [Sound servers are slow behind starved feeders](starved-feeders-slow-sound-servers.md)
 - **Partly open:** [A burst is slower than in 0.5.0](a-burst-is-slower-than-in-0.5.0.md)
+- **Partly open:** [A woken server was slow to pull the purges of its first moments](a-woken-server-was-slow-to-pull.md)
+- [A burst queued on a thin link at its intake](a-burst-queued-on-a-thin-link-at-its-intake.md)
 - [A debt outlasted a mistaken rate](a-debt-outlasted-a-mistaken-rate.md)
 - [A former key's signature spoilt a chunk](a-former-keys-signature-spoilt-a-chunk.md)
 - [A frame above a dead intake's hole purged again every minute](stray-frame-applied-every-minute.md)
@@ -309,6 +311,8 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [Catch-up shared a full link with copies of everything](catch-up-shared-its-link-with-copies.md)
 - [Far servers lost their margin](far-servers-lost-their-margin.md)
 - [Forged frames outlived their liar](forged-frames-outlived-their-liar.md)
+- [Half a second without a path slowed the repair after it](a-pause-of-the-path-slowed-the-repair-after-it.md)
+- [Heavy loss changed places in a city](heavy-loss-changed-places-in-a-city.md)
 - [Jitter passed for a thin link](jitter-passed-for-a-thin-link.md)
 - [Members waited for seeders that never came](members-waited-for-seeders-that-never-came.md)
 - [Old peers slowed an upgraded server's catch-up](old-peers-slowed-an-upgraded-servers-catch-up.md)
@@ -371,6 +375,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A publisher below its share got 429 in a flood](a-light-publisher-refused-in-a-flood.md)
 - [A sender with no token slowed everyone's purges](a-sender-with-no-token-had-its-body-inflated.md)
 - [A signed admin request could be sent to another path](a-signature-without-its-path.md)
+- [A starting node opened its port, closed it and opened it again](a-port-opened-and-closed-at-a-start.md)
 - [An intake refused purges long after a fault](refusals-outlasted-their-fault.md)
 - [An intake that lagged refused sound requests](a-lagging-intake-refused-sound-requests.md)
 - [An intake that nobody heard held requests for over two seconds](an-unheard-intake-held-requests.md)
@@ -427,11 +432,13 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [An intake's last records are lost with its disk](last-records-are-lost-with-a-disk.md)
 - [An operator did not find a removed publisher's purge by its ID](a-removed-publishers-id-was-not-found.md)
 - [Commands, receipts and the live page said what was not so](false-reports.md)
+- [Cursors did not pass between a new disk and the other intakes](a-new-disk-refused-cursors-for-good.md)
 - [Five seconds of full disks deleted a stream's whole history](two-full-disks-deleted-the-history.md)
 - [Followers stalled in their turns to read the log](followers-shared-a-turn-that-forgot.md)
 - [Intakes forgot silent servers, and then said that all was well](intakes-forgot-silent-servers.md)
 - [Messages that misled a stranger](messages-that-misled-a-stranger.md)
 - [One flipped bit made the history name another URL](history-lists-a-flipped-bit.md)
+- [One nearly full disk hid acknowledged purges, and flushed followers](a-nearly-full-disk-flushed-followers.md)
 - [One unreadable spool file silenced a witness](an-unreadable-spool-file-silenced-a-witness.md)
 - [One wrong wall clock hid purges from a search](one-wrong-clock-hid-purges-from-a-search.md)
 - [Replacing intakes one at a time lost history](history-lost-in-a-rolling-replacement.md)
@@ -467,6 +474,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A full tmpfs stalled the agent](a-full-tmpfs-stalled-the-agent.md)
 - [A listed host was enforced if it came in `X-Forwarded-Host`](listed-host-enforced-behind-a-proxy.md)
 - [A lost gate dropped bodies that no purge matched](a-boot-without-a-checkpoint.md)
+- [A server that was upgraded before its intakes kept a purged page](a-server-upgraded-before-its-intakes-kept-a-page.md)
 - [An agent replaced whatever file `gate` named](the-gate-replaced-any-file.md)
 - [An agent reported checkpoints that went to a deleted file](a-deleted-checkpoint.md)
 - [An earlier release's copy of a file with `?` in its name escaped its purge](an-upgraded-copy-with-a-question-mark-escaped-its-purge.md)
@@ -493,6 +501,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A hung disk stopped an agent's watch on its cache](a-hung-disk-blinded-the-agent.md)
 - [A labelled VCL served purged pages after a pilot](labelled-vcl-served-purged-pages-after-a-pilot.md)
 - [A late ask lifted an unguarded cache's hold](a-late-ask-lifted-a-hold.md)
+- [A late permission emptied a sound cache](a-late-permission-emptied-a-sound-cache.md)
 - [A manager's socket hid that Traffic Server had lost its plugin](a-managers-socket-hid-a-missing-plugin.md)
 - [A mended label held every receipt](a-mended-label-held-every-receipt.md)
 - [A module of 0.5.0 with many workers held every receipt](an-old-module-with-many-workers-held-receipts.md)
@@ -504,6 +513,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A server with the same port on another address was taken for a dead cache](a-neighbour-was-taken-for-a-dead-cache.md)
 - [A Traffic Server that was down under its manager held every receipt](a-dead-cache-under-its-manager-held-every-receipt.md)
 - [A Varnish that went back to the older module was called frozen](a-rolled-back-module-was-called-frozen.md)
+- [A worker of an nginx that had quit served a purged page](a-quitting-nginx-served-a-purged-page.md)
 - [An intake that restarted forgot an unguarded cache whose agent was silent](restarted-intake-forgets-an-unguarded-cache.md)
 - [An unguarded cache was forgotten when its agent stopped](an-unguarded-cache-was-forgotten-when-its-agent-stopped.md)
 - [An unguarded cache was forgotten when its agent was cut off](an-unguarded-cache-was-forgotten-in-a-split.md)
@@ -578,6 +588,7 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [One client's unfinished uploads had every miss refused](unfinished-uploads-lock-out-misses.md)
 - [One client's unread replies had every HTTP/2 request refused](unread-replies-lock-out-http2.md)
 - [One failed fetch failed other accounts, and a broken body destroyed the fallback](failures-that-spread.md)
+- [One miss had several verdicts](one-miss-had-several-verdicts.md)
 - [One publisher's hung origin stopped an edge from serving the others](a-hung-origin-stalled-the-edge.md)
 - [Ranges fetched a large file from its start again and again](ranges-refetched-a-file-from-its-start.md)
 - [Readers of a 403 waited for two fetches](readers-of-a-403-waited-twice.md)
@@ -790,13 +801,19 @@ text gives the state on its day. [Known issues](../../docs/known-issues.md) list
 - [A test of the disk needed the program to stay small](a-test-needed-the-program-to-stay-small.md)
 - [Checks that rested on chance](checks-that-rested-on-chance.md)
 - [Random configs failed by chance](random-configs-failed-by-chance.md)
+- [Repair was tested at a spacing that is not shipped](repair-was-tested-at-a-spacing-that-is-not-shipped.md)
+- [Retries filled the load generator's link](retries-filled-the-load-generators-link.md)
 - [Servers that were starting failed the test of 500](starting-servers-failed-the-test-of-500.md)
 - [Tests that could pass or fail by chance](tests-that-could-pass-or-fail-by-chance.md)
+- [The benchmark took a fallback for an over-purge](the-benchmark-took-a-fallback-for-an-over-purge.md)
 - [The checker blamed a read that was held back](checker-blamed-a-held-back-read.md)
 - [The checker held a child to a change that no purge had named](the-checker-held-a-child-to-an-unpurged-change.md)
+- [The checker timed a machine that stood still](the-checker-timed-a-machine-that-stood-still.md)
 - [The lab's `saved` asked for too few disks](saved-counted-too-few-voters.md)
+- [The load generator ran out of ports, and blamed the intake](the-load-generator-ran-out-of-ports.md)
 - [The public caching tests outlasted their own copies](the-caching-suite-outlasted-its-copies.md)
 - [The test of a hung disk depended on the edge's memory](a-hung-disks-test-depended-on-memory.md)
 - [Two 404s after every disk was lost](two-404s-after-every-disk-was-lost.md)
 - [Two parts lost touch, and the whole report with them](lost-parts.md)
+- [Two tests failed in a quarter or a third of their runs](two-tests-that-failed-one-run-in-four.md)
 - [What a record under faults still shows](what-the-record-still-shows.md)
