@@ -264,7 +264,8 @@ mod tests {
         let mut link = SiteLink::new(Time::ZERO, true);
         link.hear_overflow(Time::ZERO, 12_000.0);
         link.train_budget.spend(Time::ZERO, 40);
-        (1..4).for_each(|tick| send_train(&mut link, tick, 1));
+        // A short train is judged only once a whole tick has passed without a car.
+        [1, 3, 5].into_iter().for_each(|tick| send_train(&mut link, tick, 1));
         assert!(link.bytes_per_s().is_none_or(|it| it > 1_000_000));
     }
 
