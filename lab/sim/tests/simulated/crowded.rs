@@ -64,15 +64,17 @@ fn twenty_servers_on_one_core_keep_a_burst_on_time() {
 #[test]
 #[should_panic(expected = "servers on sound machines miss")]
 fn known_issue_an_intake_that_stalls_makes_a_flood_late_everywhere() {
-    let run = in_europe(3)
-        .args(|args| (args.group, args.cores) = (Some(20), Some(2.0)))
-        .and_load("purges_per_s = 3000")
-        .and_load("purges_per_s = 1000000, batch = 250, from = 'washington', publishers = 3, from_s = 1")
-        .lossy(0.0..3.0)
-        .fault("stalls", 0.0..3.0, "where = 'washington', role = 'intake', percent = 50, excused = false")
-        .run();
-    assert!(run.report.is_safe(), "{}", run.report);
-    assert_eq!(run.report.servers_missing_promise, 0, "servers on sound machines miss:\n{}", run.report);
+    for seed in UNTIL_ONE_MISSES {
+        let run = in_europe(4)
+            .args(|args| (args.seed, args.group, args.cores) = (seed, Some(20), Some(2.0)))
+            .and_load("purges_per_s = 3000")
+            .and_load("purges_per_s = 1000000, batch = 250, from = 'washington', publishers = 3, from_s = 1")
+            .lossy(0.0..4.0)
+            .fault("stalls", 0.0..4.0, "where = 'washington', role = 'intake', percent = 50, excused = false")
+            .run();
+        assert!(run.report.is_safe(), "{}", run.report);
+        assert_eq!(run.report.servers_missing_promise, 0, "servers on sound machines miss:\n{}", run.report);
+    }
 }
 
 #[test]

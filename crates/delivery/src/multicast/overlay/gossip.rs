@@ -144,7 +144,10 @@ impl Overlay {
         match message {
             OverlayMessage::Peers(peers) => peers.into_iter().for_each(|peer| self.peers.hear_of(peer)),
             OverlayMessage::Rival(head) => self.learn(now, head),
-            OverlayMessage::TrainWanted { cars } if self.trains_sent.is_ready(now) => {
+            // A starved processor spaces cars as evenly as a thin link does.
+            OverlayMessage::TrainWanted { cars }
+                if self.trains_sent.is_ready(now) && !self.is_behind(now) =>
+            {
                 self.trains_sent.spend(now, 1);
                 for _ in 0..cars.min(MOST_CARS) {
                     cx.outbox.send_with_tail(
