@@ -69,10 +69,30 @@ In each run 48 to 96 of the 200 machines were not sound. No check of safety fail
 `accepts` held for the other publishers in 8301 and 8311. `lossy` was not run.
 
 **The last three rows are worse than before.** In each, the machine of the burst's intake lost 38 to 44% of its time, which delays every purge of that stream.
-That is inferred: the old build was not run on those machines.
+The old build was not run on those machines.
 
 **So is the last server's catch-up,** which took 15 s. Six servers failed `catch-up` in each run, on a machine that lost 60 to 63% of its time.
-The feeders' new priority takes time from catch-up there, and is not ruled out as a cause.
+The feeders' new priority takes time from catch-up there, so it may be a cause.
+
+## The two builds in turn
+
+For the fourth question, e71043dd and cdd6baf2 ran in turn on 916 servers, without link-time optimisation. The share that a hypervisor took changed from run to run.
+
+| Run | Build | Stolen from the burst's intake | Its wake-ups' p99 in ms | Machines of 54 that were not sound | p95 | Miss on sound machines | Last catch-up |
+|---|---|---|---|---|---|---|---|
+| `burst` | Old | 6% | 4 | 18 | 131 | 3 | |
+| | New | 4% | 3 | 9 | 128 | 4 | |
+| | Old | 20% | 9 | 12 | 131 | 6 | |
+| | New | 40% | 35 | 18 | **156** | **116** | |
+| | Old | 24% | 14 | 21 | 135 | 6 | |
+| | New | 18% | 8 | 27 | **140** | **23** | |
+| A minute's split at the peak | Old | 14% | 6 | 19 | 129 | 0 | 4.5 s |
+| | New | 42% | 39 | 25 | **171** | **357** | 5.3 s |
+| | New, with no right to raise a priority | 25% | 26 | 22 | **145** | **96** | 6.0 s |
+
+**The new build had the four worst runs, so a regression is not ruled out.** Three of them had by far the latest wake-ups at the intake, and the fourth the most stolen machines.
+With a sound intake the builds are alike. So they are in the simulator when the intake stalls for a quarter of the time: 181, 190 and 192 ms at p95 for the old, and 180, 190 and 192 for the new.
+That leaves chance, or something in the new build or its load generator that draws more theft. The one run without priorities did not catch up sooner.
 
 ## What stands in the way
 

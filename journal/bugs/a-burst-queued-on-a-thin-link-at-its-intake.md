@@ -28,6 +28,8 @@ The six seeds now give 7.4, 6.2, 7.1, 7.8, 7.5 and 6.2, and no server misses. Th
 
 **The fix caused two bugs,** which other tests found. An intake took the train of a site on 5 Mbit/s for its own link, and refused purges in 2 of 6 seeds of `one_bad_region_slows_nobody`. And starved feeders' trains passed for thin links at most intakes,
 which refused a healthy load in 2 of 16 seeds. A single train now counts only in a burst's first 250 ms, and not from a sender that knows its link to be thin. No seed of 12 and 24 then had a refusal, and the six above gave 6.4 to 7.9.
+That count was blind to refused attempts, and `servers_that_all_run_short_of_processor_time_get_nobodys_usual_load_refused` still failed: several starved senders' trains agreed.
+A node that is behind now sends no train. In 28 seeds the intake then never went by a thin link, where it had in 1 of 12.
 
 `an_intake_on_a_thin_link_feeds_fewer_cities` then failed. Its rig's steps of 1 ms hid the link from every train, so it had passed on a moment in which children had left, before all nine came back.
 It now takes steps of 100 µs, and the children must stay away. Three or fewer are left after 0.3 s, and without the fix after 0.8.
