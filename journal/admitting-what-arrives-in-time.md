@@ -94,6 +94,18 @@ For the fourth question, e71043dd and cdd6baf2 ran in turn on 916 servers, witho
 With a sound intake the builds are alike. So they are in the simulator when the intake stalls for a quarter of the time: 181, 190 and 192 ms at p95 for the old, and 180, 190 and 192 for the new.
 That leaves chance, or something in the new build or its load generator that draws more theft. The one run without priorities did not catch up sooner.
 
+### On one crowded machine
+
+0cf9b7c2 and cad41fa0 ran `benchmarks/catch-up/short.toml` in turn, with 142 servers on 32 cores and no link-time optimisation.
+
+| Build | Catch-up in s | Miss | p95 | Other checks that fail |
+|---|---|---|---|---|
+| Old | 12.0, 9.5, 10.5 | 0, 0, 34 | 107, 102, 121 | None |
+| New | 9.0, 7.8, 7.7 | **72, 25, 110** | 114, 117, 124 | **`accepts` for 5,356 purges in the first run, and `accepts-in-split` for 222,432 in the third** |
+
+**Catch-up is a quarter faster, and fresh purges are later.** That is a regression, and it is untraced. The faster download and the pulls' new backoff are the first suspects for the misses.
+The backlog is gathered at 330,000 purges a second, which the new admission may slow.
+
 ## What stands in the way
 
 - **An intake that stalls delays its whole stream,** and still takes its share of a flood. Having it refuse heavy publishers first is untried.

@@ -23,3 +23,10 @@ The report came during the next test, and the agent rightly dropped every copy f
 The three then passed in 24 of 24 runs.
 
 **Cost.** The first test takes about a second longer, and so does each of the two at Varnish.
+
+## Two more, which failed once each
+
+Both causes are inferred from the failure and the code, and neither was reproduced.
+
+- `test_a_warm_cache_observes_enforces_goes_back_and_leaves` stopped its agent just after the switch to enforcing. A server that an intake last heard observing counts so until it is retired. The test now waits until receipts count it as applied.
+- `test_urls_are_purged_for_all_readers_with_no_flush_also_while_it_was_dead` took new pages for the end of a purge, while the follower could still be sending their other spellings. It now waits for a later purge too.

@@ -182,8 +182,9 @@ class Pilot(Site):
         self.change_and_wait(newer)
         self.assertEqual(self.stale(newer), newer)
 
-        # Leaving, as the manual says.
+        # Leaving, as the manual says. A server counts as an observer until the intake has heard it enforce.
         self.observe(False)
+        self.await_counts(applied=1)
         self.change_and_wait(kept)
         self.stop("cache", signal.SIGTERM)
         eventually("the agent finds the cache down", lambda: "down" in (self.details()["cache_fault"] or ""))

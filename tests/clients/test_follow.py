@@ -154,7 +154,7 @@ class TheManualsVarnish(Followed):
             "/u?q=%22a%22": '/u?q="a"',
             "/blog/..%5Cbystander": "/blog/..\\bystander",
         }
-        versions(self.cache, *pages.values(), "/bystander")
+        versions(self.cache, *pages.values(), "/bystander", "/later")
         first = Origin.version
         for is_dead in False, True:
             Origin.version += 1
@@ -166,6 +166,10 @@ class TheManualsVarnish(Followed):
             if is_dead:
                 self.follow(self.purges, "--flush-with", f"cat >>{self.given}")
             eventually("the pages are new", lambda: versions(self.cache, *pages.values()) == {Origin.version})
+            # A page can be new while the follower still sends its other spellings, which drop it once more.
+            self.purge("/later")
+            eventually("it has gone on", lambda: versions(self.cache, "/later") == {Origin.version})
+            self.assertEqual(versions(self.cache, *pages.values()), {Origin.version})
         self.assertEqual(versions(self.cache, "/bystander"), {first})
         self.assertEqual(self.missed(), set())
         self.assertNotIn("purges_missed", self.given.read_text())
